@@ -27,8 +27,23 @@ A program that counted or copied what it found, and compiled code, saw the fence
 Compiled code cannot be seen coming, so a follower now removes the fence before it starts, whatever it is going to do. That is skipped if a graph's only followers are the writers' own last tasks, such as xarray's `_finalize_store`.
 Large array graphs had found no followers at all, so even programs saw their fences. They now take the ordinary compiler if they have any. A cap of 20,000 stretches of followers, beyond which none was told, has gone too.
 
-The first try did this in every graph, and failed two fault tests. With `return_stored`, or a write that is fused with its reader, a lost value repeats the write, and only the fence's notes keep that from undoing a later task's change.
-Such a folder may be written again until its graph ends, so that case is still open. Its fence still goes when a follower starts a program, except in a large array graph.
+The first try did this in every graph, and failed two fault tests. With `return_stored`, or a write that is fused with its reader, a lost value repeated the write, and only *notes* in the fence kept that from undoing a later task's change. So those fences stayed.
+
+| To be rid of the notes | Outcome |
+|---|---|
+| Keep them on the scheduler | Not built: a synced round trip for each chunk, and no such write while it is away |
+| Run those writes at most once | Not built: a death would fail graphs that survive one today |
+| **Make the write a task that gives `None`,** which no death repeats | Chosen. Both fault tests pass unchanged, and the notes and the hooks on `subprocess` that lifted fences have gone |
+
+A store with `return_stored` and a reader becomes a write and a read. That also mends remote stores, which had no notes. A repeatable write is lifted out of a fused task, with the work that feeds it.
+One that runs at most once stays fused, and its task lifts the fence straight after it. `to_hdf` had never been counted among a fence's writers, so its followers saw the fence too.
+
+| Seconds, three alternate runs on four cores | Before | After |
+|---|---|---|
+| The mean of 480 MB that is stored and read back | 1.66, 1.29, 1.24 | 1.64, 1.15, 1.40 |
+| Twenty saves of one chunk, which Dask fuses with its last step | 1.12, 1.05, 0.99 | 1.20, 1.10, 1.18 |
+
+A write that is nested by hand beside other work, as in `(f, (np.save, ...), "key")`, may be meant to follow it. So it is not lifted out, and now runs at most once.
 
 **An unusual right program that now fails.** It writes data that differs from run to run, has a follower, and uses the same data again afterwards. If a death loses that data once the follower has begun, the rollback cannot rewrite the file, and the graph fails and names it.
 So does a write whose report was lost in a power cut of the scheduler, if the follower has changed its file. Followers that start programs had this already.
@@ -42,12 +57,12 @@ This is in the guarantees, and is not fixed. An independent tester accepted the 
 - A system that replaces files whole has temporary ones in sight. With no fault, `find -name '*.partial'` in a task beside `da.store` found 21 in 100 looks on Dask distributed 2026.11. Serially it finds none. To avoid that, no unknown code could run beside a write.
 - Nor can the listing be refused. `ls *.nc` and `ls -A` make the same system calls, and the first is ordinary and right in a folder that is being written.
 
-### Before or between writes, and where there are notes: open
+### Before or between writes: open
 
 This is what T88 now means. We argued that it is a limit too. Promise 1 asks that what a graph reads stay as it is, and a system that recomputes lost values lists the folder again after the later write: on Dask distributed, with one worker killed, `ls -A | wc -l` before a write gave 1 for the serial 0.
 
-**The tester rejected that, rightly.** With no fault Dask gives the serial answer. With faults, a system could seal the listing's value, as we do a persisted one. And a fence that stays for its notes is ours alone.
-It is the price of stopping frozen writers and other clusters with nothing but names. To close it, the scheduler must keep the notes and say whether a writer may make its fence again, which gives up turns between clusters meanwhile.
+**The tester rejected that, rightly.** With no fault Dask gives the serial answer. With faults, a system could seal the listing's value, as we do a persisted one.
+It is the price of stopping frozen writers and other clusters with nothing but names. To close it, the scheduler must say whether a writer may make its fence again, which gives up turns between clusters meanwhile.
 
 A task raises if the output that it captures from a program has the fence's name. That refuses a right program that lists everything and filters it in Python.
 

@@ -345,7 +345,6 @@ def test_a_module_that_seeds_numpy_may_fit_a_model_that_is_not_random(rig, tmp_p
         raise
 
 
-@open_bug("T88: its fence has notes, and so stays")
 def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp_path):
     def count_hidden(_):
         from pyarrow import fs

@@ -279,7 +279,7 @@ def test_a_program_that_a_task_runs_lists_no_fence(client, tmp_path):
     expect(listed.compute() == b"0.csv\n", "it is listed")
 
 
-@pytest.mark.parametrize("kind", ["csv", "parquet", "netcdf", "zarr", "layers"])
+@pytest.mark.parametrize("kind", ["csv", "parquet", "netcdf", "zarr", "hdf", "layers"])
 def test_compiled_code_that_follows_the_writes_lists_no_fence(client, tmp_path, kind):
     def count_hidden(_):
         found = arrow.LocalFileSystem().get_file_info(arrow.FileSelector(str(out), recursive=True))
@@ -298,6 +298,7 @@ def test_compiled_code_that_follows_the_writes_lists_no_fence(client, tmp_path, 
             "parquet": lambda: rows.to_parquet(out, compute=False),
             "netcdf": lambda: days(20, 1).to_netcdf(out / "a.nc", compute=False),
             "zarr": lambda: days(20, 1).to_zarr(out / "a", consolidated=False, compute=False),
+            "hdf": lambda: rows.to_hdf(out / "a.h5", "t", compute=False),
         }[kind]()
         hidden = dask.delayed(count_hidden)(write).compute()
     assert hidden == 0
@@ -351,6 +352,31 @@ def test_a_program_sees_no_fence_after_an_unusual_write(client, tmp_path, kind):
             write = days(20, 1).to_netcdf(path, compute=False)
         found = dask.delayed(listed)(write).compute()
     assert str(path) in found and ".tidegraph-" not in found
+
+
+@pytest.mark.parametrize("kind", ["new", "old", "nested", "store", "store and its data", "layers"])
+def test_compiled_code_that_reads_a_writes_result_lists_no_fence(client, tmp_path, kind):
+    def count_hidden(*values):
+        assert np.array_equal(values[0], values[-1])
+        found = arrow.LocalFileSystem().get_file_info(arrow.FileSelector(str(tmp_path)))
+        return np.array([sum(".tidegraph-" in x.path for x in found)])
+
+    if kind in ("new", "old", "nested"):
+        if kind == "old":
+            (tmp_path / "0.csv").touch()
+        (write,) = dd.from_dict({"n": [1]}, 1).to_csv(f"{tmp_path}/*.csv", compute=False)
+        graph = convert_legacy_graph(dict(write.dask))
+        beside = [Task(None, str, tmp_path / "0.csv")] * (kind == "nested")
+        graph["count"] = Task("count", count_hidden, *beside, graph.pop(write.key))
+        assert client.get(graph, "count") == 0
+        assert pd.read_csv(tmp_path / "0.csv").n.tolist() == [1]
+        return
+    parts = 2000 if kind == "layers" else 1
+    drawn = da.ones(parts, chunks=1).sum(keepdims=True).map_blocks(lambda x: np.random.random(1))
+    array = zarr.create_array(tmp_path, shape=1, dtype=float)
+    stored = da.store(drawn, array, compute=False, return_stored=True)
+    read = [stored, drawn] if kind == "store and its data" else [stored]
+    assert da.map_blocks(count_hidden, *read, meta=np.ones(0, int)).compute() == 0 < array[0]
 
 
 def test_a_program_leaves_the_fence_of_writes_that_are_yet_to_come(client, tmp_path):

@@ -104,6 +104,9 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
             answer.client_tasks = files.client_tasks
             scan, roots, (nodes, edges, number) = _ordered(source, wanted)
             calls = find_calls(scan, nodes, _needs_a_look)
+        if (apart := writes.apart_from_readers(source, calls)) is not source:
+            scan, roots, (nodes, edges, number) = _ordered(source := apart, wanted)
+            calls = find_calls(scan, nodes, _needs_a_look)
         safe, files = writes.make_safe(source, calls, scan, nodes, files)
         if safe is not source:
             scan, roots, (nodes, edges, number) = _ordered(safe, wanted)

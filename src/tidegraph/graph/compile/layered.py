@@ -23,7 +23,7 @@ from tidegraph.graph.dask.transposes import inline_transposes
 from tidegraph.graph.edges import Edges, Indexes, reachable
 from tidegraph.graph.order.delaying import delay
 from tidegraph.graph.order.numbering import order_tasks
-from tidegraph.graph.writes import followers
+from tidegraph.graph.writes import followers, zarr_arrays
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.zarr_reads import GETTERS
 
@@ -113,7 +113,7 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
         planned = np.union1d(np.concatenate(loads), scan.find([call.key for call in calls]))
         if (files := writes.duties_if_safe(calls, scan, planned)) is None:
             return None
-        if not files.claims.keeps_notes and _may_be_listed(scan, needed, written):
+        if any(map(zarr_arrays.is_direct, calls)) and _may_be_listed(scan, needed, written):
             return None  # the other way finds ``followers``
     sizes, parties = estimate_sizes(scan, dsk), Parties(merges, exchanges)
     return Layered(source, answer, chains, roots, sizes, files, written, parties)

@@ -62,6 +62,9 @@ class Edits:
         self.put(call.key, self.task_of(call))
         self.mark_once(call.key, call.key, queues)
 
+    def runs_once(self, call: Call) -> bool:
+        return call.key in self._once
+
     def split_off(self, call: Call) -> None:
         """Make a last call a task of its own, so that the work fused ahead of it can repeat."""
         task = self.task_of(call)
@@ -103,6 +106,10 @@ def renamed(role: str, key: Any) -> tuple[Any, ...]:
 def wrapped(wrapper: Any, call: Any) -> Any:
     """``f(...)`` as ``wrapper(f, ...)``."""
     return Task(call.key, wrapper, call.func, *call.args, **call.kwargs)
+
+
+def followed_by(function: Any, call: Any) -> Any:
+    return Task(call.key, function, call)
 
 
 def from_here(call: Any) -> Any:

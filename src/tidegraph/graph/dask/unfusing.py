@@ -3,8 +3,10 @@
 What feeds such a call stays fused wherever it can, so the work on a chunk is still one task.
 """
 
+import itertools
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Mapping
-from typing import Any
+from typing import Any, Final
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef, _execute_subgraph
 
@@ -12,6 +14,7 @@ from tidegraph.graph.dask.editing import fused
 from tidegraph.graph.dask.scan import reads
 
 _Scope = dict[Hashable, Any] | None  # what a fused task's inner keys stand for in the graph
+_COMPUTED: Final = (Task, TaskRef, Alias)
 
 
 class Unfuser:
@@ -26,6 +29,28 @@ class Unfuser:
         self._tasks = tasks = {}
         tasks[key] = Alias(key, self._shared(self._lift(task, None)).key)  # type: ignore[arg-type]
         return tasks
+
+    def split_after(self, key: Hashable, task: Any) -> dict[Hashable, Any]:
+        """The same, but the work that only one wanted call needs is in that call's task."""
+        tasks = self.split(key, task)
+        ends = {k: x for k, x in tasks.items() if k == key or self._is_wanted(x.func)}
+        steps = {k: x for k, x in tasks.items() if k not in ends}
+        behind = {end: inputs_first(steps | {end: x}, [end]) for end, x in ends.items()}
+        uses = Counter(itertools.chain(*behind.values()))
+        for end in ends.keys() - {key}:
+            tasks[end] = Task.fuse(*(tasks[k] for k in behind[end] if uses[k] == 1), key=end)  # type: ignore[arg-type]
+        return tasks
+
+    def keeps_order(self, item: Any) -> bool:
+        """Whether no wanted call is nested beside other work, which it may be meant to follow."""
+        if not self._holds_wanted(item):
+            return True
+        if item.func is _execute_subgraph:
+            return all(map(self.keeps_order, (*item.args[0].values(), *item.args[3:])))
+        parts = [x for x in (*item.args, *item.kwargs.values()) if isinstance(x, _COMPUTED)]
+        if not any(map(self._holds_wanted, parts)):
+            return True
+        return len(parts) == 1 and self.keeps_order(parts[0])
 
     def _holds_wanted(self, item: Any) -> bool:
         if not isinstance(item, Task):

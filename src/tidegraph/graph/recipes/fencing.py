@@ -3,7 +3,7 @@
 import os
 from bisect import bisect_right
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from tidegraph.errors import TargetInDoubt
 from tidegraph.protocol.turns import Caution
@@ -24,7 +24,6 @@ class Fences(NamedTuple):
     has_zarr: bool
     has_remote: bool = False
     has_unknown: bool = False  # a Zarr target that a task computes
-    keeps_notes: bool = False  # since a store to Zarr gives a value that can be lost
     followed: tuple[str, ...] = ()
     following: tuple[Following, ...] = ()  # ascending
     caution: Caution = Caution()
@@ -35,8 +34,7 @@ _fences: Fences | None = None  # the running graph's
 _await_lease: Callable[[], None] | None = None
 _is_late = False
 _running_task: Callable[[], int] = int
-_writer = -1  # the latest task to have put a file in place
-_lifter = -1  # or to have started a program after that
+_left: Final[dict[int, int]] = {}  # by task, in this batch: the writes that it has yet to make
 
 
 def switch(
@@ -46,8 +44,8 @@ def switch(
     running_task: Callable[[], int],
 ) -> None:
     """An executor is about to run tasks of the graph with these fences."""
-    global _fences, _await_lease, _is_late, _running_task, _writer, _lifter
-    _writer = _lifter = -1
+    global _fences, _await_lease, _is_late, _running_task
+    _left.clear()
     _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
 
 
@@ -70,24 +68,18 @@ def await_lease() -> None:
         _await_lease()
 
 
-def note_written() -> None:
-    global _writer
-    _writer = running_task()
+def note_written(writes: int) -> None:
+    """The running task, which has more to do, has made one of this many."""
+    _left[running_task()] = _left.get(running_task(), writes) - 1
 
 
-def take_served() -> list[str]:
-    """The fences whose writes are all behind the running task, which is to remove them."""
-    global _lifter
-    _lifter = _writer
-    return _followed()
-
-
-def _followed() -> list[str]:
+def served() -> list[str]:
+    """The fences whose writes are all behind the running task."""
     task, fences = running_task(), current()
     place = bisect_right(fences.following, task, key=lambda x: x.tasks[0])
     if not place or task >= (own := fences.following[place - 1]).tasks[1]:
         return []
-    spans = own.fused if task == _lifter else own.fences
+    spans = own.fused if _left.get(task) == 0 else own.fences
     return [fence for span in spans for fence in fences.followed[slice(*span)]]
 
 
@@ -109,5 +101,5 @@ def fence_over(path: str) -> str | None:
         if (path := parent) in _fences.by_folder:
             fence = _fences.by_folder[path]
             is_gone = _fences.following and not os.path.isdir(fence)
-            return None if is_gone and fence in _followed() else fence
+            return None if is_gone and fence in served() else fence
     return None

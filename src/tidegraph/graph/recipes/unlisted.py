@@ -5,8 +5,7 @@ One that seems empty can be removed.
 
 Nothing can be hidden from another program, or from compiled code. So a task first takes away the
 fences whose writes all come before it. A write that is repeated after that may change nothing.
-Those that hold notes for repeats are kept until it starts a program. If a fence must stay, and a
-program's output names it, the task raises.
+If a fence must stay, and a program's output names it, the task raises.
 """
 
 import contextlib
@@ -52,13 +51,7 @@ def install() -> None:
     for original, wrapper in ((listdir, names), (scandir, entries), (rmdir, remove)):
         for module in (os, sys.modules[os.name]):  # a pickle names the second
             setattr(module, original.__name__, wrapper)
-    starters = {
-        "subprocess": ["Popen.__init__"],
-        "os": ["system", "posix_spawn", "posix_spawnp", "fwalk"],
-    }
-    hooks: dict[str, Any] = {name: dict.fromkeys(own, lifting) for name, own in starters.items()}
-    hooks["subprocess"]["Popen.communicate"] = _listen
-    Hooks(hooks).activate(True)
+    Hooks({"subprocess": {"Popen.communicate": _listen}}).activate(True)
 
 
 def _listen(original: Any, *args: Any, **named: Any) -> Any:
@@ -74,11 +67,17 @@ def _listen(original: Any, *args: Any, **named: Any) -> Any:
 
 
 def lifting(original: Any, *args: Any, **named: Any) -> Any:
-    for fence in fencing.take_served():
+    for fence in fencing.served():
         with contextlib.suppress(OSError):  # another follower may be at it too
             os.rename(fence, f"{fence}-discarded")
         shutil.rmtree(f"{fence}-discarded", ignore_errors=True)
     return original(*args, **named)
+
+
+def after_write(writes: int, result: Any) -> Any:
+    """For a task that makes this many, and goes on to use their results."""
+    fencing.note_written(writes)
+    return lifting(lambda: result)
 
 
 def _fence_in(folder: Any) -> str | None:

@@ -1,9 +1,13 @@
 """Rewrite the tasks of Dask's writers, so that many processes and their faults do no harm."""
 
+import functools
+import itertools
+
 from tidegraph.graph.dask.adapter import Source
-from tidegraph.graph.dask.calls import Call, Name
+from tidegraph.graph.dask.calls import Call, Name, name_of
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Indexes
+from tidegraph.graph.recipes import unlisted
 from tidegraph.graph.writes import file_calls, writers
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.writers import STORE
@@ -36,6 +40,24 @@ def duties_if_safe(calls: list[Call], scan: Scan, nodes: Indexes) -> FileWrites 
     return duties if edits.is_empty() else None
 
 
+def apart_from_readers(source: Source, calls: list[Call]) -> Source:
+    """The same graph, unless a write that could be repeated is fused with its result's reader.
+
+    Such a task is redone whenever its value is lost, and so would have to run at most once.
+    """
+    if all(call.is_last or not is_writer(call.name) for call in calls):
+        return source
+    from tidegraph.graph.dask.unfusing import Unfuser
+    from tidegraph.graph.writes import files, zarr_arrays
+
+    chosen = files.of_new_files([call for call in calls if call.name in writers.FILES])
+    chosen += [call for call in calls if call.name == STORE and zarr_arrays.is_direct(call)]
+    unfuser = Unfuser(lambda function: is_writer(name_of(function)))
+    tasks = {call.key: call.task for call in chosen if not call.is_last}
+    parts = {key: unfuser.split(key, x) for key, x in tasks.items() if unfuser.keeps_order(x)}
+    return source.replacing(parts) if parts else source
+
+
 def make_safe(
     source: Source, calls: list[Call], scan: Scan, nodes: Indexes, duties: FileWrites | None
 ) -> tuple[Source, FileWrites | None]:
@@ -50,9 +72,14 @@ def make_safe(
     from tidegraph.graph.writes import files, tables, zarr_arrays
 
     edits, planned = editing.Edits(calls, scan, nodes), duties or FileWrites()
+    fused = [call for call in calls if not call.is_last and is_writer(call.name)]
+    for _, (first, *others) in itertools.groupby(fused, lambda call: call.key):
+        then = functools.partial(unlisted.after_write, 1 + len(others))
+        edits.change_calls(first, is_writer, functools.partial(editing.followed_by, then))
     files.plan_files([call for call in calls if call.name in writers.FILES], edits, planned)
     to_tables = [call for call in calls if call.name in writers.TABLES]
-    tables.plan_tables(to_tables, edits, planned.claims)
+    tables.plan_tables(to_tables, edits, planned)
     stores = [call for call in calls if call.name == STORE]
     zarr_arrays.plan_stores(stores, scan, nodes, edits, planned)
+    zarr_arrays.read_back_apart(stores, scan, edits)
     return edits.applied_to(source), planned if planned.claims else duties

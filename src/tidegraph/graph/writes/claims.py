@@ -61,7 +61,7 @@ class Claims:
     def __init__(self) -> None:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
-        self.has_unknown = self.keeps_notes = self.lifts_early = False  # as in ``Fences``
+        self.has_unknown = self.lifts_early = False  # as in ``Fences``
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
         self.is_sent = False  # or is about to be
         self.scheduler: Scheduler | None = None  # once it has been asked
@@ -183,7 +183,7 @@ class Claims:
 
     def for_executors(self) -> Fences:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
-        kinds = self.has_zarr, self.has_unfenced, self.has_unknown, self.keeps_notes
+        kinds = self.has_zarr, self.has_unfenced, self.has_unknown
         return Fences(by_folder, *kinds, *self.followed, self.caution, self.lifts_early)
 
     def take(self, scheduler: Scheduler | None, *, is_away: bool = False) -> None:

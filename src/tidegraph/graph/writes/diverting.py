@@ -20,7 +20,7 @@ from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile
 
 from tidegraph.graph.dask.calls import class_names
-from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late, note_written
+from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
 from tidegraph.graph.writes import durability, fences, in_place, staging, uploads
 
 _BLOCK: Final = 1 << 20
@@ -40,7 +40,6 @@ class Route(NamedTuple):
     returns: bool = True  # what the writer does, and not ``None``
     runs_once: bool = False
     held_open: frozenset[str] = frozenset()  # real paths, by the client
-    is_redone: bool = False  # whenever its value is lost, even if others have used its file
 
     def target_of(self, path: str) -> str:
         if path in self.real:
@@ -72,7 +71,7 @@ def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
             is_new = False
         if is_new or (mode == "wb" and fences.has_ended(target)):
             replacement = stack.enter_context(contextlib.closing(fences.Replacement(target)))
-            steps.append(functools.partial(_replace, replacement, target, route.is_redone))
+            steps.append(functools.partial(_replace, replacement, target))
             return _open_for(replacement.file, target)
         fences.require_turn(target)
         steps.append(functools.partial(durability.sync_in_place, target))
@@ -93,7 +92,6 @@ def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
         result = _call_diverted(open_local, open_remote, function, args, named)
         for step in steps:
             step()
-        note_written()
         return result if route.returns else None
 
 
@@ -152,12 +150,9 @@ def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
         staging.discard(folder)
 
 
-def _replace(replacement: fences.Replacement, target: str, is_redone: bool) -> None:
+def _replace(replacement: fences.Replacement, target: str) -> None:
     staging.copy_access(target, replacement.file)
-    if is_redone:
-        fences.change_once(replacement, target)
-    else:
-        replacement.commit()
+    replacement.commit()
 
 
 def _new_piece(folder: str, target: str, mode: str, pieces: list[Piece]) -> IO[bytes]:

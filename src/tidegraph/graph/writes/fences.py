@@ -7,16 +7,14 @@ fence has gone no run can, wherever it was frozen. This module is the executor's
 
 import contextlib
 import filecmp
-import hashlib
-import json
 import os
 import tempfile
 from typing import Final
 
 import xxhash
 
-from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late, running_task
-from tidegraph.graph.writes import cleanup, durability, staging
+from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
+from tidegraph.graph.writes import durability, staging
 
 _ENDED: Final = (
     "was not written, because its graph has ended, or something else has since taken over or "
@@ -128,32 +126,6 @@ class Replacement:
     def _require(self, is_done: bool) -> None:
         if not is_done:
             raise refusal(self._target)
-
-
-def change_once(replacement: Replacement, target: str, *, removes: bool = False) -> None:
-    """For a task that is redone if its value is lost, when others may have changed its file.
-
-    It leaves a note in the fence. A repeat that would make the same change makes none.
-    """
-    change = replacement.remove if removes else replacement.commit
-    if (fence := fence_over(target)) is None or has_ended(target):
-        change()
-        return
-    note = os.path.join(fence, f"{running_task()}-{xxhash.xxh3_128_hexdigest(os.fsencode(target))}")
-    digest = ""
-    if not removes:
-        with open(replacement.file, "rb") as data:
-            digest = hashlib.file_digest(data, "sha256").hexdigest()
-    with contextlib.suppress(FileNotFoundError), open(note) as file:
-        earlier, signature = json.load(file)
-        if earlier == digest:
-            return
-        if signature != cleanup.signature(target):
-            raise OSError(f"{target} must be written again, but another task has since changed it")
-    change()
-    with contextlib.closing(Replacement(note, fence)) as noting:
-        noting.write(json.dumps([digest, cleanup.signature(target)]).encode())
-        noting.commit()
 
 
 def _folder_for(target: str, home: str) -> str:

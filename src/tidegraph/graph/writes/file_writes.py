@@ -36,7 +36,6 @@ class FileWrites:
         self.handles: list[tuple[Any, str]] = []  # the caller's own, each with its file
         self.folders: list[str] = []  # staging folders that last as long as the graph
         self.claims = Claims()
-        self.has_notes = False  # in its fences: see ``fences.change_once``
         self.targets: dict[str, list[Any]] = {}  # by path
         self._ender: dict[str, bool] = {}  # whether a job is to end it. The first to say decides
         self._must_end = False
@@ -53,8 +52,7 @@ class FileWrites:
     def can_go_on(self) -> bool:
         """Whether what a failed graph has written stays as it is, so that a retry can add to it."""
         is_undone = self.withdrawn or self.in_place or self.folders or self.client_tasks
-        is_noted = self.has_notes or self.claims.keeps_notes or self.claims.has_unknown
-        return not (is_undone or is_noted)
+        return not (is_undone or self.claims.has_unknown)
 
     def find_followers(
         self, task_of: Callable[[Hashable], int], edges: Edges, scan: Scan, nodes: Indexes
@@ -74,8 +72,7 @@ class FileWrites:
         by_fence = {x: sorted(tasks) for x, tasks in writers.items() if tasks and x not in own}
         if following := followers.find(list(by_fence.values()), edges):
             self.claims.followed = tuple(by_fence), following
-            later = [nodes[slice(*own.tasks)] for own in following if own.fences]
-            if later and not (self.has_notes or self.claims.keeps_notes):
+            if later := [nodes[slice(*own.tasks)] for own in following if own.fences]:
                 self.claims.lifts_early = followers.may_list(scan, np.concatenate(later))
 
     def take_turn(self, scheduler: Scheduler) -> bool:

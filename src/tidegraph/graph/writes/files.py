@@ -17,8 +17,8 @@ import copy
 import functools
 import os
 import posixpath
-from collections import defaultdict
-from collections.abc import Hashable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable
 from typing import Any, Final, NamedTuple
 
 from tidegraph.errors import GraphError
@@ -58,7 +58,7 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
     by_file: dict[Hashable, list[_Write]] = defaultdict(list)
     by_task: dict[Hashable, list[_Write]] = defaultdict(list)
     for call in calls:
-        for write in _read(call, names):
+        for write in _read(call, names.settle):
             by_task[call.key].append(write)
             _claim(write, duties)
             if call.name != writers.PARQUET_SUMMARY:  # made from the graph's values, so the same
@@ -77,7 +77,6 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
     listings.close()
     duties.premises.append(functools.partial(_are_still_repeatable, repeated))
 
-    duties.has_notes |= any(map(_is_redone, repeated))
     replaced = {write.call.key for write in staged}
     once = {write.call.key for write in in_turn}
     held = staging.held_open({write.path for write in (*staged, *in_turn) if write.named})
@@ -95,6 +94,14 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
         folder = os.path.join(os.path.dirname(group[0].path), f"{duties.claims.name}-{number}")
         duties.folders.append(folder)
         _stage(group, folder, held, edits)
+
+
+def of_new_files(calls: list[Call]) -> list[Call]:
+    """Those that each make a local file by themselves."""
+    found = [write for call in calls for write in _read(call, lambda own: str(hash(own.key)))]
+    counts = Counter(write.path for write in found)
+    alone = [write for write in found if write.named and counts[write.path] == 1]
+    return [write.call for write in alone if write.mode == "w" and not os.path.exists(write.path)]
 
 
 class _ParquetNames:
@@ -133,7 +140,7 @@ class _ParquetNames:
         return self._firsts[names]
 
 
-def _read(call: Call, names: _ParquetNames) -> list[_Write]:
+def _read(call: Call, name_in_data_set: Callable[[Call], str]) -> list[_Write]:
     """Nothing for a call that is not from Dask's writers."""
     given = call.arguments
     if parameter := writers.OPEN_FILES.get(call.name):
@@ -144,7 +151,7 @@ def _read(call: Call, names: _ParquetNames) -> list[_Write]:
         mode = file.mode.strip("tb")
         write = _Write(call, file.fs, file.path, mode, result, is_joinable=is_joinable)
     elif call.name == writers.PARQUET:
-        own, name = call.function, names.settle(call)
+        own, name = call.function, name_in_data_set(call)
         result = Computed() if own.write_metadata_file else []
         write = _Write(call, own.fs, f"{own.path}/{name}", "w", result, bool(own.partition_on))
     elif call.name == writers.ORC:
@@ -226,11 +233,11 @@ class _Listings:
 
 
 def _is_repeatable(write: _Write, listings: _Listings) -> bool:
-    if write.mode != "w" or write.is_scattered:
+    if write.mode != "w" or write.is_scattered or _is_redone(write):
         return False
     if write.file_system is None:
         return not os.path.exists(write.path)
-    return not _is_redone(write) and not listings.may_have(write.file_system, write.path)
+    return not listings.may_have(write.file_system, write.path)
 
 
 def _are_still_repeatable(writes: list[_Write]) -> bool:
@@ -255,11 +262,9 @@ def _route(writes: list[_Write], held: set[str]) -> diverting.Route:
 def _write_now(
     call: Call, writes: list[_Write], runs_once: bool, held: set[str], edits: Edits
 ) -> None:
-    is_redone = not runs_once and any(map(_is_redone, writes))
     # A task that returns ``None`` is not redone for a death. So another one gives the file's name.
     is_split = call.is_last and not runs_once and any(isinstance(w.result, str) for w in writes)
-    route = _route(writes, held)
-    route = route._replace(returns=not is_split, runs_once=runs_once, is_redone=is_redone)
+    route = _route(writes, held)._replace(returns=not is_split, runs_once=runs_once)
     now = functools.partial(wrapped, functools.partial(diverting.write_now, route))
     if is_split:
         task = with_last_call(edits.task_of(call), renamed("write", call.key), now)

@@ -15,12 +15,13 @@ from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.recipes.fencing import Following, Span
 
-# What the writers themselves end with. These list nothing, so the fence may as well stay.
+# What the writers themselves end with, and slices. These list nothing, so the fence may stay.
 _ENDINGS: Final = frozenset(
     {
         ("tidegraph.graph.dask.editing", "after"),
         ("tidegraph.graph.writes.zarr_appends", "finish"),
         ("dask._expr", "ProhibitReuse._identity"),
+        ("dask.array.chunk", "getitem"),
         ("dask.array.core", "finalize"),
         ("dask.dataframe.dask_expr.io.parquet", "ToParquetBarrier._layer.<locals>.<lambda>"),
         ("dask.dataframe.io.orc.core", "to_orc.<locals>.<lambda>"),

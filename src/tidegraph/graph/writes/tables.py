@@ -16,7 +16,7 @@ from tidegraph.graph.dask.calls import Call, name_of
 from tidegraph.graph.dask.editing import Edits, wrapped
 from tidegraph.graph.recipes.fencing import current, refuse_if_silent
 from tidegraph.graph.writes import addresses, durability, fences, locks, writers
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.turns import Risk
 
 _COMMITS_ITSELF: Final = re.compile(r"\s*(DROP|CREATE) (TABLE|INDEX)")  # in Python's SQLite
@@ -25,7 +25,8 @@ _HOLDS_DROPS: Final = ("sqlite", "postgres", "mssql", "duckdb")  # until their t
 _KEEPS_LOCKS: Final = {"ext3", "ext4", "xfs", "btrfs", "zfs", "tmpfs", "overlay"}
 
 
-def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
+def plan_tables(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
+    claims = duties.claims
     named: dict[Hashable, list[str]] = defaultdict(list)  # by task
     keeps_locks = functools.cache(_keeps_locks)
     for call in calls:
@@ -41,6 +42,7 @@ def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
         paths = list(map(os.path.realpath, named[call.key]))
         for path in paths:
             claims.add(*os.path.split(path))
+            duties.writers[os.path.dirname(path)].append(call.key)
             claims.add_unfenced(path)  # a fence keeps a write from beginning, but cannot stop it
         cwd = None if all(map(os.path.isabs, named[call.key])) else os.getcwd()
         guarded = functools.partial(wrapped, functools.partial(_write, paths, cwd))

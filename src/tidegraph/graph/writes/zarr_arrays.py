@@ -16,7 +16,7 @@ from collections.abc import Hashable
 from typing import Any, Final
 
 from tidegraph.graph.dask.calls import Call, Computed, class_names
-from tidegraph.graph.dask.editing import Edits, from_here, renamed, with_last_call
+from tidegraph.graph.dask.editing import Edits, after, from_here, renamed, with_last_call
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.task_spec import Task, TaskRef
 from tidegraph.graph.edges import Indexes
@@ -127,7 +127,6 @@ def plan_stores(
         return
     arrays = {identity: _Array(own) for identity, own in direct.items()}
 
-    claims.keeps_notes |= any(store.arguments.get("return_stored") is True for store in stores)
     read = _also_read(arrays, zarr_reads.arrays_read(scan, nodes), identities)
     in_turn = {identity for identity, array in arrays.items() if not array.is_planned}
     in_turn |= _possible_aliases(arrays)
@@ -144,8 +143,9 @@ def plan_stores(
         for number, store in enumerate(array.stores):
             if number not in joined:
                 _anchor(store, edits)
+                is_fused = not store.is_last and is_direct(store)
                 # If the array is read too, a second run might start from the first one's output.
-                if identity in in_turn or identity in read:
+                if identity in in_turn or identity in read or is_fused:
                     edits.split_off(store)
                     edits.run_once(store, *[_QUEUE] * (identity in in_turn))
     for store in hidden:
@@ -168,6 +168,30 @@ def plan_stores(
         store = unwrapped(handle.store)
         if caches.is_cached(file_system := getattr(store, "fs", None)):
             duties.remote.append((file_system, f"{store.path}/{handle.path}".rstrip("/")))
+
+
+def is_direct(store: Call) -> bool:
+    """Whether it writes a Zarr array for all to see. Icechunk keeps the change in the handle."""
+    target: Any = store.arguments.get("out")
+    return is_zarr(target) and "IcechunkStore" not in class_names(unwrapped(target.store))
+
+
+def read_back_apart(stores: list[Call], scan: Scan, edits: Edits) -> None:
+    """Or the loss of a store's value would repeat it, over what its readers have since changed."""
+    stores = [x for x in stores if x.arguments.get("return_stored") is True and is_direct(x)]
+    readers = scan.edges.fan_out()[scan.find([store.key for store in stores])] if stores else ()
+    for store in itertools.compress(stores, readers):
+        if edits.runs_once(store) or (task := edits.task_of(store)).func is zarr_cells.stored:
+            continue
+        write = edits.put(store.key, with_last_call(task, renamed("write", store.key), _unreturned))
+        # Given that ``None`` for a chunk, Dask's function only reads.
+        given = {"x": write, "lock": False, "out": anchored(store.arguments["out"])}
+        edits.put(store.key, Task(store.key, store.function, **store.arguments | given))
+
+
+def _unreturned(call: Any) -> Any:
+    named = {name: name != "return_stored" and part for name, part in call.kwargs.items()}
+    return Task(call.key, after, None, Task(None, call.func, *call.args, **named))
 
 
 def claim_cached(target: Any, claims: Claims) -> None:

@@ -107,11 +107,8 @@ def _change(path: str, value: Any = None) -> None:
         if not is_late():
             os.makedirs(os.path.dirname(path), exist_ok=True)
     with contextlib.closing(fences.Replacement(path)) as replacement:
-        if value is not None:
-            replacement.write(value.as_buffer_like())
-        if current().keeps_notes:
-            fences.change_once(replacement, path, removes=value is None)
-        elif value is None:
+        if value is None:
             replacement.remove()
         else:
+            replacement.write(value.as_buffer_like())
             replacement.commit()
