@@ -1,6 +1,7 @@
 """Once its graph's fence has gone, a run changes no file, however far it had got."""
 
 import contextlib
+import itertools
 import os
 from pathlib import Path
 
@@ -34,3 +35,30 @@ def test_every_change_at_every_moment(tmp_path, monkeypatch, ends, new, old):
     content = target.read_bytes() if target.exists() else None
     assert content == (new if ends == "never" else old)
     assert is_done == (content == new) or (ends == "midway" and not is_done)
+
+
+@pytest.mark.parametrize("happens", ["the graph ends", "another run writes"])
+@pytest.mark.parametrize("step", range(3))
+def test_missing_folders_are_fenced_too(tmp_path, monkeypatch, happens, step):
+    def write(name):
+        with contextlib.closing(Replacement(f"{tmp_path}/c/5/{name}")) as change:
+            change.write(b"new")
+            change.commit()
+
+    def mkdir(*args, original=os.mkdir):
+        if next(steps) == step:
+            staging.discard(fence) if happens == "the graph ends" else write("1")
+            then.append(set(tmp_path.rglob("*")))
+        original(*args)
+
+    os.mkdir(fence := str(tmp_path / ".tidegraph-0"))
+    steps, then = itertools.count(), []
+    monkeypatch.setattr(fencing, "_fences", fencing.Fences({str(tmp_path): fence}, True))
+    monkeypatch.setattr(os, "mkdir", mkdir)
+    if happens == "the graph ends":
+        with pytest.raises(OSError, match="has ended"):
+            write("0")
+        assert [set(tmp_path.rglob("*"))] == then
+    else:
+        write("0")
+        assert sorted(os.listdir(tmp_path / "c/5")) == ["0", "1"] and not os.listdir(fence)

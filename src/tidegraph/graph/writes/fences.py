@@ -6,8 +6,10 @@ fence has gone no run can, wherever it was frozen. This module is the executor's
 """
 
 import contextlib
+import errno
 import filecmp
 import os
+import shutil
 import tempfile
 from typing import Final
 
@@ -65,6 +67,7 @@ class Replacement:
             self._folder = tempfile.mkdtemp()
         self.file = staging.temporary(self._folder)
         self._is_synced = self._is_in_place = False
+        self._holder: str | None = None  # the outermost of the folders that were made for it
 
     def write(self, data: bytes | memoryview) -> None:
         """Fill ``file``, without having to open it again."""
@@ -85,10 +88,7 @@ class Replacement:
             await_lease()  # a run that replaces this one from now on will find its folder
             os.replace(self.file, self._target)
         except FileNotFoundError:
-            self._require(os.path.exists(self.file))
-            os.makedirs(os.path.dirname(self._target), exist_ok=True)
-            await_lease()
-            os.replace(self.file, self._target)
+            self._commit_with_folders()
         self._is_in_place = True
         durability.sync_name(self._target, self._fence)
 
@@ -103,11 +103,28 @@ class Replacement:
 
     def close(self) -> None:
         """A later run may have the folder by now, so remove only what is this run's."""
+        if self._holder:
+            shutil.rmtree(self._holder, ignore_errors=True)
         if not self._is_in_place:
             with contextlib.suppress(FileNotFoundError):
                 os.unlink(self.file)
         with contextlib.suppress(OSError):
             os.rmdir(self._folder)
+
+    def _commit_with_folders(self) -> None:
+        """Missing folders come out of the fence too, so that a late run cannot make them."""
+        source, target = self.file, self._target
+        try:
+            while not os.path.lexists(folder := os.path.dirname(target)):
+                os.mkdir(holder := staging.temporary(self._folder))
+                self._holder = holder
+                os.rename(source, os.path.join(holder, os.path.basename(target)))
+                source, target = holder, folder
+            while not _moved(source, target):
+                (name,) = os.listdir(source)
+                source, target = os.path.join(source, name), os.path.join(target, name)
+        except FileNotFoundError:
+            raise refusal(self._target) from None
 
     def _take_folder(self) -> bool:
         stray = _folder_for(self._target, os.path.dirname(self._target))
@@ -126,6 +143,18 @@ class Replacement:
     def _require(self, is_done: bool) -> None:
         if not is_done:
             raise refusal(self._target)
+
+
+def _moved(source: str, target: str) -> bool:
+    """False if another run has made that folder meanwhile."""
+    await_lease()
+    try:
+        os.replace(source, target)
+    except OSError as error:
+        if error.errno not in (errno.EEXIST, errno.ENOTEMPTY):
+            raise
+        return False
+    return True
 
 
 def _folder_for(target: str, home: str) -> str:
