@@ -64,6 +64,23 @@ def test_a_job_and_a_future_go_on_after_a_death_and_a_restart(rig):
     assert (job.result(PATIENCE), future.result(PATIENCE)) == (19.5, 40_000)
 
 
+def test_a_task_is_recreated_though_the_rechunk_that_it_read_is_lost(rig):
+    def fit(block):
+        if block.max() == 1_599_999:
+            raise OSError("bad file", block.sum(axis=1).tolist())
+        return block
+
+    rig.start(1)
+    x = da.arange(1_600_000.0, chunks=40_000).reshape(1600, 1000).rechunk((1600, 25))
+    job = failed(rig.client.submit(x.map_blocks(fit, meta=x._meta).sum()))
+    rig.workers[0].kill()
+    eventually(lambda: not rig.client.nthreads(), PATIENCE)
+    with pytest.raises(OSError, match="bad file") as caught:
+        rig.client.recreate_error_locally(job)
+    expected = np.arange(1_600_000.0).reshape(1600, 1000)[:, -25:].sum(axis=1)
+    assert caught.value.args[1] == expected.tolist()
+
+
 def test_what_is_kept_is_insured_against_a_death(rig):
     rig.start(2)
     job = failed(rig.client.submit(chunks(rig.folder, 40, seconds=0.05).sum(), keep_going=True))

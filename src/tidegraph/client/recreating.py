@@ -6,6 +6,8 @@ Inputs that the cluster never stored, or has lost, are made here from their own.
 import contextlib
 import functools
 import marshal
+from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any, Final, NoReturn
 
 from tidegraph.client import retrying
@@ -85,29 +87,46 @@ def _refuse(*_: Any, **__: Any) -> NoReturn:
     raise GraphError("the task got as far as its write, which is not made from here")
 
 
+@dataclass
+class _Splits:
+    """Of an exchange that has lost some. They would not all fit here, so each is made in turn."""
+
+    bench: "_Bench"
+    views: list[InputView]
+
+    def __iter__(self) -> Iterator[Any]:
+        merge = self.bench._task
+        yield from (self.bench.run(view.graph, view.task) for view in self.views)
+        self.bench._task = merge
+
+
 class _Bench:
     def __init__(self, connection: Connection, origin: int) -> None:
         self._connection, self._origin = connection, origin
         self._interpreters: dict[tuple[int, int], Interpreter] = {}  # by graph, and if it writes
-        self._task = 0
+        self._task = self._remade = 0
 
     def run(self, graph: int, task: int) -> Any:
         wanted, recipes = [(graph, task)], dict[tuple[int, int], Recipe]()
         blobs: dict[tuple[int, ...], Any] = {}  # by task; and bundles by barrier and merge
         for name in wanted:  # which grows
             recipe = recipes[name] = self._ask(*name)
-            banned = AT_MOST_ONCE | BARRIER | WRITES * (name != wanted[0])
-            if recipe.flags & banned or len(wanted) > _MOST_REMADE:
+            splits = len(recipe.inputs) if recipe.flags & BARRIER else 0
+            banned, self._remade = AT_MOST_ONCE | WRITES * bool(self._remade), self._remade + 1
+            if recipe.flags & banned or self._remade + splits > _MOST_REMADE:
                 raise GraphLost(f"the task cannot be run here: {_GONE}")
-            for view in recipe.inputs:
+            for view in () if splits else recipe.inputs:
                 place = view.graph, view.task
-                if view.bundles:
-                    blobs[*place, name[1]] = self._fetch(view)
+                if view.bundles and (bundles := self._fetch(view)):
+                    blobs[*place, name[1]] = bundles
                 elif place not in blobs and place not in wanted:
-                    blobs[place] = self._fetch(view)
+                    blobs[place] = None if view.bundles else self._fetch(view)
                     wanted += [place] * (blobs[place] is None)
         for name in sorted(wanted[1:]):  # inputs are numbered below their readers
-            blobs[name] = bytes(encode(self._call(name, recipes[name], blobs)))
+            if recipes[name].flags & BARRIER:
+                blobs[name] = _Splits(self, recipes[name].inputs)
+            else:
+                blobs[name] = bytes(encode(self._call(name, recipes[name], blobs)))
         return self._call(wanted[0], recipes[wanted[0]], blobs)
 
     def _call(
@@ -123,12 +142,13 @@ class _Bench:
                 functools.partial(self._pull, graph),
             )
             self._interpreters[graph, writes] = kind(preamble, pull, lambda: self._task)
-        inputs = [
-            Bundles(blobs[graph, view.task, self._task])
-            if view.bundles
-            else decode(bytearray(blobs[view.graph, view.task]))
-            for view in recipe.inputs
-        ]
+        inputs: list[Any] = []
+        for view in recipe.inputs:
+            if bundles := blobs.get((view.graph, view.task, self._task)):
+                inputs.append(Bundles(bundles))
+            else:
+                held = blobs[view.graph, view.task]
+                inputs.append(held if isinstance(held, _Splits) else decode(bytearray(held)))
         return self._interpreters[graph, writes].run(recipe.recipe, inputs)
 
     def _ask(self, graph: int, task: int) -> Recipe:
@@ -156,7 +176,7 @@ class _Bench:
                 bundles = [await relay(x, [FIRST_BUNDLE], bundle=own) for x, own in view.bundles]
                 return [got[FIRST_BUNDLE] for got in bundles] or have.get(view.assignment)
             except (TransferError, KeyError):
-                raise GraphLost(f"the task cannot be run here: {_GONE}") from None
+                return None
 
         if view.is_none:
             return bytes(encode(None))

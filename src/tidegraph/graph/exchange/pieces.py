@@ -10,7 +10,7 @@ Tidegraph's compiler recognises ``barrier`` and ``take``. On a cluster the barri
 each merge's worker fetches only that merge's bytes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -24,7 +24,7 @@ def barrier(splits: Sequence[Pieces]) -> tuple[Pieces, ...]:
     return tuple(splits)
 
 
-def take(splits: Sequence[Pieces] | Bundles, part: int) -> Gathered:
+def take(splits: Bundles | Iterable[Pieces], part: int) -> Gathered:
     """Every piece that is meant for output ``part``."""
     if isinstance(splits, Bundles):
         return splits.take(part)
@@ -33,7 +33,7 @@ def take(splits: Sequence[Pieces] | Bundles, part: int) -> Gathered:
         k = split.parts.searchsorted(part)
         if k < len(split.parts) and split.parts[k] == part:
             senders.append(place)
-            found.append(split.data[split.bounds[k] : split.bounds[k + 1]])
+            found.append(split.data[split.bounds[k] : split.bounds[k + 1]].copy())  # to let it go
     sizes = np.array([len(piece) for piece in found], np.int64)
     ends = np.cumsum(sizes)
     data = np.concatenate(found) if found else np.empty(0, np.uint8)
