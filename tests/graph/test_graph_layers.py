@@ -16,6 +16,7 @@ from tests.fuzz.observing import first_difference, observe
 from tests.graph.serial_runner import Run
 from tidegraph import Client, GraphError, LocalCluster, at_most_once
 from tidegraph.client import building
+from tidegraph.graph import once
 from tidegraph.graph.compile import layered, recipe_writer
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask import releases
@@ -285,6 +286,23 @@ def test_a_marked_function_slows_only_the_graphs_that_hold_it(request, any_size,
     assert by_layers(graph := compiled((x + 1)[::-1].sum(0))) and not graph.at_most_once
     for chunk, last in (total, np.sum), (np.sum, total):
         assert compiled(da.reduction(x, chunk, last, dtype=float)).at_most_once
+
+
+@pytest.mark.parametrize("way", ["function", "with entries", "annotation", "delayed"])
+def test_marked_tasks_are_protected_in_a_graph_of_layers(tabulated, monkeypatch, way):
+    x = loaded(1)[::-1]
+    if way == "annotation":
+        with dask.annotate(at_most_once=True):
+            y = x.map_blocks(np.negative)
+    elif way == "delayed":
+        y = x.map_blocks(np.add, dask.delayed(at_most_once(abs))(-2), dtype=float)
+    else:
+        y = x.map_blocks(at_most_once(np.negative if way == "function" else tagged), meta=x._meta)
+    expected = (total := y[::-1].sum(0)).compute(scheduler="sync")
+    assert by_layers(graph := compiled(total))
+    assert len(graph.at_most_once) == (1 if way == "delayed" else 144)
+    monkeypatch.setattr(once, "_forbidden", True)
+    assert (Run(graph).answer[0] == expected).all()
 
 
 @pytest.mark.parametrize(

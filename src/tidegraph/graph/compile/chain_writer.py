@@ -39,11 +39,11 @@ _MARSHALLED_HOLE: Final = marshal.dumps(_HOLE + bytes(2), MARSHAL)[:-2]
 class ChainWriter(RecipeWriter):
     _scan: LayeredScan
 
-    def __init__(self, chains: Chains, private: Mask) -> None:
-        super().__init__(chains.scan, set(), private)
+    def __init__(self, chains: Chains, protected: set[int], private: Mask) -> None:
+        super().__init__(chains.scan, protected, private)
         self._chains = chains
-        self._repeating = np.zeros(len(private), bool)
-        self._repeating[list(chains.scan.repeats)] = True
+        self._is_wrapped = np.zeros(len(private), bool)
+        self._is_wrapped[list(self._unusual)] = True
         self._runs: dict[int, list[int]] = {}  # of slices in this batch, by their last steps
         self._met: set[int] = set()  # grids, by number
         self._templates: dict[int, list[bytes]] = {}  # their recipes, split at their entries
@@ -109,9 +109,8 @@ class ChainWriter(RecipeWriter):
         for places in alike(is_cell.nonzero()[0], numbers[is_cell]):
             if (found := self._write_cells(numbers.item(places[0]), parts[places])) is not None:
                 written[places] = found
-        if scan.repeats:
-            for at in (self._repeating[parts] & written.astype(bool)).nonzero()[0].tolist():
-                written[at] = self.wrapped(parts.item(at), written[at])
+        for at in (self._is_wrapped[parts] & written.astype(bool)).nonzero()[0].tolist():
+            written[at] = self.wrapped(parts.item(at), written[at])
         rest, done, count = (~written.astype(bool)).nonzero()[0], 0, len(bounds) - 1
         while done < len(rest):
             more = super().write(parts[rest[done:]])

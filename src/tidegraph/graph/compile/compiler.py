@@ -321,12 +321,13 @@ class CompiledGraph:
             for exchange in self.exchanges:  # every merge sees a split
                 private[nodes[self._edges.of(exchange.barrier)]] = False
         chains, self._chains = self._chains, None
+        protected = set(nodes[flags & AT_MOST_ONCE > 0].tolist())
         if chains is None:
-            writer = RecipeWriter(scan, set(nodes[flags & AT_MOST_ONCE > 0].tolist()), private)
+            writer = RecipeWriter(scan, protected, private)
         else:
             from tidegraph.graph.compile.chain_writer import ChainWriter
 
-            writer = ChainWriter(chains, private)
+            writer = ChainWriter(chains, protected, private)
         if scan.literals:
             writer.outputs = scan.literals.intersection(nodes[self.outputs].tolist())
         return write_recipes(writer, scan, nodes, private)

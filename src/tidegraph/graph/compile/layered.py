@@ -1,6 +1,7 @@
 """Read a large array graph a layer at a time, unless one of its tasks must be rewritten."""
 
 import itertools
+from collections.abc import Hashable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,13 +15,14 @@ from tidegraph.graph.compile.grid_stores import as_one_store, calls_of, is_const
 from tidegraph.graph.dask import adapter
 from tidegraph.graph.dask.calls import Name, Wanted, find_calls
 from tidegraph.graph.dask.layers.chains import Chains
+from tidegraph.graph.dask.layers.grid import Grid
 from tidegraph.graph.dask.layers.layered_scan import Irregular, LayeredScan
 from tidegraph.graph.dask.layers.nodes import LayeredGraph
 from tidegraph.graph.dask.layers.selection import layered_source
 from tidegraph.graph.dask.layers.sizes import estimate_sizes
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.transposes import inline_transposes
-from tidegraph.graph.edges import Edges, Indexes, reachable
+from tidegraph.graph.edges import Edges, Indexes, reachable, taken
 from tidegraph.graph.order.delaying import delay
 from tidegraph.graph.order.numbering import order_tasks
 from tidegraph.graph.writes import followers, zarr_arrays
@@ -53,7 +55,7 @@ def order_layers(read: Layered) -> tuple[Indexes, Edges, Indexes]:
 
 def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted) -> Layered | None:
     """Of the calls that are special, only stores that are safe as they stand are accepted."""
-    if (source := layered_source(dsk)) is None or once.is_in(source.graph):
+    if (source := layered_source(dsk)) is None:
         return None
     graph = source.graph
     assert isinstance(graph, LayeredGraph)
@@ -100,6 +102,11 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
             stores.append(nodes)
     written = np.concatenate(stores)
 
+    if once.in_use():
+        if (marked := _marked(scan, listed)) is None:
+            return None
+        source = source.marking_once(marked)
+
     # A barrier must be found as a task, and an annotation speaks of one step.
     alone = [call.key for call in exchanges if call.name == BARRIER]
     alone += [key for values in source.annotations.values() for key in values]
@@ -117,6 +124,16 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
             return None  # the other way finds ``followers``
     sizes, parties = estimate_sizes(scan, dsk), Parties(merges, exchanges)
     return Layered(source, answer, chains, roots, sizes, files, written, parties)
+
+
+def _marked(scan: LayeredScan, listed: Indexes) -> list[Hashable] | None:
+    """The keys of the tasks that hold an ``at_most_once`` function, unless a table has one."""
+    grids = [grid for grid in scan.graph.grids if isinstance(grid, Grid)]
+    if once.is_in([grid.tables if isinstance(grid, Grid) else grid for grid in scan.graph.grids]):
+        return None
+    keys = taken(scan.keys, listed[once.find_marked(taken(scan.tasks, listed))])
+    marked = once.find_marked([grid.template for grid in grids])
+    return [*keys, *(key for number in marked for key in grids[number].cells)]
 
 
 def _may_be_listed(scan: LayeredScan, needed: NDArray[np.bool_], nodes: Indexes) -> bool:

@@ -48,7 +48,7 @@ def layered_source(expression: Any) -> adapter.Source | None:
         return None
     annotated = set(get_annotations())
     annotated.update(name for layer in given.layers.values() for name in layer.annotations or ())
-    if adapter.of_single_tasks(annotated) - {"retries", "timeout"}:
+    if adapter.of_single_tasks(annotated) - {"retries", "timeout", "at_most_once"}:
         return None
 
     keys = list(flatten(parts[0].__dask_keys__()))  # type: ignore[no-untyped-call]
