@@ -37,6 +37,9 @@ Hooking `numpy.memmap.__new__` did nothing, since it is a static method, so `ope
 Zarr makes a store's folder as it opens the store, so an array at the root seemed to have been there before. An independent tester found nine of 27 ways of writing to be silently skipped for that.
 The folder now has a record too. It does not stand for its arrays' records, or writing one array would excuse another. The price is that a task which made an empty group, and was lost, must write to it when it runs again.
 
+The tester then found three more, all since a record was too coarse. An array in an empty folder had none. One that xarray added to the task's own new store shared the store's, which any other variable settled. And new attributes counted as writing it again.
+Now every array that a run creates has its own record, unless its whole store would be set aside, and metadata settles none. So a task that was lost, and whose rerun only reopens what it had made and sets attributes, now fails.
+
 ## Cost
 
 A local cluster of two workers with a state folder, on four cores of a machine whose load was about 65. Three alternating runs each.

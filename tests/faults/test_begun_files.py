@@ -182,6 +182,45 @@ def test_writing_one_array_does_not_excuse_another_in_a_new_store(client, tmp_pa
         client.submit(both).result(PATIENCE)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("version", [2, 3])
+def test_neither_an_empty_folder_nor_new_attributes_excuse_an_array(
+    client, tmp_path, crash, version
+):
+    def then_label():
+        import zarr
+
+        if not os.listdir(tmp_path):
+            fill(zarr.open(tmp_path, shape=2, chunks=(1,), zarr_format=version), crash)
+        zarr.open(tmp_path).attrs["units"] = "K"
+
+    with pytest.raises(TaskError, match=f"{tmp_path} may be half written"):
+        client.submit(then_label).result(PATIENCE)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_midway", [False, True])
+def test_each_variable_that_is_added_to_a_new_store_counts(client, tmp_path, crash, is_midway):
+    def one_at_a_time():
+        for name in "uvw":
+            if not (tmp_path / "day" / name).exists():
+                ones = lazy_ones(crash if is_midway and name == "v" else bool).rename(v=name)
+                ones.to_zarr(tmp_path / "day", mode="a", consolidated=False)
+            if name == "v":
+                crash()
+
+    error = client.submit(one_at_a_time).exception(PATIENCE)
+    assert "day/v may be half written" in str(error) if is_midway else error is None
+
+
+@pytest.mark.slow
+def test_a_group_with_no_arrays_may_be_made_again(client, tmp_path, crash):
+    future = client.submit(
+        lambda: (__import__("zarr").open_group(tmp_path / "day", mode="w"), crash())
+    )
+    assert future.exception(PATIENCE) is None
+
+
 @pytest.mark.parametrize("write", [text, mapped, *slow(by_zarr, xarray_netcdf)])
 def test_a_task_that_writes_its_file_again_succeeds(client, tmp_path, crash, write):
     write(path := tmp_path / "day", bool)

@@ -1,6 +1,7 @@
 """The files that the running task has begun, and those it inherits. See ``protocol.begun``."""
 
 import contextlib
+import itertools
 import os
 import re
 import stat
@@ -62,8 +63,13 @@ class BegunFiles:
             if not self.is_in_batch:
                 return None
             self._check_inherited(path, use)
-            if use in (Use.READ, Use.SCRATCH) or _within(path, self._open):
+            if use in (Use.READ, Use.SCRATCH):
                 return None
+            if (outer := _within(path, self._open)) is not None:
+                # Any write to a store settles that record, so each new array needs its own.
+                is_part = outer != path and self._open[outer].start is Start.PARTIAL
+                if not (is_part and use is Use.FILL):
+                    return None
             self.run = self.run or self._running()
             if use is Use.ROOT:  # by a name that nothing is within
                 is_new = not (f"{path}/" in self._open or os.path.exists(path))
@@ -100,10 +106,12 @@ class BegunFiles:
             del self.inherited[left]
 
     def _start_of(self, path: str, use: Use) -> Start | None:
+        if use is Use.FILL:  # though an array's folder may be there
+            return Start.PARTIAL
         try:
             kind = os.stat(path).st_mode
         except FileNotFoundError:
-            return Start.PARTIAL if use is Use.FILL else Start.NEW
+            return Start.NEW
         except OSError:  # the task will hear of it
             return None
         if use is Use.CREATE or not (stat.S_ISREG(kind) or stat.S_ISDIR(kind)):
@@ -131,8 +139,9 @@ class BegunFiles:
             if os.getpid() == process and not self._channel.is_asking():
                 with self._lock:
                     if self._open.get(name) is file:
-                        del self._open[name]
-                        self._tell(Event.FINISHED, file)
+                        since = itertools.takewhile(name.__ne__, reversed(self._open))
+                        for own in [x for x in since if x.startswith(f"{name}/")] + [name]:
+                            self._tell(Event.FINISHED, self._open.pop(own))
 
         return finish
 

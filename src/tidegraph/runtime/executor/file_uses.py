@@ -27,7 +27,7 @@ class Use(enum.Enum):
     REPLACE = enum.auto()  # create or empty it
     CREATE = enum.auto()  # or else fail
     UPDATE = enum.auto()  # create it or add to it
-    FILL = enum.auto()  # likewise, with nothing to say when it is whole
+    FILL = enum.auto()  # create it, with nothing to say when it is whole
     ROOT = enum.auto()  # create a store's folder, whose parts have records of their own
     SCRATCH = enum.auto()  # write what no later run will take for a result
 
@@ -38,6 +38,8 @@ _BY_MODE: Final = {"w": Use.REPLACE, "x": Use.CREATE, "a": Use.UPDATE, "+": Use.
 _SCRATCH: Final = re.compile(
     r"^/(proc|sys|dev(?!/shm/))/|\.tidegraph-|/__pycache__/|\.[0-9a-f]{32}\.partial$|\.lock$"
 )
+# To change a store's attributes, or consolidate it, is not to write it again.
+_ZARR_METADATA: Final = re.compile(r"(^|/)(zarr|\.z[a-z]+)\.[0-9a-f]{32}\.partial$")
 _MOST_TEMPORARY: Final = 4096
 
 _temporary: Final[dict[str, object]] = {}  # names that ``tempfile`` has made, and for which runs
@@ -74,7 +76,7 @@ def _use(named: Any, use: Use) -> Finish | None:
             return None
         if use is not Use.READ and _is_scratch(text, use):
             use = Use.SCRATCH
-        if use is Use.SCRATCH and not _minds_reads():
+        if use is Use.SCRATCH and (not _minds_reads() or _ZARR_METADATA.search(text)):
             return None
         path = os.path.realpath(text)
     except (OSError, TypeError, ValueError):  # the library will say what is wrong with it
@@ -249,11 +251,11 @@ async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> No
     await original(store, *args, **named)
 
 
-async def _save_metadata(original: Any, array: Any, *args: Any, **named: Any) -> None:
-    """Zarr makes an array's parents only when it creates it."""
-    if named.get("ensure_parents") and (root := _local(array.store)):
-        _use(f"{root}/{array.path}", Use.FILL)
-    await original(array, *args, **named)
+async def _save_metadata(original: Any, node: Any, *args: Any, **named: Any) -> None:
+    """Zarr makes the parents of an array or a group only when it creates it."""
+    if named.get("ensure_parents") and (root := _local(node.store)):
+        _use(f"{root}/{node.path}", Use.FILL if hasattr(node, "shape") else Use.SCRATCH)
+    await original(node, *args, **named)
 
 
 def _make_temporary(original: Any, *args: Any, **named: Any) -> Any:
@@ -289,6 +291,7 @@ _HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "zarr.storage": {"LocalStore._open": _open_store},
     "zarr": {
         "AsyncArray._save_metadata": _save_metadata,
+        "AsyncGroup._save_metadata": _save_metadata,
         "save": _saver("store", _use_of_zarr, "path"),
         "save_array": _saver("store", _use_of_zarr, "path"),
     },
