@@ -38,8 +38,8 @@ def create(folder: str) -> None:
     if not parent & stat.S_ISVTX:
         mode |= stat.S_IRWXG if parent & stat.S_IWGRP else 0
         mode |= stat.S_IRWXO if parent & stat.S_IWOTH else 0
-    if not mode & (stat.S_IRWXG | stat.S_IRWXO):
-        return  # it has that mode already
+    if stat.S_IMODE(os.stat(folder).st_mode) == mode:  # a default access list may have cut it
+        return
     with contextlib.suppress(OSError):  # some file systems have no modes
         os.chmod(folder, mode)
         if mode & stat.S_IRWXG and (
