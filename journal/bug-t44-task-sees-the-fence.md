@@ -64,6 +64,9 @@ This is what T88 now means. We argued that it is a limit too. Promise 1 asks tha
 **The tester rejected that, rightly.** With no fault Dask gives the serial answer. With faults, a system could seal the listing's value, as we do a persisted one.
 It is the price of stopping frozen writers and other clusters with nothing but names. To close it, the scheduler must say whether a writer may make its fence again, which gives up turns between clusters meanwhile.
 
+We leave it open because of that. Suppose that a graph has no name on the disk between two writes. Another cluster's writer then sees what it would if the graph had ended, and goes ahead. The first graph must overwrite that later call's data, or fail, where today both succeed in order.
+The tester rejected this as a limit too: most file systems could keep the claim in an extended attribute. Doing so would change every write that has the user's code before it, and a lazy save's previous file would still need a folder.
+
 A task raises if the output that it captures from a program has the fence's name. That refuses a right program that lists everything and filters it in Python.
 
 These were weighed, and none was built:

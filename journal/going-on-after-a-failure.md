@@ -37,6 +37,10 @@ Workers take stretches from all over a graph, so a bad chunk near its end is oft
 The walk does not know regions, so a write to another region of the same array refuses a retry too. On S3 a retry waits
 for the failed turn's lease: 16 s.
 
+An independent tester had two retries refused under faults, though nobody had written. A run that had been held up made its chunk's folders after the mark, since only
+the file was fenced. Missing folders are now made in the fence and renamed out with the file in them, which an empty one could not safely be: it would replace another run's.
+Saving 1,500 tiny chunks with two folders each took 3.9, 3.9 and 3.5 s before, and 3.9, 3.7 and 4.4 s after.
+
 Staged and single files are undone at a failure, and their pieces are not values, so those jobs are refused.
 
 ## What the simulator found
@@ -49,3 +53,4 @@ a restart threw away results that they were about to report. Suspension now wait
 Having the cluster remake a failed task's inputs would need policy to run part of a halted graph. The client makes them
 instead: they are the inner values of one unit. A merge's input is a bundle, which an analyst may now have through the relay,
 one part at a time and only of their own splits. Fetching whole splits would have moved the whole exchange.
+Once a split is lost, the client does make them all, one at a time, and keeps only its piece of each.
