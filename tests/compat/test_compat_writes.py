@@ -15,6 +15,7 @@ from dask._task_spec import Task
 from dask.array.core import load_store_chunk
 
 from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.collections import Arguments
 
 
 def numbers(*shape):
@@ -224,6 +225,20 @@ def test_one_unsupported_shuffle_among_tasks_that_look_alike_is_found(client, tm
         }[form]
     client.get(graph, [("write", index) for index in range(3)])
     assert graph["bad"].tolist() == [index == odd for index in range(3)]
+
+
+@pytest.mark.parametrize("reader", [None, "of the result", "of the source too"])
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_a_fused_store_runs_once_only_if_it_reads_its_target(tmp_path, reader, is_in_place):
+    one, other = (zarr.zeros(6, store=tmp_path / name) for name in "ab")
+    source = da.from_array(one) + 1
+    target = one if is_in_place else other
+    stored = da.store(source, target, compute=False, return_stored=bool(reader))
+    if reader:
+        stored -= source if "source" in reader else 1
+    compiled = compile_graph(*Arguments([stored], True).graph())
+    assert bool(compiled.at_most_once) == is_in_place
+    assert is_in_place or reader or compiled.tasks == 2  # its source stays fused with it
 
 
 def test_a_rewritten_store_keeps_its_annotations(tmp_path):

@@ -99,7 +99,8 @@ class Unfuser:
                 opened.add(key)
         feeding = {read for key in opened for read in steps[key].dependencies if read in steps}
         feeding = feeding - opened if opened else {result}
-        if len(feeding) == 1:
+        # A literal must stay one, since planners look for the arrays that calls are given.
+        if len(feeding) == 1 and any(isinstance(steps[k], Task) for k in set(order) - opened):
             (last,) = feeding
             scope[last] = self._shared(fused(last, steps, last, scope))
             order = [key for key in order if key in opened]

@@ -54,7 +54,7 @@ def apart_from_readers(source: Source, calls: list[Call]) -> Source:
     chosen += [call for call in calls if call.name == STORE and zarr_arrays.is_direct(call)]
     unfuser = Unfuser(lambda function: is_writer(name_of(function)))
     tasks = {call.key: call.task for call in chosen if not call.is_last}
-    parts = {key: unfuser.split(key, x) for key, x in tasks.items() if unfuser.keeps_order(x)}
+    parts = {key: unfuser.split_after(key, x) for key, x in tasks.items() if unfuser.keeps_order(x)}
     return source.replacing(parts) if parts else source
 
 
