@@ -250,6 +250,16 @@ def access_to(path):
     return stat.S_IMODE(os.stat(path).st_mode), attributes
 
 
+def test_a_default_access_list_does_not_shut_us_out_of_a_staging_folder(tmp_path):
+    """Root would get in all the same, so this looks at the mode."""
+    try:
+        os.setxattr(tmp_path, "system.posix_acl_default", LISTED)
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
+    staging.create(folder := str(tmp_path / "staging"))
+    assert os.stat(folder).st_mode & stat.S_IRWXU == stat.S_IRWXU
+
+
 @pytest.mark.parametrize("writer", WRITERS)
 @pytest.mark.parametrize("listed", ["file", "folder"])
 def test_an_overwritten_file_keeps_its_access(client, tmp_path, listed, writer):

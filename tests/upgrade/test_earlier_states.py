@@ -41,7 +41,8 @@ def rig(tmp_path) -> Iterator[Rig]:
 def unpack(case: str, folder: Path) -> dict[str, str]:
     """Gives the ids of its jobs."""
     with tarfile.open(HERE / f"{case}.tar.xz") as archive:
-        archive.extractall(folder, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # from Python 3.11.4
+        archive.extractall(folder)
     for note in (folder / "cluster.json.private").glob("state-*.json"):
         note.write_text(note.read_text().replace(str(HOME), str(folder)))
     ClusterFile("127.0.0.1:0", KEY).write(folder / "cluster.json")
