@@ -15,6 +15,7 @@ from chaos import analyst, history, lending, tasks
 from chaos.checks.liveness import RECOVERY
 from chaos.cluster import LEASE, Cluster
 from chaos.history import (
+    Accepted,
     Answered,
     Backlog,
     Began,
@@ -28,6 +29,7 @@ from chaos.history import (
 from chaos.nemesis import Nemesis
 from tidegraph import ClusterError
 from tidegraph.client.connection import Patience
+from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Close
 from tidegraph.protocol.wire import AskCancel
 from tidegraph.runtime.checkpoints.folders import MARKER
@@ -76,6 +78,7 @@ class Run:
         self._reader = history.Reader(options.folder / history.FILE)
         self._open: dict[str, Submitted] = {}
         self._killed: set[str] = set()
+        self._uncollected: dict[str, str] = {}  # detached jobs' ids, once they have them
         self._ended = 0
         self._hold = options.folder / analyst.HOLD
         self._began = time.time()
@@ -174,8 +177,13 @@ class Run:
             for event in self._reader.more():
                 if isinstance(event, Submitted):
                     self._open[event.job] = event
+                    if event.kind.startswith("detached"):
+                        self._uncollected[event.job] = ""
+                elif isinstance(event, Accepted) and event.job in self._uncollected:
+                    self._uncollected[event.job] = event.id
                 elif isinstance(event, Answered | Raised):
                     del self._open[event.job]
+                    self._uncollected.pop(event.job, None)
                     self._ended += 1
                 elif isinstance(event, Fault) and event.kind == "client_kill":
                     self._killed.add(event.client)
@@ -204,6 +212,11 @@ class Run:
         for client in cluster.clients + cluster.neighbours:
             client.process.doomed = True
             client.process.hang_up()
+        # One that has failed is rightly kept for its killed collector, but is in no status.
+        status = await asyncio.to_thread(self._observer.status)
+        for origin, number in map(parse_job_id, filter(None, self._uncollected.values())):
+            if origin == status.driver.origin:
+                await asyncio.to_thread(self._cancel, number)
         deadline = time.time() + _RELEASE
         while True:
             await asyncio.sleep(2)  # which is also time for workers to act on the last releases
