@@ -1380,3 +1380,43 @@ Another independent tester read each diff. No faults were planted.
 |---|---|---|
 | `test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others` had `--checkpoint-dir` at the hung mount point | It is a folder inside that mount. The assertions and limits are the same | At the mount point the worker is no longer held up |
 | `test_a_worker_may_join_while_checkpoint_storage_hangs` was expected to fail | It must pass. A second case, with the deeper folder, is expected to fail | [K15](bug-k15-turns-and-hung-checkpoint-storage.md) is mended in part |
+
+## Verdicts at the closing check
+
+An independent tester, who changed no product code, read each diff. No faults were planted. See [the closing check](closing-check.md).
+
+| Check | Verdict |
+|---|---|
+| Snapshots that name an enum's member | As strict, and stricter about refusals. The lost half loaded a form that e273d4d never wrote |
+| An overlap's chunks, not its tasks | As strict about all that a reader can see, over more cases |
+| The fuzzer's `small-exchanges` path pools from four parts | It covers pools, and so fewer small rechunks without them. `test_any_rechunk` runs both ways |
+| V65's private attribute, and N39's `SVC` | Stricter: all now must pass |
+| The layer compiler's tests keep other tests' marks | Stricter |
+| The executor whose worker has gone | As strict |
+| The living mirror's copy leaves out a file that goes | As strict. A copy that lacks more cannot be easier to resume |
+| Three tests of memory have cores of their own | The limits and workloads are the same, and the old samples were wrong when held up. **Narrower:** the limit is no longer tried on a worker that is short of processor time |
+| Local clusters compile no kernel ahead | No assertion changes. **Narrower:** only the marked tests meet faults beside that compilation, which a user's new cluster has |
+| Hung checkpoint storage | As strict for the folder that still holds a worker up, and stricter for the mount point |
+
+The tester then read every line that was changed or removed since e273d4d in the tests, scenarios, chaos, seeded bugs and simulator's judges. These had not been listed:
+
+| Change | Verdict |
+|---|---|
+| Simulator: a suspended job's runs may be cancelled and its values released, its failed tasks are not runnable, its pauses add to the deadline, and its readers may fail | Each follows from retries, and applies only to a job that has failed. The new `check_suspension` judges those |
+| Simulator: a job with `keep_going` that is closed may end as cancelled, and one that reads a dataset which has gone may fail | Each follows a new feature |
+| Simulator: the finished steps of a running unit do not count as waiting | Needed, since a unit is reported as one |
+| Simulator: a worker that may be sick can be told that *any* peer is silent | **Weaker** than its entry says, which is only about who is named. Left so: an isolated worker is meant to do without its peers |
+| Simulator: a worker that has yet to return counts as silent, so its harmless runs may be superseded | It follows the ordered resumption. Graphs with effects are still judged as before |
+| Scenario `slow_run_before_inner_reader` | Its expectations are the same, but its transcript is **worse**: two tasks are handed back and given to the same worker three times |
+| Scenario `superseded_run_loses_inner_value` became `superseded_unit` | As strict |
+| Chaos: extra slots need not be busy | As strict for a worker's own slots |
+| The drivers' witness lets a thawed scheduler be 0.12 s late | Only one with a state, which was not run before |
+| `test_writers.py`: a trap that has sprung is not armed again | The old one could kill a second worker by a race. The intended death is the same |
+| `test_another_failure_does_not_drop_the_condition` waits 1 s for storage | As strict. The default would wait five minutes |
+| The unit `tidegraph-notice` is left out of the test of units' commands | It is new, and no `tidegraph` command. `test_cloud_notice.py` runs it |
+| The smoke test does not import `unknown_divisions` | It is new, and needs `dask.dataframe`, which is optional |
+| The scripts of `tests/bugs` may read their own folder, and one test's tasks the checkout | Needed under the new confinement. No assertion changes |
+| The fuzzer's path of layers has lower thresholds | It covers the new tables, and so less of the code that they replace for small layers |
+
+The tester's own change, which nobody else has judged: a chaos run now ends by closing the detached jobs that were accepted and whose collector was killed.
+One that had failed was in no status, so its 70 kB of recipes, rightly kept, counted as a leak. Jobs that a client collected are not touched.
