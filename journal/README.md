@@ -100,6 +100,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Checks that were changed after they failed](changed-checks.md)
 - [What real machines showed](real-machines.md), and [the rehearsal for a thousand](rehearsing-a-thousand.md)
 - [The closing audit](closing-audit.md), and those of [the second round](audit-of-the-second-round.md) and [the third](audit-of-the-third-round.md)
+- [The closing check of the promises](closing-check.md)
 - [Aiming at promise 1](aiming-at-promise-one.md)
 - The measurements of the first round, commit by commit: [on one machine](runs-on-one-machine.md),
   [on many](runs-on-many-machines.md), and [under faults](runs-under-faults.md)

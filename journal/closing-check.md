@@ -1,3 +1,79 @@
 # The closing check
 
 An independent tester, a model that wrote none of the product, listed the promises and checked them against records of real clusters.
+
+## How
+
+Each cluster has a scheduler, four or five workers and up to five analysts' processes, each in a network namespace of its own, on one machine.
+Clients record every call and its outcome, and tasks record their runs. Meanwhile workers, executors, clients and the scheduler are killed, paused, cut off, slowed and drained, up to three at once.
+Afterwards new clients read every file, dataset and detached job again. Answers are compared with NumPy's or a serial run's.
+The checker shares no rules with `chaos/`, and rejects each of 17 kinds of damage that were planted in a record. Its scripts are not in the repository.
+
+All runs shared six cores, so their times say little about a real cluster.
+
+## The promises
+
+The counts are of comparisons or operations judged on cdcd0113: ten clusters, 2,053 operations and 334 faults.
+
+| Promise | Judged | Verdict |
+|---|---|---|
+| 1. The serial answer, with no two draws of a random value mixed | 1,251 | Kept |
+| 2. No failure without a documented cause | 2,031 | Broken once, loudly (F3) |
+| 3. Stale messages change nothing, and logs replay | 1,562 | Kept |
+| 4. Nothing stays stuck | 2,053 | Kept here, within 38 s of the last fault. Broken in later runs (F6 to F8) |
+| 5. A refusal comes within 5 s, and nothing of it runs | 18 | Kept |
+| Detached jobs outlive clients and schedulers | 90 | Kept, after F1 |
+| `at_most_once` starts nothing twice | 994 | Kept |
+| No two runs share a fencing token | 1,251 | Kept |
+| Dask's writers write what a serial run would, in the order of their calls | 224 | Kept |
+| A failed append to Zarr is undone, or mended by the next | 202 | Kept |
+| Written files last | 814 | Kept |
+| A half-written file is never taken for a result | 512 | Kept, after F2. Other loops broke it (F5) |
+| Retries and `keep_going` | 457 | Kept |
+| Datasets outlive their clients, and only their readers see them | 507 | Kept. Unseeded ones were lost, loudly, after several deaths |
+| Own environments; several cores; warm starts | 55; 27; 27 | Kept |
+| `recreate_error_locally` and forwarded logs | 38 | Kept, but for F4 |
+| Absent clients carry on | 36 | Kept |
+| Cancellation, timeouts and resources | 65 | Kept |
+| Drains and short cuts repeat no work | 3,239 | Kept |
+| Jobs wait for room | 16 | Kept here, and broken later (F7) |
+
+Not tried: remote storage and databases, Icechunk, rasters, rolling upgrades of workers, NFS, and more than one machine. Confinement and power cuts were left to `make chaos`.
+
+The checker was wrong twice. It compared the text of a NumPy integer with a number, and it knew two documented errors only by other words. The table is after those corrections.
+Under faults so frequent, its excuse for a lost unseeded dataset, two deaths since publishing, is nearly always met. So a separate run killed seven workers 6 s apart, with a restart between, and the dataset was unchanged.
+
+## Findings
+
+| | What happened | State |
+|---|---|---|
+| F1 | A detached job with nothing to run could not be collected | Mended, and checked |
+| F2 | **Wrong data.** A rerun skipped a half-written Zarr array at a store's root | Mended. All 27 ways of writing are now rewritten or raise |
+| F3 | The retry of a failed append was refused, as if another had written | Mended |
+| F4 | `recreate_error_locally` raised once a rechunk's output was lost | Mended |
+| F5 | **Wrong data.** As F2, if the task made the folder first, added a variable at a time, or only set attributes in its rerun | Mended. Any write of a chunk still counts as finishing, as the guarantees say |
+| F6 | Crowded chaos runs miss promise 4 | Open, as K15. The worst case, reading 3,000 futures singly, is mended |
+| F7 | Twelve jobs that overfill a cluster nearly stop. Three or four of four workers were full and idle, and only one job, which held almost nothing, made way in 100 s | Open |
+| F8 | A large rechunk stopped at its workers' even parts while its user had other work, if it was pinned or a worker was taken by long tasks | Open |
+
+## What e273d4d stored
+
+That release wrote fresh folders, with no identity file, and cdcd0113 opened them with no workers, and again after a kill.
+
+- Users, weights, caps, a revocation, the history and eleven kinds of detached result were whole in all seven cases: plain, with TLS and storage, mirrored, killed, killed and mirrored, with no analyst, and with only the mirror left.
+- An unfinished job (after SIGTERM and after a kill), persisted data and format 1 were each refused with the step to take. No file's bytes, time or mode changed, and the old release opened them afterwards.
+- `tests/upgrade/` shows the same on files that e273d4d wrote.
+
+## Chaos and fuzzing
+
+`make fuzz SEED=4602 EXAMPLES=100` passed on cdcd0113, in 10 minutes.
+
+The default half hour of chaos was not run. These had `--script-clients 1 --analysis-clients 1 --clients 4 --large-clients 1 --workers 12 --seconds 240 --faults 70 --restarts 5 --seed 4601`, which is twice CI's workers on as many cores. All three failed, though every answer was right.
+
+| Code | Submissions, faults | What failed |
+|---|---|---|
+| 13be4871 | 1,136, 84 | A map took 68 s after the last fault. A leak was reported, which was [the harness's error](changed-checks.md#verdicts-at-the-closing-check) |
+| 189c35f9 | 1,303, 82 | A map was unread after 106 s, and two graphs took 73 s and 67 s |
+| 05bfaf52, at idle priority | 943, 82 | Two graphs took 64 s and 61 s, and once the workers idled together for 2.2 s |
+
+In the second run's log nothing starves: each of those graphs had a steady third of a slot, beside some thirty of the same user's, and its tasks took four to five times their nominal time.
