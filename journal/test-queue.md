@@ -101,3 +101,13 @@ The first to be assigned ended their user's wait, so the others were queued ther
 | As it was | 22 of 100, up to 48 s | 2 of 12 |
 | No queueing on a stalled worker for 30 s after a wait (not kept) | 0 of 100, up to 17 s | 0 of 12 |
 | None while runs are long, which [H41](bug-h41-many-jobs-swing-the-shares.md) brought meanwhile | 0 of 60, up to 20 s | 0 of 12 |
+
+## What root, and a short search, had hidden
+
+| Run | What it found |
+|---|---|
+| `make test` without root, on two cores and Debian's Python (35 min) | A staging folder that its owner could not enter, under a default access list. And a test used an argument that Python 3.11.2 lacks |
+| CI, with one mutant's recorded seeds stale (22 min) | The search met seed 5195, which failed with no bug planted. Only the reader who gave a holder its last strike counted as having complained |
+| The same run, beside 18 cores of other work | H12's script took 68 s of its 65. On six cores without that work it took 27 and 29 s, and 36 s at 855c8d2f |
+
+`sixty-anomalies-32MB` is seeded, but any change of policy draws it again. Six seeds took 13.0 to 15.1 s with H41's handicaps, and 12.9 to 14.8 s without, against a limit of 14.5 s.
