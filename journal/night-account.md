@@ -54,3 +54,24 @@ The whole night took 38.8 CPU s before and 32.7 after, in single runs, which is 
 A `tmpfs` with huge pages would need no `MADV_COLLAPSE`, but its files cannot be sealed, so a task could kill its worker by shortening one. It was not tried.
 
 An idle worker had 0.07 GB a slot, 10 s after the night's clients had left.
+
+## A larger night
+
+`--workers 2 --slots 4 --total 25GB` took 11.9 s on eight cores, under a load of about 25. In a like run under `perf`, those were idle for 7% of the time.
+
+| CPU s, of 86.5 | |
+|---|---|
+| Inside tasks, with about 6 for the heap's new pages and 1 for loading kernels | 42.2 |
+| New pages for the 32 GB that were stored | 15.3 |
+| Copying into them; decoding, encoding and fingerprints | 2.9; 3.1 |
+| The rest in executors, with 0.9 for the sampler | 4.7 |
+| Not sampled: fork servers, exits and the compilers of kernels | 6.4 |
+| The workers' own processes. The largest item, `smaps`, is 0.7 | 8.8 |
+| The scheduler | 3.1 |
+
+**A new page's price depends on how long it has been free.** Getting 2 GB of huge pages cost 1.4 s a GB, then 0.24 and 0.065 when it was repeated at once, and 0.86 after a pause of 6 s.
+The heap is the same: 0.88, and then 0.04. This virtual machine has a balloon driver, and reports free pages to its host. So we conclude that a night pays for the *growth* of its memory,
+and hardly for its turnover, which would explain why recycling gained so little. Half of what was stored is whole chunks that wait for a second pass or a neighbour, and splits.
+
+Two ways round that were not built. Holding a night's peak of pages between nights would undo the idle worker's target. Making chunks again pays only because these are free to make.
+No other cost that is ours to cut is over 1% by itself. What was built instead is [fewer tasks for the scheduler](branches.md).
