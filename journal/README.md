@@ -53,6 +53,8 @@ N for needless failures, and K for what had been written down as a limit.
 - [Copies that a reader cannot tell from the original](faithful-copies.md)
 - [Inputs that were one memory](origins.md)
 - [Huge pages, and what an executor keeps](huge-pages.md)
+- [The data path's targets, and how far their limits are](limits-of-the-data-path.md)
+- [A reduction's step makes the days that it combines](branches.md)
 - [Reading whole Zarr chunks in place](whole-chunks.md)
 - [One copy of the libraries for several workers](shared-libraries.md)
 

@@ -50,7 +50,7 @@ def date_new_commits() -> None:
             named |= set(re.findall(r"^Soak of commit (\w+)", path.read_text()))
     dates = _dates()
     for commit in named - {None, "", *dates}:
-        command = ["git", "-C", FOLDER, "show", "--no-patch", "--format=%ct", commit]
+        command = ["git", "-C", FOLDER, "show", "--no-patch", "--format=%ct", commit.rstrip("+")]
         when = datetime.fromtimestamp(int(subprocess.check_output(command)), UTC)
         dates[commit] = f"{when:%Y-%m-%d %H:%M}"
     lines = [f"{commit},{dates[commit]}\n" for commit in sorted(dates, key=dates.get)]
