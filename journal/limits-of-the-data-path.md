@@ -19,7 +19,7 @@ They are single runs unless it says otherwise. Identical runs differed by a thir
 
 ## The night
 
-Tasks are [half of its processor time](night-account.md#a-larger-night), and new pages for what they store nearly a fifth. If nothing else cost anything and no slot idled, the 520 CPU s
+Tasks are [half of its processor time](night-account.md#a-larger-night), and new pages for what they store nearly a fifth. At those shares, with no other cost and no idle slot, the 520 CPU s
 of the 80 GB night would become about 345, or 14 s on 24 slots. That is 0.45 of e273d4d's time. So the target needs less memory to be held, and not only less overhead.
 
 ## Streaming
@@ -52,9 +52,9 @@ The floor is 3.2 s. The stand-in for S3 used 22.5 CPU s of our run. [What was tr
 ## The twelve analyses
 
 Medians of three runs, which are in `benchmarks/results/yardstick.csv`. We take 1.3 to 3.2 times the floor, with a median of 1.9. The fastest peer, usually Dask's threads, takes 1.5 times it,
-so twice that peer's speed would be below the floor in ten of the twelve. We have 0.82 of its speed, and 1.1 times Dask distributed's.
+so twice that peer's speed would be below the floor in ten of the twelve. We have 0.83 of its speed, and 1.1 times Dask distributed's.
 
-Both medians are worse than the 1.53 and 0.94 that older code had on a quiet machine. Six analyses were therefore run beside e273d4d, seven times each. Three took no longer,
+Both medians are worse than the 1.53 and 0.94 that older code had on a quiet machine. Six analyses were therefore run beside e273d4d, seven times each. Three took about as long or less,
 and `join`, `hot-spells` and `netcdf-files` took 1.14, 1.2 and 1.35 times as long. Without the benchmark's watchers, the last took 0.3 s on both.
 
 **Peak memory is 0.1 to 0.6 GB above e273d4d's,** and up to 1.6 times Dask's. We suspect [the larger heap](pages-of-values.md#the-heap), but did not test that. [What else was tried](huge-pages.md).

@@ -74,4 +74,4 @@ The heap is the same: 0.88, and then 0.04. This virtual machine has a balloon dr
 and hardly for its turnover, which would explain why recycling gained so little. Half of what was stored is whole chunks that wait for a second pass or a neighbour, and splits.
 
 Two ways round that were not built. Holding a night's peak of pages between nights would undo the idle worker's target. Making chunks again pays only because these are free to make.
-No other cost that is ours to cut is over 1% by itself. What was built instead is [fewer tasks for the scheduler](branches.md).
+Beyond the one copy, we found no needless cost of much over 1%. What was built instead is [fewer tasks for the scheduler](branches.md).
