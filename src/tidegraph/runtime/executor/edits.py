@@ -5,6 +5,8 @@ takes up a new graph, and a task fails if it imports what has changed since its 
 The analyst's own modules are spared both if they were shipped, or are kept in an edition.
 """
 
+import contextlib
+import hashlib
 import math
 import os
 import site
@@ -15,6 +17,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
 from typing import Final
+
+from xxhash import xxh3_128
 
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Version, version_of
@@ -35,6 +39,7 @@ class Edits:
         self._searched = tuple(f"{os.path.abspath(folder)}/" for folder in sys.path)
         self._names: set[str] = set()
         self._files: dict[str, dict[str, Version]] = {}  # by folder of libraries, or "" for none
+        self._digests: dict[str, bytes] = {}  # of the files that are in no such folder
         self._sites = {folder: version_of(folder) for folder in SITES}
 
     def look(self, environment: Environment | None = None, age: float = -math.inf) -> None:
@@ -52,6 +57,8 @@ class Edits:
                 version = version_of(file)
                 if file.startswith(self._searched):  # see ``modules`` for the others
                     version = self._files.setdefault(folder, {}).setdefault(file, version)
+                    if not folder and file not in self._digests:
+                        self._digests[file] = _digest(file)
                 if version and since < version[0] < until:
                     late.append((file, folder))
         for file, folder in late:
@@ -69,8 +76,13 @@ class Edits:
             listing = version_of(folder)
             if not folder or listing != self._sites[folder]:  # as it is by any installer
                 for file, version in files.items():
-                    if version_of(file)[bool(folder) :] != version[bool(folder) :]:
+                    if (now := version_of(file))[1:] != version[1:]:
                         return file
+                    # A new link or mode looks like a copy that has kept the time of writing.
+                    if now != version and not folder:
+                        if not (digest := _digest(file)) or digest != self._digests[file]:
+                            return file
+                        files[file] = now
                 self._sites[folder] = listing
         return ""
 
@@ -80,6 +92,12 @@ class Edits:
         for module in map(sys.modules.get, new):
             if type(module) is ModuleType and type(file := vars(module).get("__file__")) is str:
                 yield file
+
+
+def _digest(file: str) -> bytes:
+    with contextlib.suppress(OSError), open(file, "rb") as opened:
+        return hashlib.file_digest(opened, xxh3_128).digest()
+    return b""
 
 
 edits: Final = Edits()
