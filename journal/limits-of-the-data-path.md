@@ -1,12 +1,12 @@
 # The data path's targets, and how far their limits are
 
-All figures are of b49d7928 or just before it, on four or eight cores of a machine whose load was 30 to 80, and every answer that a script checks was right.
+All figures are of b49d7928 or just before it, on four or eight cores of a machine whose load was 30 to 90, and every answer that a script checks was right.
 They are single runs unless it says otherwise. Identical runs differed by a third.
 
 | | Target | Now | |
 |---|---|---|---|
 | The night of 80 GB, over e273d4d's time | 0.4 | [0.85](night-on-units.md#on-one-machine), on older code and a quiet machine | Missed |
-| ... against Dask | 4.5x | Not run side by side | |
+| ... against Dask | 4.5x | 4.2x and 4.6x at a third of the size, against one run | Not shown |
 | Storing 4 MB values, CPU s a GB | 0.3 | 0.05 in recycled segments; [about 1 in pages that were long free](night-account.md#a-larger-night) | Met unless the store is growing |
 | Moving them encrypted | 1.0 | 0.75; 1.8 for values of 1 MB | Met |
 | Streaming: spilled | 0.05x, or 1.1x for two passes | Three cases of seven | Missed |
@@ -18,6 +18,9 @@ They are single runs unless it says otherwise. Identical runs differed by a thir
 | An idle worker, for each slot, 10 s after a night of 27 GB | 0.15 GB | 0.06 GB | Met |
 
 ## The night
+
+At 27 GB on eight cores, two workers of four slots took 13.7 and 12.5 s, and 98 and 87 CPU s. Eight workers of e273d4d took 16.5 and 16.2 s, and 119 CPU s. Eight of Dask's took 57.4 s.
+The slowest small graph took **1.2 s, against 0.3 and 0.5** on e273d4d and 3.0 on Dask. We did not find out why.
 
 Tasks are [half of its processor time](night-account.md#a-larger-night), and new pages for what they store nearly a fifth. At those shares, with no other cost and no idle slot, the 520 CPU s
 of the 80 GB night would become about 345, or 14 s on 24 slots. That is 0.45 of e273d4d's time. So the target needs less memory to be held, and not only less overhead.
