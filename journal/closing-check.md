@@ -38,6 +38,13 @@ The counts are of comparisons or operations judged on cdcd0113: ten clusters, 2,
 | Drains and short cuts repeat no work | 3,239 | Kept |
 | Jobs wait for room | 16 | Kept here, and broken later (F7) |
 
+Two shorter runs, of twelve clusters each, followed: 918 operations and 238 faults on 189c35f9, and 940 and 221 on 2a9e4cf7. Neither had a wrong answer, and both met F3 and F7.
+They also showed that nothing starts on an expired lease, that a retry redoes only what is missing, and (the second) that no update in place is applied twice.
+The checker allows 75 s after the last fault. F7 aside, the worst was 66 s, at idle priority, and otherwise 38 s.
+
+Separate scenes on ea7d7474 found weights of 2:1:1 within 0.6 slot through a death and a restart, and a cap respected. A user's 120 small jobs had 8.0 slots beside another's 7.9.
+Seven reductions of anomalies, six of them with branches, were right to the last bit.
+
 Not tried: remote storage and databases, Icechunk, rasters, rolling upgrades of workers, NFS, and more than one machine. Confinement and power cuts were left to `make chaos`.
 
 The checker was wrong twice. It compared the text of a NumPy integer with a number, and it knew two documented errors only by other words. The table is after those corrections.
@@ -49,12 +56,12 @@ Under faults so frequent, its excuse for a lost unseeded dataset, two deaths sin
 |---|---|---|
 | F1 | A detached job with nothing to run could not be collected | Mended, and checked |
 | F2 | **Wrong data.** A rerun skipped a half-written Zarr array at a store's root | Mended. All 27 ways of writing are now rewritten or raise |
-| F3 | The retry of a failed append was refused, as if another had written | Mended |
-| F4 | `recreate_error_locally` raised once a rechunk's output was lost | Mended |
+| F3 | The retry of a failed append was refused, as if another had written | Open. It came four times, once after its fix |
+| F4 | `recreate_error_locally` raised once a rechunk's output was lost | Mended in part. It still came twice behind two rechunks, probably at the documented limit of 2,000 tasks |
 | F5 | **Wrong data.** As F2, if the task made the folder first, added a variable at a time, or only set attributes in its rerun | Mended. Any write of a chunk still counts as finishing, as the guarantees say |
 | F6 | Crowded chaos runs miss promise 4 | Open, as K15. The worst case, reading 3,000 futures singly, is mended |
-| F7 | Twelve jobs that overfill a cluster nearly stop. Three or four of four workers were full and idle, and only one job, which held almost nothing, made way in 100 s | Open |
-| F8 | A large rechunk stopped at its workers' even parts while its user had other work, if it was pinned or a worker was taken by long tasks | Open |
+| F7 | Twelve jobs that overfill a cluster nearly stop. Three or four of four workers were full and idle, for 40 s or more, since the jobs that make way first hold almost nothing. One job failed for want of room | Open on 2a9e4cf7. It came in two runs of three |
+| F8 | A large rechunk stopped at its workers' even parts while its user had other work, if it was pinned or a worker was taken by long tasks. On e273d4d it takes 5 to 13 s | Open on 00412b55, in four tries of four |
 
 ## What e273d4d stored
 
@@ -74,6 +81,6 @@ The default half hour of chaos was not run. These had `--script-clients 1 --anal
 |---|---|---|
 | 13be4871 | 1,136, 84 | A map took 68 s after the last fault. A leak was reported, which was [the harness's error](changed-checks.md#verdicts-at-the-closing-check) |
 | 189c35f9 | 1,303, 82 | A map was unread after 106 s, and two graphs took 73 s and 67 s |
-| 05bfaf52, at idle priority | 943, 82 | Two graphs took 64 s and 61 s, and once the workers idled together for 2.2 s |
+| 05bfaf52, at idle priority | 943, 82 | Two graphs took 64 s and 61 s, and once the workers idled together for 2.2 s, while the scheduler's log has gaps |
 
 In the second run's log nothing starves: each of those graphs had a steady third of a slot, beside some thirty of the same user's, and its tasks took four to five times their nominal time.
