@@ -6,6 +6,14 @@
 
 That large graphs on a crowded cluster took up to 133 s is from [runs of the chaos suite](audit-of-the-third-round.md#promise-4-on-a-saturated-cluster). A default run of that suite on an overloaded machine showed it once more, at fafc80a: of 12,163 submissions under 614 faults, one large graph took 63 s, and made steady progress throughout. Every other check passed. No fix has been tried. `test_a_graph_ends_within_a_minute_of_the_last_failure_and_its_compute_time`, in `tests/sim/test_busy_clusters.py`, shows such a wait in the simulator, and is expected to fail: among 60 users, a fair share of four slots cannot do 10 s of work in 70 s. [H10](bug-h10-deep-debt.md) is a small case of a wait for a turn that passes 60 s.
 
+The 133 s was a map's, in a run whose command was not recorded. A shorter run of the same seed and kinds of client now passes on four cores, with a worst recovery of 33.2 s, again a map's, under 50 faults:
+
+```sh
+python -m chaos run --seconds 170 --faults 25 --restarts 8 --seed 104 --clients 1 --large-clients 0 --script-clients 2 --analysis-clients 1 --workers 8 --outages
+```
+
+[A more crowded run](closing-check.md) still fails. A map was unread after 106 s and two graphs took 73 and 67 s. Once [results were fetched together](futures.md#results-that-are-read-singly) no map was late, and two graphs took 64 and 61 s.
+
 **Cause.** A confined executor hides the checkpoints' folder before it runs anything, and waits for the storage to do so. A wait for a turn has no bound.
 
 **Fix.** Partly. Before each executor is forked, a helper hides the folder in a mount namespace, which the fork server keeps (`runtime/confinement/shelter.py`). While helpers get no answer within 2 s, executors start from the last such namespace, and never touch the storage. Libraries are not preloaded meanwhile, and tasks do not see what has been mounted privately since.

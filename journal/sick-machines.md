@@ -89,6 +89,24 @@ A quicker verdict is what condemned sound machines (K14). The dear values are we
 With one of eight pausing, the three jobs above took 1.35, 0.95 and 0.96 times as long, or 1.09 in all, and two others 1.13 and 0.97. The first pays for both waits.
 With one whose loads take ten times as long, a rechunk took 1.11 times as long as without it, and two passes 1.01: it asks for less work, and its queue is taken back.
 
+## The other cases, each on a second job
+
+Single runs of real processes on four cores of a busy machine. Every answer was right.
+
+| Case | First job | Another |
+|---|---|---|
+| Twenty jobs that overfill the cluster, over four warm rounds of five | Two passes: 0.49 | Rechunks: 0.58. Small graphs took 0.2 s at the median. [A third load jammed](room.md) |
+| Work redone after a death in the last 3%, the worst of three. A share is 12.5% | 12% | 11% |
+| 30 s of throttling | Zarr is read and written | So is Parquet |
+| A worker without the mount | Zarr is read elsewhere | [So are netCDF, Parquet and CSV](blind-workers.md) |
+| A subprocess exhausts memory | Named, after a stand-in for the kernel had killed three workers, as it did for the task's own memory | Three forks, with no stand-in: named, and no death |
+| Maps into shards | Stored | So is a region |
+| A client is cut off for 120 s, or sleeps for 180 s | Answered | Answered |
+| Seconds from a restarted scheduler's cluster file to the next finished task, with a worker frozen | 2.5 | 2.6 |
+
+Sixty users' mixed jobs of 10 GB took 31.5 s on 14 workers. With a slow and a pausing one added and a kill every 5 s they took 41.4 s, or 1.31 times as long.
+The eight replacements started on the same four cores, and what that cost was not measured apart. [On 30 machines](night-on-units.md#the-second-question-for-30-machines) it was 44 s against 35 to 42.
+
 ## Left
 
 - A link above 15 MB/s is never called slow, however quick the others are. Nothing is learnt of processors or disks.
