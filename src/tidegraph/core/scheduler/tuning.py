@@ -233,6 +233,8 @@ LINEUP_FROM: Final = 2000
 """Graphs times slots. With fewer, ranking every graph for every worker costs little."""
 OFFERS: Final = 4
 """Graphs from the lineup that a worker is offered at a time."""
+STOPGAPS: Final = 2
+"""The largest graphs, offered after those. During merges, the first in line wait for links."""
 CUT_WORTHY_SECONDS: Final = 10.0
 """With less work than this for each, a crew is left up to a machine short. Shares are over 30 s."""
 PILE_SHARE: Final = 0.1

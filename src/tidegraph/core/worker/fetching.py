@@ -41,6 +41,7 @@ from tidegraph.protocol.control import (
 from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knock, Knocked
 
 MAX_TRANSFERS: Final = 64
+MAX_CUTS: Final = 4
 FETCH_BYTES: Final = 32 << 20
 FETCH_VALUES: Final = 4096
 RESTORING_SHARE: Final = 0.25  # of the memory limit, for reads of packs that are under way
@@ -66,19 +67,36 @@ def start_fetches(w: WorkerState) -> None:
         heads = (queue[0].size for queue in link.queues.values())
         if is_pack and restoring and link.queues and restoring + next(heads) > room:
             continue
-        del w.backlogged[link.peer.worker]
-        values = _take_wanted(link)
-        if not values:
-            _close_if_pack(w, link)
+        if link.peer.worker == w.settings.worker:
+            _cut_own_bundles(w, link)
             continue
-        relay = w.now < link.relay_until
-        transfer = Transfer(w.next_operation(), link, values, relay, w.now)
-        link.transfer = w.transfers[transfer.name] = transfer
-        names = [value.name for value in values]
-        size = transfer.size = sum([value.size for value in values])
-        restoring += size * is_pack
-        fetch = Fetch(transfer.name, link.peer, names, relay, link.patience, size, values[0].slice)
-        w.instructions.append(fetch)
+        del w.backlogged[link.peer.worker]
+        if values := _take_wanted(link):
+            restoring += _start(w, link, values) * is_pack
+        else:
+            _close_if_pack(w, link)
+
+
+def _start(w: WorkerState, link: Link, values: list[Value]) -> int:
+    """Gives their size."""
+    relay = w.now < link.relay_until
+    transfer = Transfer(w.next_operation(), link, values, relay, w.now)
+    link.transfer = w.transfers[transfer.name] = transfer
+    names = [value.name for value in values]
+    size = transfer.size = sum([value.size for value in values])
+    fetch = Fetch(transfer.name, link.peer, names, relay, link.patience, size, values[0].slice)
+    w.instructions.append(fetch)
+    return size
+
+
+def _cut_own_bundles(w: WorkerState, link: Link) -> None:
+    """Several at once, since one copy at a time cannot feed many slots' merges."""
+    busy = sum([transfer.link is link for transfer in w.transfers.values()])
+    for _ in range(busy, min(MAX_CUTS, max(1, w.settings.slots // 2))):
+        if values := _take_wanted(link):
+            _start(w, link, values)
+    if not link.queues:
+        del w.backlogged[link.peer.worker]
 
 
 def _take_wanted(link: Link) -> list[Value]:

@@ -97,7 +97,7 @@ def queue_fetch(w: WorkerState, value: Value) -> None:
     reader = next(iter(value.readers.values()), None)
     lane = reader.lane if reader else w.surplus.get(value.name) and value.lane
     link.queues.setdefault(lane.graph if lane else 0, []).append(value)
-    if link.transfer is None:
+    if link.transfer is None or holder == w.settings.worker:
         w.backlogged[holder] = link
 
 

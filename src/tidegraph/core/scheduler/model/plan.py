@@ -73,7 +73,8 @@ class Crew:
     seconds_left: float = 0.0  # of slot time
     # See ``policy.splits``.
     slack: int = 1  # a worker's part of its splits is this many times as large as usual
-    is_uneven: bool = False  # and an idle one may take more than its part
+    refused_at: float = NEVER  # when an idle one was first refused more
+    is_uneven: bool = False  # that is over
 
 
 @dataclass(eq=False)
@@ -222,6 +223,7 @@ class Pool:
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
     lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
+    largest: list[int] = field(default_factory=list)  # a few of them, by the work that is left
     lumpy_until: float = 0.0  # for so long, the slots that users hold count before their clocks
     splitting: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.splits``
     idle_since: float = 0.0  # every step since then has left some worker idle

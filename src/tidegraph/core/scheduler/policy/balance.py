@@ -165,7 +165,7 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
                 is_barren = not blocks.fill(s, w, g, seeds, most, stealing)
                 served |= not is_barren
         if stealing:
-            crews.note_offer(s, g, has_more=not (is_barren and w.id in s.pool.idle))
+            crews.note_offer(s, g, has_more=not (is_barren and windows.has_idle_slot(s, w)))
         if g.halted or not (queues.count or stretches.roots_left(g) or _has_followers(s, g)):
             del s.runnable[g.id]
         if served and not windows.has_room(s, w):

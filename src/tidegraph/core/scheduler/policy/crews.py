@@ -14,6 +14,7 @@ offered only the first few. So serving a worker costs about the same however man
 
 from collections import Counter
 from collections.abc import Iterator
+from heapq import nlargest
 from itertools import islice
 from typing import Final
 
@@ -24,6 +25,7 @@ from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.policy import (
     fairness,
     load_control,
+    merges,
     splits,
     stretches,
     suiting,
@@ -60,7 +62,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     own = [g for g in known if _has_part(w, g)]
     tolls, last_resorts = dict.fromkeys(own, 0.0), {}
     handicaps = _handicaps(s, w)
-    for g in _others(s, own, handicaps):
+    for g in _others(s, w, own, handicaps):
         crew = len(g.crew.members) - (me in g.crew.members)
         backlog = g.crew.seconds_left / (crew + 1) / w.slots
         # Near its end, the part of a machine that a graph is still due is not worth a cut.
@@ -73,8 +75,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     ranks = _ranks(tolls, handicaps)
     graphs = sorted(ranks, key=ranks.__getitem__)
     if idle := windows.has_idle_slot(s, w):
-        open_to_it = (g for g in last_resorts if not splits.is_left_to_its_worker(s, w, g))
-        graphs += sorted(open_to_it, key=last_resorts.__getitem__)
+        graphs += sorted(last_resorts, key=last_resorts.__getitem__)
     else:  # it is only adding to its queue, which can wait for work of its own
         users, front = {g.user for g in own}, (True, s.pool.share.front)
         if graphs:  # but not for a debtor's, since serving one brings everybody else up to them
@@ -84,6 +85,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
     second = [g for g in own if g in tolls]
+    second += filter(None, map(s.runnable.get, s.pool.largest))
     in_turn = [(g, g not in own) for g in graphs]
     return [(g, True) for g in _early(s, w)] + in_turn + [(g, True) for g in second if idle]
 
@@ -114,7 +116,7 @@ def has_lineup(s: Cluster) -> bool:
     return len(s.runnable) > tuning.OFFERS and len(s.runnable) * s.slots > tuning.LINEUP_FROM
 
 
-def _others(s: Cluster, own: list[Graph], handicaps: dict[User, float]) -> list[Graph]:
+def _others(s: Cluster, w: Worker, own: list[Graph], handicaps: dict[User, float]) -> list[Graph]:
     """The graphs that a worker might join."""
     if not has_lineup(s):
         return [g for g in s.runnable.values() if g not in own]
@@ -122,7 +124,8 @@ def _others(s: Cluster, own: list[Graph], handicaps: dict[User, float]) -> list[
     lineup: Iterator[Graph] = filter(None, map(s.runnable.get, s.pool.lineup))
     if handicaps:
         lineup = iter(sorted(lineup, key=lambda g: handicaps[g.user]))
-    return list(islice((g for g in lineup if g not in own), tuning.OFFERS))
+    others = (g for g in lineup if g not in own and not merges.has_enough(s, w, g))
+    return list(islice(others, tuning.OFFERS))
 
 
 def note_offer(s: Cluster, g: Graph, has_more: bool) -> None:
@@ -185,6 +188,8 @@ def _find_shares(s: Cluster, w: Worker) -> None:
         first, done = g.submit.priority == top[g.user], max(1, g.tally.done)
         g.crew.share = first * g.user.weight / weights / counts[g.user]
         g.crew.seconds_left = (len(g.state) - done) * g.tally.work / done / 1e6
+    loading = [g for g in graphs if stretches.roots_left(g)] if pool.merging else []
+    pool.largest = [g.id for g in nlargest(tuning.STOPGAPS, loading, lambda g: g.crew.seconds_left)]
     if len(graphs) > tuning.OFFERS:
         ranks = _ranks({g: _toll(s, g, len(g.crew.members)) for g in graphs}, {})
         pool.lineup = dict.fromkeys(g.id for g in sorted(ranks, key=ranks.__getitem__))

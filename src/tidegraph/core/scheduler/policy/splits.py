@@ -27,8 +27,10 @@ def find(s: Cluster, w: Worker) -> None:
 
 def room(s: Cluster, w: Worker, g: Graph) -> int:
     """The roots that are left of its part of this exchange, and of all of them together."""
-    if len(s.runnable) < 2 or not _is_spread(w, g):
+    if len(s.runnable) < 2 or not g.barriers:
         return len(g.roots)
+    if not _is_spread(w, g):
+        return 0 if _is_left_to_another(w, g) else len(g.roots)
     even, each = g.crew.slack * w.slots / s.slots, g.profile.root_bytes
     own = max(tuning.SPLIT_BYTES, tuning.SPLITS_OVER_MEAN * even * _size(g)) - _loaded(w, g)
     if own <= 0:
@@ -47,14 +49,20 @@ def allowed(s: Cluster, w: Worker, g: Graph, is_guest: bool) -> int:
     return room(s, w, g) or w.slots * (is_needy or _may_be_uneven(s, w, g))
 
 
-def is_left_to_its_worker(s: Cluster, w: Worker, g: Graph) -> bool:
-    """If a second one joined, half of the exchange would pass through just their two links."""
-    return bool(g.barriers) and can_stay_local(w, g) and not _may_be_uneven(s, w, g)
+def _is_left_to_another(w: Worker, g: Graph) -> bool:
+    """If two shared it, half of the exchange would pass through the one link between them."""
+    loaded = g.queues.loaded
+    if g.crew.is_uneven or not 0 < len(loaded) <= tuning.FAMILY or _size(g) < tuning.SPLIT_BYTES:
+        return False
+    owner = max(loaded, key=loaded.__getitem__)
+    return owner != w.id and owner in g.crew.members and can_stay_local(w, g)
 
 
 def _may_be_uneven(s: Cluster, w: Worker, g: Graph) -> bool:
-    is_overdue = s.now >= s.pool.idle_since + tuning.SPLIT_PATIENCE_SECONDS
-    g.crew.is_uneven |= is_overdue and w.id in s.pool.idle
+    if w.id in s.pool.idle:
+        g.crew.refused_at = min(g.crew.refused_at, s.now)
+        since = max(g.crew.refused_at, s.pool.idle_since)
+        g.crew.is_uneven |= s.now >= since + tuning.SPLIT_PATIENCE_SECONDS
     s.pool.held_back |= not g.crew.is_uneven
     return g.crew.is_uneven
 
