@@ -319,12 +319,13 @@ def best_spare(spares: list[Spare], size: int) -> Spare:
 class Segment:
     """A held value. It goes back to its pool when the last reference to it is dropped."""
 
-    __slots__ = ("__weakref__", "_pool", "fd", "size")
+    __slots__ = ("__weakref__", "_mapped", "_pool", "fd", "size")
 
     def __init__(self, fd: int, size: int, pool: SegmentPool) -> None:
         self.fd = fd
         self.size = size
         self._pool = pool
+        self._mapped: memoryview | None = None
 
     def __len__(self) -> int:
         return self.size
@@ -337,8 +338,14 @@ class Segment:
         return _map(self.fd, self.size, mmap.MAP_SHARED, owner=self)
 
     def read_into(self, room: memoryview, offset: int) -> bool:
-        """For a small range this is far quicker than a mapping."""
-        return os.preadv(self.fd, [room], _HEADER + offset) == len(room)
+        """Short ranges come from a lasting mapping, since each system call lets go of the GIL."""
+        if len(room) >= _COPY_BELOW or self.size < _HUGE_PAGE:
+            return os.preadv(self.fd, [room], _HEADER + offset) == len(room)
+        if self._mapped is None:
+            self._mapped = _map(self.fd, self.size, mmap.MAP_SHARED, owner=self._pool)
+        if is_whole := len(part := self._mapped[offset : offset + len(room)]) == len(room):
+            room[:] = part
+        return is_whole
 
 
 Stored = bytes | bytearray | Segment

@@ -109,6 +109,8 @@ MERGE_BYTES: Final = 256 << 20
 """For one graph's merges on a worker. That keeps its link busy for most of a second."""
 MERGE_BYTES_PER_SPLIT: Final = 128 << 10
 """Or this, so that merges share reads that are long enough."""
+MERGE_BYTES_PER_HOLDER: Final = 8 << 20
+"""Or this, so that requests are large enough, though half are assigned at a time."""
 MERGE_MEMORY_SHARE: Final = 1 / 8
 """Of a worker's memory, for the inputs of merges that are assigned past its usual window."""
 MEMORY_SECONDS: Final = 120.0

@@ -31,8 +31,8 @@ from tidegraph.protocol.control import Assign, Directory, Failure, Peer, Slice
 from tidegraph.protocol.names import FIRST_BUNDLE
 
 GROUP_SHARE: Final = 1 / 16  # of the memory limit, for the bundles that merges share
-GROUP_BYTES_PER_HOLDER: Final = 1 << 20  # larger requests are no cheaper
-GROUP_BYTES_PER_SPLIT: Final = 32 << 10  # nor are longer reads
+GROUP_BYTES_PER_HOLDER: Final = 4 << 20  # each request costs both workers' loops a millisecond
+GROUP_BYTES_PER_SPLIT: Final = 32 << 10  # longer reads are no cheaper
 SLACK_SHARE: Final = 1 / 256  # of the memory limit, by which a group may pass 1.5 times its guess
 
 

@@ -25,6 +25,7 @@ def allowed(s: Cluster, w: Worker, g: Graph, task: int) -> int:
         return len(g.state)
     splits = g.input_start[barriers[0] + 1] - g.input_start[barriers[0]]
     ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * splits)
+    ample = max(ample, tuning.MERGE_BYTES_PER_HOLDER * len(directory.holders))
     s.pool.merging[g.id] = ample * directory.merges // max(1, sum(directory.sizes))
     return 0 if has_enough(s, w, g) else _most(s, w, g) - _queued(w, g)
 
