@@ -339,7 +339,7 @@ class Segment:
 
     def read_into(self, room: memoryview, offset: int) -> bool:
         """Short ranges come from a lasting mapping, since each system call lets go of the GIL."""
-        if len(room) >= _COPY_BELOW or self.size < _HUGE_PAGE:
+        if not len(room) < _COPY_BELOW <= self.size:
             return os.preadv(self.fd, [room], _HEADER + offset) == len(room)
         if self._mapped is None:
             self._mapped = _map(self.fd, self.size, mmap.MAP_SHARED, owner=self._pool)

@@ -253,10 +253,8 @@ ALL_SPLITS_OVER_MEAN: Final = 1.05
 """The same for all such exchanges together."""
 SPLIT_PATIENCE_SECONDS: Final = 0.5
 """Unless that leaves workers idle for so long."""
-SPLIT_STALL_SECONDS: Final = 2.0
-"""Or keeps a graph from its share for so long."""
-ADVANCE_MICROS: Final = 15_000_000
-"""Of one machine: how far a user may go ahead to split it. Shares allow twice that in 30 s."""
+SPLIT_STALL_SECONDS: Final = 3.0
+"""Or none of its roots has been taken for so long."""
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""
 LUMPY_SECONDS: Final = 2.0

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 
 _CATALOG_SECONDS: Final = 5.0  # one that is not used for so long is dropped, within as long again
 _SPLITS_PER_TURN: Final = 256  # of the event loop
-_SHORT_RANGE: Final = 16 << 10
+_SHORT_RANGE: Final = 2 << 10
 _CUTTERS: Final = 4
 _MISSING: Final = MISSING, memoryview(b"")
 

@@ -80,7 +80,6 @@ class Share:
     had_slot_at: float = NEVER  # or wanted none
     had_share_at: float = NEVER  # to within a machine, or wanted no more
     waiting: bool = False  # that was so long ago that a slot is being freed for it
-    advanced: float = 0.0  # slot time that was not billed, and that they have yet to go without
     over_cap_ticks: int = 0
     overrun: float = (
         0.0  # the part of its clock that is for runs that have outlasted their estimates

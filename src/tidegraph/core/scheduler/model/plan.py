@@ -225,7 +225,6 @@ class Pool:
     lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
     largest: list[int] = field(default_factory=list)  # a few of them, by the work that is left
     lumpy_until: float = 0.0  # for so long, the slots that users hold count before their clocks
-    splitting: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.splits``
     idle_since: float = 0.0  # every step since then has left some worker idle
     balance_at: float = NEVER
     room_at: float = 0.0  # when to look at that again; see ``policy.room``

@@ -47,7 +47,7 @@ def tick(s: Cluster) -> None:
 
 def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     """The graphs to try for this worker, and whether it may take from others' parts of each."""
-    _find_shares(s, w)
+    _find_shares(s)
     if len(s.runnable) < 2:
         return [(g, True) for g in s.runnable.values()]
     is_stalled = s.now > w.progress_at + tuning.LUMPY_SECONDS
@@ -86,13 +86,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         graphs = load_control.reorder(s, graphs)
     second = [g for g in own if g in tolls]
     second += filter(None, map(s.runnable.get, s.pool.largest))
-    in_turn = [(g, g not in own) for g in graphs]
-    return [(g, True) for g in _early(s, w)] + in_turn + [(g, True) for g in second if idle]
-
-
-def _early(s: Cluster, w: Worker) -> list[Graph]:
-    graphs = filter(None, map(s.runnable.get, s.pool.splitting))
-    return [g for g in graphs if fairness.has_advance(s, g) and splits.room(s, w, g)]
+    return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
 
 
 def _is_crowded_out(s: Cluster, g: Graph) -> bool:
@@ -168,14 +162,14 @@ def _ranks(tolls: dict[Graph, float], handicaps: dict[User, float]) -> dict[Grap
     return {g: fairness.rank(g, least[g.user], x * g.profile.bulky) for g, x in tolls.items()}
 
 
-def _find_shares(s: Cluster, w: Worker) -> None:
+def _find_shares(s: Cluster) -> None:
     """Among the graphs that have work now. Once in a while is enough, but for a newcomer."""
     graphs, pool = s.runnable.values(), s.pool
     pause = tuning.BALANCE_SECONDS * max(1, len(graphs) // (2 * tuning.OFFERS))
     if s.now < pool.shared_at + pause and min([g.crew.share for g in graphs], default=0) >= 0:
         return
     pool.shared_at = s.now
-    splits.find(s, w)
+    splits.loosen(s)
     top = {g.user: g.submit.priority for g in sorted(graphs, key=lambda g: g.submit.priority)}
     counts = Counter(g.user for g in graphs if g.submit.priority == top[g.user])
     weights = sum([user.weight for user in counts])

@@ -18,7 +18,6 @@ from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
-    ADVANCE_MICROS,
     HEAD_START_MICROS,
     OVERDRAFT_SECONDS,
     RESERVED_SHARE,
@@ -46,13 +45,7 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     part = micros / max(1, len(s.runnable))
     user_part = 0 if 0 < user.clock < users.front - head_start else part
     graph_part = 0 if 0 < g.share.clock < user.front - head_start else part
-    if (forgone := users.front - head_start - user.clock) > 0:
-        user.advanced = max(0.0, user.advanced - forgone * weight)
     user.clock = max(user.clock, users.front - head_start)
-    if has_advance(s, g):
-        user.advanced += micros
-        user.clock -= micros / weight
-        user_part = 0
     if user.starved or user.waiting:  # out of turn, so its clock says nothing of where the front is
         user.allowance -= micros
         user.starved, user.waiting = user.starved and user.allowance > 0, False
@@ -71,12 +64,6 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     user.front = max(user.front + graph_part, g.share.clock)
     g.share.clock += micros
     g.share.served_at = s.now
-
-
-def has_advance(s: Cluster, g: Graph) -> bool:
-    """Whether it may be split ahead of its turn, since it will then leave its share unused."""
-    owed = g.user.share.advanced * len(s.accepting)
-    return g.id in s.pool.splitting and owed < ADVANCE_MICROS * s.slots
 
 
 def settle(s: Cluster, g: Graph) -> None:

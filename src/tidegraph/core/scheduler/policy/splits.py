@@ -1,9 +1,8 @@
-"""Where and when an exchange that shares the cluster is split.
+"""Where an exchange that shares the cluster is split.
 
 One that is too large to stay on a worker is *spread*. Nearly all that a worker loads of it must
 then leave by its one link, which takes far longer than the loading. So each worker gets only an
-even part, and gets it early, so that the links work while the slots go on to other graphs.
-``Pool.splitting`` has the graphs that are being spread, the smallest first.
+even part.
 """
 
 import math
@@ -12,26 +11,26 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.policy import affinity
 
 
-def find(s: Cluster, w: Worker) -> None:
-    """By the size of this worker. Parts grow if those who have room do not come for theirs."""
-    loading = (g for g in s.runnable.values() if g.queues.roots_taken < len(g.roots))
-    spread = sorted([g for g in loading if _is_spread(w, g)], key=_size)
-    s.pool.splitting = dict.fromkeys(g.id for g in spread)
-    floor = s.pool.share.front - tuning.HEAD_START_MICROS * s.slots
-    for g in spread:
-        if s.now > g.queues.rooted_at + tuning.SPLIT_STALL_SECONDS and g.user.share.clock < floor:
-            g.crew.slack, g.queues.rooted_at = min(2 * g.crew.slack, s.slots), s.now
+def loosen(s: Cluster) -> None:
+    """Parts grow if the workers that have room do not come for theirs."""
+    for g in s.runnable.values():
+        if g.barriers and g.profile.root_bytes and g.queues.roots_taken < len(g.roots):
+            is_stalled = s.now > g.queues.rooted_at + tuning.SPLIT_STALL_SECONDS
+            if is_stalled:
+                g.crew.slack, g.queues.rooted_at = min(2 * g.crew.slack, s.slots), s.now
 
 
 def room(s: Cluster, w: Worker, g: Graph) -> int:
     """The roots that are left of its part of this exchange, and of all of them together."""
-    if len(s.runnable) < 2 or not g.barriers:
+    if len(s.runnable) < 2 or not g.barriers or g.pin or g.needs:
         return len(g.roots)
     if not _is_spread(w, g):
         return 0 if _is_left_to_another(w, g) else len(g.roots)
-    even, each = g.crew.slack * w.slots / s.slots, g.profile.root_bytes
+    slots = len(affinity.ring(s, g.queues.environments))
+    even, each = g.crew.slack * w.slots / max(1, slots), g.profile.root_bytes
     own = max(tuning.SPLIT_BYTES, tuning.SPLITS_OVER_MEAN * even * _size(g)) - _loaded(w, g)
     if own <= 0:
         return 0
