@@ -117,9 +117,12 @@ def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -
         if keeping.may_condemn(s, peer in precious, strikes, seconds):
             del bounces[task, peer], bounced_at[task, peer]
             condemned.add(peer)
+    accusations = g.attempts.accusations
     for owner, x, peer in useless:
+        if (about := (task, owner.id, x)) in accusations and accusations[about][0] != w.id:
+            del accusations[about]  # another reader bears it out, whoever gives the last strike
         if peer in condemned and owner.state[x] == DONE and owner.is_at(x, peer):
-            accusation = g.attempts.accusations.setdefault((task, owner.id, x), (w.id, peer))
+            accusation = accusations.setdefault(about, (w.id, peer))
             if accusation[0] == w.id and accusation[1] != peer and keeping.is_fragile(owner):
                 _count_own_fault(s, w, g, task)  # two holders, and nobody else has complained
                 continue
