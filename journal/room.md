@@ -18,3 +18,23 @@ Workers now report their free disk. Graphs may plan on 0.4 of memory and 0.7 of 
 
 `tests/sim/test_room.py` holds the ratio of 1.3 for two passes and for exchanges. A forecast knows only the groups that
 have run, so a late step that enlarges its data is seen late.
+
+## Graphs at their peak had left the line
+
+An independent tester gave twelve jobs of 576 MB to a cluster with room for 2.0 GB. Five were admitted, the workers filled, and in 140 s after the last kill eleven had not ended.
+By its log, three rechunks had all their splits, so needed no more room, and so were no longer in line. The next was then first, and the first never waited. When it reached its own peak, the one after it was first.
+
+Now the first waits too, if it does not fit and a quarter of the room is held by graphs that have stopped growing and are advancing. Without that share, one long job that holds little would keep out any whose forecast is too large.
+And of the graphs that could make way, those that hold under half of the mean go later: the one that did so there freed 64 MB.
+
+| Twelve jobs with slow second halves, in the simulator, with room for 2,720 MB | Before | After |
+|---|---|---|
+| Exchanges with side effects: answered | 9 | 12 |
+| ... seconds, where the work takes 246 | 359 | 268 |
+| ... most held, MB | 4,672 | 2,688 |
+| Eleven mixed loads, six with two deaths: most held, MB | 2,704 to 4,352 | 2,448 to 2,672 |
+| ... seconds in all | 1,372 | 1,306 |
+| ... the best change, and the worst, in seconds | 225; 131 | 168; 142 |
+
+A graph still makes way only after ten ticks in which no worker is active. So a cluster that fills for another reason, such as a wrong forecast, can crawl while one worker keeps becoming active.
+To make way sooner would discard values while work goes on, which the simulator's judge forbids. With two of four workers killed for good, all jobs of twelve more loads were answered, within twice the time of their work on four.

@@ -1,5 +1,7 @@
 """Jobs that each fit, and together overfill the workers' memory and disks, take turns."""
 
+from dataclasses import replace
+
 import pytest
 
 from tidegraph.core.scheduler import views
@@ -51,6 +53,26 @@ def test_twenty_jobs_take_little_longer_than_three_at_a_time(kind):
     assert {job.outcome for job in jobs} == {"answered"}
     assert max(max(job.starts) for job in jobs) == 1
     assert seconds < 1.3 * 7 * finish(cluster(), [kind(f"u{n}") for n in range(3)])[1]
+
+
+def slow_at_its_peak(name, seconds, chunks=40):
+    plan = exchange(name, chunks, harmless=False)
+    return replace(plan, seconds=[seconds if group == 2 else 0.05 for group in plan.groups])
+
+
+def test_jobs_that_have_stopped_growing_keep_their_turn():
+    plans = [slow_at_its_peak(f"u{n}", 2.0) for n in range(12)]
+    jobs, seconds = finish(cluster(), plans)
+    assert {job.outcome for job in jobs} == {"answered"}
+    assert seconds < 1.3 * sum([sum(plan.seconds) for plan in plans]) / 4
+
+
+def test_a_long_job_that_holds_little_keeps_no_vast_one_waiting():
+    world = cluster()
+    long = world.add_client("ada").submit(slow_at_its_peak("long", 1000.0, chunks=2))
+    world.run_for(2.0)
+    (vast,), _ = finish(world, [two_passes("vast", 190)])
+    assert vast.outcome == "answered" and not long.outcome
 
 
 def test_a_small_job_does_not_wait_in_line_and_those_that_do_say_so():

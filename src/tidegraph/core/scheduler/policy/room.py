@@ -2,8 +2,9 @@
 
 Jobs that each fit easily can jam a cluster together, each half loaded and none able to finish. So a
 graph that is going to hold much goes on only while that will fit, beside all that is held and all
-that the graphs ahead of it are going to hold. The others wait their turn. The first in line never
-waits, since a forecast may be wrong, and nor does one that needs little.
+that the graphs ahead of it are going to hold. The others wait their turn. A forecast may be wrong,
+so the first in line waits only while much is held by graphs that are past growing and on their way
+to the end. One that needs little never waits.
 """
 
 from collections import Counter
@@ -32,9 +33,12 @@ def reconsider(s: Cluster) -> None:
     unfinished = [g for g in live if g.tally.outputs_left and g.failure is None]
     is_tight = sum([_most_growth(g) for g in unfinished]) > free
     needs = {g: _growth(s, g) for g in unfinished if is_tight and g.profile.bulky}
-    large = [g for g, need in needs.items() if need > tuning.SLIGHT_ROOM_SHARE * capacity]
+    slight = tuning.SLIGHT_ROOM_SHARE * capacity
+    large = [g for g, need in needs.items() if need > slight]
     waiting: set[Graph] = set()
-    is_first = True
+    grown = [g for g in needs.keys() - large if g.deferred or _is_advancing(s, g)]
+    held = sum([g.tally.held_bytes for g in grown if g.tally.held_bytes > slight])
+    is_first = held < tuning.AWAITED_ROOM_SHARE * capacity
     for g in _in_line(large):
         g.room.admitted = is_first or (not waiting and needs[g] <= free)
         if not g.room.admitted:
@@ -50,6 +54,9 @@ def reconsider(s: Cluster) -> None:
 def make_way(s: Cluster, graphs: list[Graph]) -> bool:
     """The cluster is full after all. Have one of these give up its values and wait, if one can."""
     holding = sorted([g for g in graphs if g.tally.held_bytes], key=lambda g: g.tally.work)
+    # The one with most work behind it comes last, and before it those that would free little.
+    mean = sum([g.tally.held_bytes for g in holding]) / max(1, len(holding))
+    holding[:-1] = sorted(holding[:-1], key=lambda g: g.tally.held_bytes < mean / 2)
     for g in holding if len(holding) > 1 else ():
         if g.harmless and commands.may_write_off(g) and g.tally.outputs_left:
             commands.give_up_values(s, g)
