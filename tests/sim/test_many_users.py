@@ -127,3 +127,11 @@ def test_a_coupled_graph_of_small_values_gains_its_share_of_a_busy_cluster(shape
         Scenario("tree4", 9000, seconds=0.2, workers=48), ("a", 2, 0, coupled), ("b", 0, 0, {})
     )
     assert sum(report.usage[0][second] for second in range(7, 7 + WINDOW)) > 23e6 * WINDOW, report
+
+
+def test_an_exchange_goes_on_beside_its_users_other_work_though_some_workers_take_no_part():
+    cluster = Scenario("tree4", 6000, workers=4, memory=3000 * MB)
+    long = {"shape": "outputs", "tasks": 2, "seconds": 300}
+    exchange = {"shape": "rechunk", "tasks": 4 * 80, "size": 32 * MB, "seconds": 0.03}
+    report = beside(cluster, ("b", 0, 0, long), ("a", 1, 0, {}), ("a", 2, 0, exchange))
+    assert report.waits[2] < 60 < report.waits[1], report
