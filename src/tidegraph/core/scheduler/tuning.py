@@ -225,7 +225,7 @@ ROOM_DISK_SHARE: Final = 0.7
 SLIGHT_ROOM_SHARE: Final = 0.01
 """Of all that room. A graph that needs no more never waits for it."""
 AWAITED_ROOM_SHARE: Final = 0.25
-"""If graphs that have stopped growing hold this much of the room, their end is worth waiting for."""
+"""If graphs that have stopped growing hold this much of it, their end is worth waiting for."""
 ROOM_SECONDS: Final = 0.1
 """Between looks at what graphs need. Loading fills only a few hundredths of memory meanwhile."""
 
