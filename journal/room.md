@@ -38,3 +38,13 @@ And of the graphs that could make way, those that hold under half of the mean go
 
 A graph still makes way only after ten ticks in which no worker is active. So a cluster that fills for another reason, such as a wrong forecast, can crawl while one worker keeps becoming active.
 To make way sooner would discard values while work goes on, which the simulator's judge forbids. With two of four workers killed for good, all jobs of twelve more loads were answered, within twice the time of their work on four.
+
+## A worker with a full disk throttled itself
+
+With that mended, the tester's run ended 20 s after the last kill, but three jobs failed for lack of room, one at 336 of its 338 tasks.
+A worker with 417 of 667 MiB in use and a full disk staged 38 merges of 7 MiB at once. That took it over the line at which nothing starts, so a second later it handed them all back, and was given them again.
+This was the flicker above, and ten such rounds fail a graph ([H2](bug-h2-full-worker-flaps.md)). In the simulator it failed a lone exchange that fits.
+
+Now a worker stages a further run only while its inputs fit under 0.7 of memory, with what the disk can still take. A run always goes if under half as much is staged, so one that cannot fit still fails as before.
+In the tester's run all 19 large jobs were then answered, within 22 s of the last kill, and no task was handed back by a full worker twice. Each of these is one run.
+To forgive hand-backs while other graphs advance was not built: by the log it would only have put the failures off.

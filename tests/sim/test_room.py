@@ -107,3 +107,12 @@ def test_a_job_makes_way_if_the_disks_fail_after_it_was_admitted():
     jobs, _ = finish(world, [two_passes(f"u{n}", 100) for n in range(4)])
     assert {job.outcome for job in jobs} == {"answered"}
     assert world.scheduler.core.counters["graphs that made way"]
+
+
+@pytest.mark.parametrize("chunks", [55, 60, 65])
+def test_a_worker_whose_disk_is_full_fetches_only_for_the_runs_that_it_has_room_for(chunks):
+    world = World(Conditions(audit_stride=200))
+    world.add_worker(Machine("w", "host", slots=2, memory_limit=1000 * MB, disk=400 * MB))
+    (job,), _ = finish(world, [slow_at_its_peak("quick", 0.002, chunks)])
+    assert job.outcome == "answered"
+    assert not world.scheduler.core.counters["tasks handed back"]

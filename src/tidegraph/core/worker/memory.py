@@ -48,6 +48,7 @@ from tidegraph.protocol.worker_io import (
 
 # Shares of the memory limit.
 SPILL_ABOVE: Final = 0.6
+FILLING_ABOVE: Final = 0.7  # which leaves some room for the results of what has been staged
 THROTTLED_ABOVE: Final = 0.8
 SWOLLEN_ABOVE: Final = 0.5  # all executors together
 SPILL_BATCH: Final = 1 / 32
@@ -115,6 +116,14 @@ def graph_of(w: WorkerState, name: int) -> int | None:
 def room_before_spilling(w: WorkerState) -> int:
     """Spare segments are no reason to spill, since the driver keeps them only in this room."""
     return int(SPILL_ABOVE * w.settings.memory_limit) - w.memory_in_use() - w.incoming + w.spares
+
+
+def room_before_filling(w: WorkerState) -> float:
+    """For more inputs, counting what the disk could yet take."""
+    limit = w.settings.memory_limit
+    disk = NEVER if w.disk < 0 else max(0, w.disk - SPILL_BATCH * limit)
+    free = FILLING_ABOVE * limit - w.memory_in_use() - w.incoming + w.spares
+    return free + (disk if w.spill_retry_at == NEVER else 0)
 
 
 def _make_room(w: WorkerState) -> None:

@@ -183,6 +183,11 @@ def _fits(w: WorkerState, run: Run) -> bool:
         if wanted and taken + wanted > w.settings.memory_limit:
             return False
     budget = STAGING_SHARE * w.settings.memory_limit
+    # Otherwise it would throttle itself, and hand back even the runs for which it has room.
+    if w.pinned and (room := memory.room_before_filling(w)) < budget:
+        absent = sum([x.size for x in run.inputs if not x.pins and x.state != MEMORY])
+        if max(0, room) < absent <= 2 * w.pinned:
+            return False
     # With next to nothing staged, any run may go, or a large one would wait for ever.
     if w.pinned <= budget / 8:
         return True
