@@ -48,3 +48,5 @@ This was the flicker above, and ten such rounds fail a graph ([H2](bug-h2-full-w
 Now a worker stages a further run only while its inputs fit under 0.7 of memory, with what the disk can still take. A run always goes if under half as much is staged, so one that cannot fit still fails as before.
 In the tester's run all 19 large jobs were then answered, within 22 s of the last kill, and no task was handed back by a full worker twice. Each of these is one run.
 To forgive hand-backs while other graphs advance was not built: by the log it would only have put the failures off.
+
+The new timing made seed 13 of the soak find an older bug. A result that was made again inherited the refusals of its lost value's copies, and so was announced with one copy though a worker could take another. Those are now forgotten when its task finishes.
