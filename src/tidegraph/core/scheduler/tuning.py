@@ -174,6 +174,10 @@ FLOW_LIFE: Final = 1.3
 """A worker's flow counts for this many times its own length. By then the next has come."""
 ACCUSED_SECONDS: Final = 0.6
 """For so long a link must seem slow, and in new flows too. One stall can show in one flow."""
+JAM_MACHINES: Final = 32
+"""If trickles are put down to so many at once, some sound ones will seem sick by chance."""
+JAM_SECONDS_PER_WORKER: Final = 0.015
+"""A verdict then takes so much longer, since it makes every worker drop its merges' fetches."""
 TRIAL_SECONDS: Final = 3.0
 """Ballast that has not been seen to trickle by then has passed."""
 BALLAST_SECONDS: Final = 30.0

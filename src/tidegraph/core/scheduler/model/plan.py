@@ -214,6 +214,7 @@ class Pool:
     ballast_at: dict[str, float] = field(default_factory=dict)
     pausing: set[int] = field(default_factory=set)  # workers; see ``policy.lateness``
     paused: dict[int, int] = field(default_factory=dict)  # ticks for which that is remembered
+    jammed_until: float = 0.0  # fetches have been trickling all over; see ``policy.speeds``
     unsteady: set[int] = field(default_factory=set)
     # Workers isolated as slow or unsteady, and the runs that they had finished at the last look.
     emptying: dict[int, int] = field(default_factory=dict)

@@ -41,7 +41,8 @@ def note_pauses(s: Cluster) -> None:
     pool, before = s.pool, s.pool.pausing
     pool.pausing = {x for x in s.silent if s.workers[x].silent_ticks > SILENT_TICKS}
     pool.pausing.difference_update(s.returning)
-    pool.unsteady |= (pool.pausing - before) & pool.paused.keys()
+    if s.now >= pool.jammed_until:
+        pool.unsteady |= (pool.pausing - before) & pool.paused.keys()
     ticks = TICKS_PER_LEASE + SILENT_TICKS
     pool.paused = {x: left - 1 for x, left in pool.paused.items() if left > 1}
     pool.paused |= dict.fromkeys(sorted(pool.pausing), ticks)

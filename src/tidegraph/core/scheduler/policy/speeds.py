@@ -4,6 +4,8 @@ A fetch that *trickles* proves little, since either end may be sharing a good li
 it is put down to the end that has more such partners. That machine is *slow* if it has several,
 and yet carries little in all. If it has fewer, a round of *ballast* gives it enough. Ballast also
 shows when a slow machine, which is then given nothing to send, has recovered.
+
+In a *jam*, as when hundreds of workers all fetch from each other, that evidence is mostly chance.
 """
 
 from collections import Counter, defaultdict
@@ -35,14 +37,15 @@ def look(s: Cluster) -> bool:
     }
     for host, partners, rate, stale_at in _laggards(s) if trickles else ():
         due, _ = pool.accused.get(host, (max(s.now + tuning.ACCUSED_SECONDS, stale_at), s.now))
+        is_jammed = s.now < pool.jammed_until
         if known := pool.slow.get(host):
             known.seen_at, known.rate = s.now, known.rate + (rate - known.rate) / 8
         elif partners >= max(2, min(tuning.LINKS_PER_ROUND, max(pool.hosts) - 1)):
             pool.accused[host] = due, s.now
-            if s.now >= due:
+            if s.now >= due + is_jammed * tuning.JAM_SECONDS_PER_WORKER * len(s.workers):
                 s.counters["slow links found"] += 1
                 pool.slow[host] = Slowness(rate, s.now, s.now)
-        elif s.now >= pool.ballast_at.get(host, -NEVER) + tuning.BALLAST_SECONDS:
+        elif not is_jammed and s.now >= pool.ballast_at.get(host, -NEVER) + tuning.BALLAST_SECONDS:
             _send_ballast(s, host)
     return len(pool.slow) > count
 
@@ -69,6 +72,8 @@ def _laggards(s: Cluster) -> list[tuple[str, int, float, float]]:
         known = [end for end in ends if end[0] in s.pool.slow]
         most = max(partners[ends[0]], partners[ends[1]])
         blamed.update(known or [end for end in ends if partners[end] == most])
+    if len({host for host, _ in blamed}) >= tuning.JAM_MACHINES:
+        s.pool.jammed_until = s.now + s.settings.lease
     limit = min(SLOW_LINK_RATE, 1e6 * moving.rate(s) / tuning.SLOW_LINK_RATIO)
     # One from which nothing comes at all has stalled, which is another matter.
     rates = {end: max(carried[end], trickled[end]) for end in blamed if trickled[end] > 0}
