@@ -54,3 +54,17 @@ def test_a_graph_ends_within_a_minute_of_the_last_failure_and_its_compute_time(u
     worker.kill()
     world.run_for(GRACE + sum(plan.seconds))
     expect(job.outcome == "answered", "it is still waiting for its turns")
+
+
+@pytest.mark.parametrize(("pairs", "isolated"), [(0, True), (17, False)])
+def test_failed_tries_count_for_nothing_while_fetches_trickle_all_over(pairs, isolated):
+    world, (holder, *others) = cluster(35)
+    world.run_for(3.0)
+    for _ in range(5):
+        for one, other in list(zip(others[::2], others[1::2], strict=True))[:pairs]:
+            one.up.send([Flow(0.4, 10**7, 10**7, {other.id: 10**5})])
+        world.run_for(0.2)
+        for worker in others[:5]:
+            worker.post(Knocked(holder.id, False))
+        world.run_for(0.2)
+    assert world.scheduler.core.workers[holder.id].isolated == isolated
