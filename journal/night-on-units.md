@@ -110,3 +110,7 @@ around them 26%. The last 8 s were mostly waits for bundles, which a worker cuts
 
 **Cutting four at once did not help.** Together with a stricter limit on each worker's part of the splits, it took 30.2, 28.9 and 27.0 s, against
 32.8, 26.6 and 26.2, with 5% less processor time. In the simulator that limit gave 36.0 and 36.6 s on 30 machines, against 34.6 and 40.9. The two were not timed apart. Both are in 45d27a3d.
+
+## The second question for 100 machines
+
+With [even parts and larger bundles](even-splits.md), and a largest job of [fewer tasks](branches.md), does 2.5 TB take 50 s? And now that [a jam](a-thousand-machines.md) makes verdicts slower, is a slow link still found under faults?

@@ -67,4 +67,5 @@ def test_failed_tries_count_for_nothing_while_fetches_trickle_all_over(pairs, is
         for worker in others[:5]:
             worker.post(Knocked(holder.id, False))
         world.run_for(0.2)
-    assert world.scheduler.core.workers[holder.id].isolated == isolated
+    world.run_for(1.0)
+    assert bool(world.scheduler.core.counters["workers isolated"]) == isolated
