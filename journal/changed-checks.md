@@ -1418,5 +1418,9 @@ The tester then read every line that was changed or removed since e273d4d in the
 | The scripts of `tests/bugs` may read their own folder, and one test's tasks the checkout | Needed under the new confinement. No assertion changes |
 | The fuzzer's path of layers has lower thresholds | It covers the new tables, and so less of the code that they replace for small layers |
 
-The tester's own change, which nobody else has judged: a chaos run now ends by closing the detached jobs that were accepted and whose collector was killed.
+The tester's own change: a chaos run now ends by closing the detached jobs that were accepted and whose collector was killed.
 One that had failed was in no status, so its 70 kB of recipes, rightly kept, counted as a leak. Jobs that a client collected are not touched.
+
+A second independent tester read that change (11b5b7f7), and planted no fault. The old check was wrong: those jobs ask to be kept for an hour, and the run allowed them a minute.
+The new one is as strict. It closes only detached jobs with no recorded outcome, as the run already did for those in the status, and only after every living client's jobs have ended. Every spooled byte must still go, within the same 60 s.
+A client that is killed before it records its job's id could still cause a false report of a leak, but no false pass.

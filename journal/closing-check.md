@@ -20,7 +20,7 @@ The counts are of comparisons or operations judged on cdcd0113: ten clusters, 2,
 | 1. The serial answer, with no two draws of a random value mixed | 1,251 | Kept |
 | 2. No failure without a documented cause | 2,031 | Broken once, loudly (F3) |
 | 3. Stale messages change nothing, and logs replay | 1,562 | Kept |
-| 4. Nothing stays stuck | 2,053 | Kept here, within 38 s of the last fault. Broken in later runs (F6 to F8) |
+| 4. Nothing stays stuck | 2,053 | Kept here, within 38 s of the last fault. Broken in later runs (F6 to F8), of which F6 is still open |
 | 5. A refusal comes within 5 s, and nothing of it runs | 18 | Kept |
 | Detached jobs outlive clients and schedulers | 90 | Kept, after F1 |
 | `at_most_once` starts nothing twice | 994 | Kept |
@@ -36,7 +36,7 @@ The counts are of comparisons or operations judged on cdcd0113: ten clusters, 2,
 | Absent clients carry on | 36 | Kept |
 | Cancellation, timeouts and resources | 65 | Kept |
 | Drains and short cuts repeat no work | 3,239 | Kept |
-| Jobs wait for room | 16 | Kept here, and broken later (F7) |
+| Jobs wait for room | 16 | Kept here, broken later (F7), and kept after its fix |
 
 Two shorter runs, of twelve clusters each, followed: 918 operations and 238 faults on 189c35f9, and 940 and 221 on 2a9e4cf7. Neither had a wrong answer, and both met F3 and F7.
 They also showed that nothing starts on an expired lease, that a retry redoes only what is missing, and (the second) that no update in place is applied twice.
@@ -60,8 +60,34 @@ Under faults so frequent, its excuse for a lost unseeded dataset, two deaths sin
 | F4 | `recreate_error_locally` raised once a rechunk's output was lost | Mended in part. It still came twice behind two rechunks, probably at the documented limit of 2,000 tasks |
 | F5 | **Wrong data.** As F2, if the task made the folder first, added a variable at a time, or only set attributes in its rerun | Mended. Any write of a chunk still counts as finishing, as the guarantees say |
 | F6 | Crowded chaos runs miss promise 4 | Open, as K15. The worst case, reading 3,000 futures singly, is mended |
-| F7 | Twelve jobs that overfill a cluster nearly stop. Three or four of four workers were full and idle, for 40 s or more, since the jobs that make way first hold almost nothing. One job failed for want of room | Open on 2a9e4cf7. It came in two runs of three |
-| F8 | A large rechunk stopped at its workers' even parts while its user had other work, if it was pinned or a worker was taken by long tasks. On e273d4d it takes 5 to 13 s | Open on 00412b55, in four tries of four |
+| F7 | Twelve jobs that overfill a cluster nearly stop. Three or four of four workers were full and idle, for 40 s or more, since the jobs that make way first hold almost nothing. One job failed for want of room | It came in two runs of three up to 2a9e4cf7. Not seen [since its fix](#after-the-last-fixes) |
+| F8 | A large rechunk stopped at its workers' even parts while its user had other work, if it was pinned or a worker was taken by long tasks. On e273d4d it takes 5 to 13 s | It came in four tries of four on 00412b55. Mended, and [checked](#after-the-last-fixes) |
+
+## After the last fixes
+
+A second independent tester, also a model, repeated the shorter check on 588a45bd, once, with a new seed. It passed: twelve clusters on eight cores, 1,089 operations and 231 faults, with no wrong answer and no lost file.
+The slowest operation ended 45 s after the last fault. The checker caught all 17 kinds of planted damage, the 46 loops over half-written files were safe, and five upgrades from e273d4d were whole or refused untouched.
+Among the loud failures that the checker excuses, `recreate_error_locally` was refused in 3 calls of 13 (F4), and five reads found an unseeded dataset lost. F3 did not come, and is still open.
+
+**F7.** All 21 jobs that overfill the cluster were right, the last 43 s after the last fault.
+
+**F8.** Seconds for a rechunk of 480 MB. The first try shared its cores with six other clusters, at a load of 70 to 80. One case missed the scene's limit of 60 s, having taken 55 s even with no other job, so both were run again on free cores.
+
+| Case | Cores | Alone | Beside its user's other work | The same, with priority |
+|---|---|---|---|---|
+| A worker taken by long tasks | Shared | 48.9 | 43.2 | 31.1 |
+| Pinned | Shared | 54.8 | **310 of 320 tasks at 60 s** | 22.9 |
+| A worker taken by long tasks | Free | 5.1 | 14.3 | 11.1 |
+| Pinned | Free | 2.2 | 10.3 | 9.1 |
+
+**Exchanges.** Two users ran three at a time: rechunks of up to 1.2 GB and shuffles of up to 0.3 GB, in chunks of 0.3 to 4 MB. Digests of every chunk or row were compared with NumPy's and pandas's.
+Two workers of eight slots and 2 GB spilled 9.4 GB, through three kills of a worker and three of an executor. Five jobs were cancelled midway, and the other twelve were right.
+The worker that lived throughout had up to 1,072 MB of segments and 399 mappings of them. Afterwards no worker had a segment, mapping or spilled byte. Its own heap went from 26 MB to 129 MB, with a peak of 142 MB. So short a run cannot exclude a slow leak there.
+
+**Reading** the source's changes since 00412b55 found no way to a wrong answer, loss, leak or hang. Two limits:
+
+- A worker's link to itself can now have four transfers, but `Link.transfer` names only one. `on_peers_silent` would mishandle that, and is safe because the scheduler never names a worker to itself as silent.
+- A jam needs 32 machines, so its rules were read and not run. While one lasts, no worker is newly found unsteady, and failed tries of links are ignored, with no bound in time.
 
 ## What e273d4d stored
 
