@@ -69,7 +69,7 @@ A second independent tester, also a model, repeated the shorter check on 588a45b
 The slowest operation ended 45 s after the last fault. The checker caught all 17 kinds of planted damage, the 46 loops over half-written files were safe, and five upgrades from e273d4d were whole or refused untouched.
 Among the loud failures that the checker excuses, `recreate_error_locally` was refused in 3 calls of 13 (F4), and five reads found an unseeded dataset lost. F3 did not come, and is still open.
 
-**F7.** All 21 jobs that overfill the cluster were right, the last 43 s after the last fault.
+**F7.** All 21 jobs that overfill the cluster were right, and that run ended 43 s after its last fault. With another seed and less load, all 27 were, and it ended after 3 s. Two clean runs are modest evidence against a fault that came in two of three.
 
 **F8.** Seconds for a rechunk of 480 MB. The first try shared its cores with six other clusters, at a load of 70 to 80. One case missed the scene's limit of 60 s, having taken 55 s even with no other job, so both were run again on free cores.
 
@@ -83,6 +83,8 @@ Among the loud failures that the checker excuses, `recreate_error_locally` was r
 **Exchanges.** Two users ran three at a time: rechunks of up to 1.2 GB and shuffles of up to 0.3 GB, in chunks of 0.3 to 4 MB. Digests of every chunk or row were compared with NumPy's and pandas's.
 Two workers of eight slots and 2 GB spilled 9.4 GB, through three kills of a worker and three of an executor. Five jobs were cancelled midway, and the other twelve were right.
 The worker that lived throughout had up to 1,072 MB of segments and 399 mappings of them. Afterwards no worker had a segment, mapping or spilled byte. Its own heap went from 26 MB to 129 MB, with a peak of 142 MB. So short a run cannot exclude a slow leak there.
+Two more runs, of one seed, had three workers of four slots that share memory, and each had a kill, a pause and two restarts of the scheduler. They had 25 jobs cancelled, and the other 37 right.
+The first was sampled the moment it ended, with six fetches in flight and 63 segments that held under 1 MB for each worker. The second waited, and within a second had none of either.
 
 **Reading** the source's changes since 00412b55 found no way to a wrong answer, loss, leak or hang. Two limits:
 
