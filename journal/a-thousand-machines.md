@@ -9,3 +9,20 @@ And what does the death of a holder of 40,000 values cost, while 300 peers fetch
 The scripts are first tried on 20 machines, since only there do they meet confinement, separate clients and real partitions together.
 
 **Clusters of more than 500 machines were refused.** So the runs are on 500, with two workers on each for the stencil, which gives the scheduler the same load.
+
+## What they showed
+
+One run each, in `benchmarks/results/five-hundred.jsonl`. Every answer was right.
+
+| Run | Result |
+|---|---|
+| The stencil on 996 workers; a tenth destroyed at 70 s, and a tenth cut off from 100 to 145 s | 272 s, 1.23 times the work on the live slots. 0.31% rerun, and no healthy worker given up. The scheduler used 87% of a core, about 120 µs a task, and 0.34 GB |
+| The holder's death, with 300 peers | Noticed after 0.75 s, with one report from each peer. Done 6.8 s after it |
+| The rechunk on 896 workers, at 4ba06162 | 135 s. **156 sound links were called slow,** with 374 isolations. 2,079 values were made again, and 676 GB sent |
+| The same at ebf40099 | 103 s. One link called slow, with 159 isolations. 73 values made again, and 494 GB sent |
+
+In that rechunk, trickles were put down to between 30 and 170 machines at most looks, so a few always seemed slow. Each verdict made nearly every worker drop its merges' fetches, and the barrier was completed 14 times.
+Such a *jam* now lengthens a verdict, and stops ballast. We take the second run's isolations for failed tries of links, while 800,000 connections were opened: almost no merge ended for 50 s.
+So failed tries no longer count in a jam either. That last step has only a simulated test. Its price is that a worker which turns walled or unsteady during a jam is found only afterwards.
+
+So an all-to-all of this width does seem to need routing through groups: each bundle is 55 kB, and costs a handshake. That was neither built nor settled in the simulator, whose handshakes take no processor time.

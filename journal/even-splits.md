@@ -1,4 +1,4 @@
-# Exchanges are split evenly, and early
+# Exchanges are split evenly
 
 ## The problem
 
@@ -29,3 +29,20 @@ either way, and the mean wait rose. That is in the commit "Try even and early sp
 ## The question for 30 machines
 
 The simulator's links are queues, and cost no processor time. On real ones, do even parts gain as much, and does the advance gain enough for its price?
+
+Two runs of each, one after the other on the same machines, and so not alternately. They are in `benchmarks/results/even-splits.jsonl`.
+
+| | Seconds | Median wait |
+|---|---|---|
+| Before (189c35f9) | 38.8, 48.0 | 6.7, 7.3 |
+| Even parts and the advance | 41.3, 40.1 | 12.3, 11.5 |
+| ... with the stopgaps, one loader for a small exchange, and four own bundles cut at once | 42.8, 39.3 | 14.3, 13.3 |
+| The same without the advance | 41.3, 39.0 | 8.3, 7.1 |
+| **... with bundles of 4 MB a holder, and short ranges cut from a mapping** | 35.4, 38.4 | 7.2, 7.6 |
+| The same with the advance | 33.8, 38.6 | 12.6, 12.6 |
+
+**The simulator's gain of 30% did not appear.** The advance gained nothing and nearly doubled the median wait, so it was dropped; it is in 00412b55. Even parts show no gain beyond the noise by themselves.
+The stopgaps came back, since the log showed workers idle beside 8,000 roots. Changes in one row were not timed apart. One more run failed, because a profiler made a hard link to a library, which was taken for an edit. That is mended.
+
+We guessed from `top` that the worker's loop was full, but `perf` gave it a third of a core. The night now ends with the rechunks of 4 MB chunks that stay on one worker, whose loop cut their bundles.
+Those are now cut in threads, which was not timed by itself. In one such rechunk, 46% of an executor's time went on asking for huge pages. Doing without them for small values was not tried.

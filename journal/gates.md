@@ -1,7 +1,7 @@
 # Where every gate stands
 
 The gates of the large pieces of work: the scheduler (issue 14), exchanges (15), xarray (16), restarts (17) and sharing (23).
-Each row has the latest figure that was recorded. Keep it up to date.
+Most rows are from before units. Later figures are in [the night](night-on-units.md), [a thousand machines](a-thousand-machines.md) and [the data path](limits-of-the-data-path.md).
 
 - **Met** and **missed** are of the commit named, which may be older than today's code. Placement among several graphs last changed for [the shared night](shared-night.md).
   `benchmarks/results/commits.csv` gives their order.

@@ -114,3 +114,15 @@ around them 26%. The last 8 s were mostly waits for bundles, which a worker cuts
 ## The second question for 100 machines
 
 With [even parts and larger bundles](even-splits.md), and a largest job of [fewer tasks](branches.md), does 2.5 TB take 50 s? And now that [a jam](a-thousand-machines.md) makes verdicts slower, is a slow link still found under faults?
+
+**No.** 588a45bd took 70, 64, 76 and 72 s, and the slowest small graph 4 to 10 s. Under faults it took 119 s, which is 1.7 times that, and reran 4.0%. Every answer was right, and two links were called slow where one was.
+These machines had older processors than the last hundred. On them, 855c8d2f, which lacks these changes, had done two thirds of its tasks when its one run was cut off, after about 100 s.
+
+| Seconds | What held up the first run |
+|---|---|
+| 0 to 10 | The scheduler was full, mostly outside its core, while graphs were uploaded. It took as few as five steps a second, and 80 workers had a free slot. We got no good profile of this |
+| 10 to 28 | The scheduler's core, at up to 39,000 tasks a second. Its profile is flat: growing blocks is a sixth |
+| 28 to 52 | Links: 585 GB in all, at about 200 MB/s each |
+| 52 to 70 | The anomalies' second passes, and then a few tasks of one for 6 s, for no cause that we found |
+
+Sixty graphs of 2 million tasks on 10,000 scripted slots were not run. At 28 µs a task they would take 2.8 times their ideal.

@@ -94,3 +94,8 @@ That went too far, as a tester showed. A holder that never answers a fetch takes
 earn a complaint, and any stall in that time excused it, so regular stalls kept its reader waiting
 for as long as they lasted. A timeout that a stall caused is heard just after the stall, so only
 complaints in the next tick are excused (`tests/sim/test_useless_holder.py`).
+
+## The long soak on 588a45bd
+
+**It stopped at 80 of 300 million transitions.** `tidegraph simulate --seed -11448 --transitions 0` reports that a retry was acted on before it was on disk. After a power cut, a client's `Close` and `Retry` of one
+graph reach the restarted scheduler in one step, which forgets the graph and assigns nothing. So the check may be what is wrong, but that has not been settled.
