@@ -1424,3 +1424,8 @@ One that had failed was in no status, so its 70 kB of recipes, rightly kept, cou
 A second independent tester read that change (11b5b7f7), and planted no fault. The old check was wrong: those jobs ask to be kept for an hour, and the run allowed them a minute.
 The new one is as strict. It closes only detached jobs with no recorded outcome, as the run already did for those in the status, and only after every living client's jobs have ended. Every spooled byte must still go, within the same 60 s.
 A client that is killed before it records its job's id could still cause a false report of a leak, but no false pass.
+
+## A retry after a close, in the simulator
+
+A soak failed after 80 million transitions, at seed -11448. A client closed a suspended graph and then asked to retry it, and both came in one step. The core rightly dropped the retry.
+The witness took it for one that had been acted on, and missed the sync. It now passes over a retry of a closed graph, and asks the same of every other. The seed is in `test_old_seeds.py`.

@@ -29,3 +29,9 @@
 A machine with hundreds of mounts was not timed.
 
 **A sealed folder with thousands of subfolders** made the policy longer than the fork server's packet of 128 kB. No executor started, and graphs waited for ever. The order now goes in a memory file.
+
+## A folder that goes while an executor starts
+
+One run of CI failed because a folder for data was removed between the look at it and its mount. Any subfolder of a sealed folder is such a folder, so that can happen to a real worker too.
+A path that has gone is now passed over, as it would have been a moment earlier. One that is back again by then still stops the executor, since it might be a secret.
+Each such folder also holds a descriptor until all are mounted (N88). Copying them one at a time would need a second copy of the whole tree in every start, and was not built.

@@ -16,7 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from chaos import attacks
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tests.cli.test_cli_confinement import (
     call,
     skip_unless_confinable,
@@ -140,6 +140,44 @@ def test_a_running_task_cannot_take_a_name_that_is_tidied_away(tmp_path, monkeyp
         task.communicate(f"import os; os.system('touch {name} {work}/output')\n".encode())
     assert (work / "output").exists()
     expect(not name.is_file(), "the task has made the file")
+
+
+REMOVING = """
+import os
+from tidegraph.runtime.confinement import mounts
+outside, step = os.open({parent!r}, os.O_PATH), mounts.{step}
+def remove_first(*arguments):
+    if {parent!r} + "/gone" in arguments:
+        os.rmdir("gone", dir_fd=outside)
+    return step(*arguments)
+mounts.{step} = remove_first
+"""
+
+
+def files_made(folder, names, prelude):
+    """Where a task can write, if these are its folders for data."""
+    for name in names:
+        (folder / name).mkdir()
+    policy = replace(usual_policy(), data=tuple(str(folder / name) for name in names))
+    command = [sys.executable, "-c", prelude + CONFINED, msgspec.json.encode(policy)]
+    write = b"import os; os.system('mkdir gone; touch gone/file kept/file file')\n"
+    subprocess.run(command, input=write, cwd=folder)
+    return [str(path.relative_to(folder)) for path in folder.rglob("file")]
+
+
+@pytest.mark.parametrize("step", ["_copy", "_attach"])
+def test_a_folder_for_data_may_be_removed_while_an_executor_starts(tmp_path, step):
+    skip_unless_confinable()
+    prelude = REMOVING.format(parent=str(tmp_path), step=step)
+    assert files_made(tmp_path, ["gone", "kept"], prelude) == ["kept/file"]
+
+
+@open_bug("N88: confinement holds a descriptor for each folder")
+def test_an_executor_starts_with_more_folders_than_descriptors(tmp_path):
+    skip_unless_confinable()
+    prelude = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))"
+    made = files_made(tmp_path, ["kept", *map(str, range(80))], prelude)
+    expect(made == ["kept/file"], "it did not start")
 
 
 @pytest.mark.parametrize("hidden", [True, False])

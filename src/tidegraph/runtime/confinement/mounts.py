@@ -4,9 +4,10 @@ A path is hidden by mounting something over it, in a mount namespace of our own.
 only while the name is kept, so whoever updates a hidden file must write it in place.
 """
 
+import contextlib
 import os
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -41,13 +42,18 @@ def enter(
         around = next((is_open[x] for x in folders_above(path) if x in is_open), False)
         if path != "/" and (path in writable) != around and is_real(path):
             is_open[path] = not around
-    copies = {path: _copy(path) for path in is_open if path != "/"}
+    copies = {}
+    for path in list(is_open)[1:]:
+        with _unless_gone(path):
+            copies[path] = _copy(path)
     if not is_open["/"]:
         _restrict(b"/", _READ_ONLY)
     for path, copy in copies.items():
-        _attach(copy, path, 0 if is_open[path] else _READ_ONLY)
+        with _unless_gone(path):
+            _attach(copy, path, 0 if is_open[path] else _READ_ONLY)
     for path, is_withheld in covered.items():
-        cover(path, is_withheld)
+        with _unless_gone(path):
+            cover(path, is_withheld)
     for link in filter(os.path.islink, links):
         pin(link)
 
@@ -60,9 +66,20 @@ def enter(
     _mount(b"/", _STAGE, _BIND | _RECURSIVE)
     os.chdir(_STAGE)
     for folder in sorted(set(movable) - {"/", os.fsdecode(_STAGE)}, reverse=True):
-        _cover_folder(folder)
+        with _unless_gone(folder):
+            _cover_folder(folder)
     os.chroot(".")  # after which the kernel also refuses us any new user namespace
     os.chdir(start)
+
+
+@contextlib.contextmanager
+def _unless_gone(path: str) -> Iterator[None]:
+    """What is removed just after we have looked is treated as if it had been just before."""
+    try:
+        yield
+    except FileNotFoundError:
+        if os.path.lexists(path):
+            raise
 
 
 def join(users: int, space: int, root: int) -> None:
@@ -113,8 +130,10 @@ def _copy(path: str) -> int:
 
 
 def _attach(copy: int, path: str, restrictions: int = 0) -> None:
-    call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, os.fsencode(path), _FROM_DESCRIPTOR)
-    os.close(copy)
+    try:
+        call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, os.fsencode(path), _FROM_DESCRIPTOR)
+    finally:
+        os.close(copy)
     if restrictions:
         _restrict(os.fsencode(path), restrictions)
 

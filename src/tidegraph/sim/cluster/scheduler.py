@@ -206,7 +206,7 @@ class Scheduler(JudgedScheduler):
                 self.witness.note_shelf(stimulus)
             case io.FromClient(_, [jobs.Retire(graph)]):
                 self.jobs[graph].retired = True
-            case io.FromClient(client, [jobs.Retry(graph, number)]):
+            case io.FromClient(client, [jobs.Retry(graph, number)]) if not self.jobs[graph].closed:
                 job, g = self.jobs[graph], self.core.graphs[graph]
                 if job.is_suspended and number == len(job.suspensions) and g.client == client:
                     self.witness.note_retry(job)
