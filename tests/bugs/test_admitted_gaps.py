@@ -45,6 +45,12 @@ def usual_policy(**means):
     return allow(replace(confinement.probe()[0], **means), WorkerConfig(Path("unused"))).policy
 
 
+def saved(policy, folder):
+    """One that names each folder in ``/tmp`` can be too long for a command line."""
+    (path := folder / "policy.json").write_bytes(msgspec.json.encode(policy))
+    return path
+
+
 def readable_after(lab, change, pattern):
     """Which of these files a task can read, if it is running while ``change`` makes them."""
     folder = lab.shell.folder
@@ -135,7 +141,7 @@ def test_a_running_task_cannot_take_a_name_that_is_tidied_away(tmp_path, monkeyp
         patch.setattr("tempfile.tempdir", str(work))
         patch.setattr(sys, "_base_executable", str(tmp_path / "python/bin/python3"))
         policy = usual_policy(mounts=mounts)
-    with executor(policy) as task:
+    with executor(policy, tmp_path) as task:
         name.rmdir()
         task.communicate(f"import os; os.system('touch {name} {work}/output')\n".encode())
     assert (work / "output").exists()
@@ -159,7 +165,7 @@ def files_made(folder, names, prelude):
     for name in names:
         (folder / name).mkdir()
     policy = replace(usual_policy(), data=tuple(str(folder / name) for name in names))
-    command = [sys.executable, "-c", prelude + CONFINED, msgspec.json.encode(policy)]
+    command = [sys.executable, "-c", prelude + CONFINED, saved(policy, folder)]
     write = b"import os; os.system('mkdir gone; touch gone/file kept/file file')\n"
     subprocess.run(command, input=write, cwd=folder)
     return [str(path.relative_to(folder)) for path in folder.rglob("file")]
@@ -208,7 +214,7 @@ def test_a_hidden_file_cannot_be_read_beneath_an_overlay(tmp_path, in_data):
     command = ["unshare", "-m", "sh", "-c", shell, "sh", sys.executable, "-c", CONFINED]
     look = "import os; os.system('grep -l secret lab/open lab/secret upper/secret')\n"
     done = subprocess.run(
-        [*command, msgspec.json.encode(policy)],
+        [*command, saved(policy, tmp_path)],
         input=look.encode(),
         cwd=tmp_path,
         stdout=subprocess.PIPE,
@@ -277,9 +283,9 @@ acts = dict(
 sys.exit(" ".join(name for name, act in acts.items() if can(act)))
 """
 CONFINED = """
-import sys, msgspec
+import pathlib, sys, msgspec
 from tidegraph.runtime.confinement import Policy, confine
-confine(msgspec.json.decode(sys.argv[1], type=Policy))
+confine(msgspec.json.decode(pathlib.Path(sys.argv[1]).read_bytes(), type=Policy))
 print(flush=True)
 exec(sys.stdin.readline())
 sys.stdin.read()
@@ -287,8 +293,8 @@ sys.stdin.read()
 
 
 @contextlib.contextmanager
-def executor(policy):
-    command = [sys.executable, "-c", CONFINED, msgspec.json.encode(policy)]
+def executor(policy, folder):
+    command = [sys.executable, "-c", CONFINED, saved(policy, folder)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         process.stdout.readline()
         yield process
@@ -299,7 +305,7 @@ def test_the_profiler_is_confined(tmp_path, monkeypatch, mounts):
     skip_unless_confinable()
     (secret := tmp_path / "secret").touch()
     policy = replace(usual_policy(mounts=mounts), hidden=(str(secret),))
-    with executor(policy) as target, executor(policy) as other:
+    with executor(policy, tmp_path) as target, executor(policy, tmp_path) as other:
         about = {"target": target.pid, "other": other.pid, "folder": tmp_path}
         (program := tmp_path / "py-spy").write_text(SPY.format(python=sys.executable, **about))
         program.chmod(0o755)
@@ -345,8 +351,8 @@ print(*(os.waitpid(stray, 0)[1] for stray in strays))
 """
 
 
-def test_strays_are_told_apart_without_mount_namespaces():
+def test_strays_are_told_apart_without_mount_namespaces(tmp_path):
     skip_unless_confinable()
-    policy = msgspec.json.encode(usual_policy(mounts=False))
+    policy = saved(usual_policy(mounts=False), tmp_path)
     command = [sys.executable, "-c", SWEEPER, sys.executable, "-c", CONFINED, policy]
     assert subprocess.check_output(command, text=True).split() == ["9", "15"]
