@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.exchanges import cut, digest
@@ -30,6 +30,8 @@ def bundle(blobs: dict[int, bytes], first: int, stop: int, step: int = 1000) -> 
     return bytes(whole)
 
 
+@pytest.mark.own_cores(1)  # Hypothesis allows each example 200 ms by the clock
+@settings(derandomize=True)
 @given(st.lists(st.tuples(rows, st.integers(0, 2)), min_size=1, max_size=6), st.data())
 def test_bundles_hold_the_pieces_of_their_parts(table, data):
     splits = [cut(place, row) for place, (row, _) in enumerate(table)]
@@ -70,8 +72,8 @@ def test_malformed_pieces_cannot_be_encoded(parts, bounds):
         encode(Pieces(np.array(parts), np.array(bounds), np.zeros(2, np.uint8)))
 
 
-@given(st.integers(0, 63), st.integers(0, 255))
-def test_a_forged_index_reads_nothing_outside_its_own_value(position, byte):
-    blob = bytearray(encode(cut(0, [5, 5, -1, 9])))
-    blob[position] = byte
-    assert len(bundle({0: bytes(blob)}, 0, 1 << 31)) <= 32 + 2 * 32 + 19
+def test_a_forged_index_reads_nothing_outside_its_own_value():
+    for position, byte in np.ndindex(64, 256):
+        blob = bytearray(encode(cut(0, [5, 5, -1, 9])))
+        blob[position] = byte
+        assert len(bundle({0: bytes(blob)}, 0, 1 << 31)) <= 32 + 2 * 32 + 19
