@@ -1429,3 +1429,20 @@ A client that is killed before it records its job's id could still cause a false
 
 A soak failed after 80 million transitions, at seed -11448. A client closed a suspended graph and then asked to retry it, and both came in one step. The core rightly dropped the retry.
 The witness took it for one that had been acted on, and missed the sync. It now passes over a retry of a closed graph, and asks the same of every other. The seed is in `test_old_seeds.py`.
+
+An independent tester judged that change, and three files that had not been listed:
+
+| Change since e273d4d | Verdict |
+|---|---|
+| The witness passes over a closed graph's retry | The old check was wrong, since closing a suspended graph cancels it. As strict: the graph stays suspended for the witness, which allows it no more work. With the retry's sync taken out of the core, seed -92 still fails |
+| `test_missing_mounts.py` | It is new. Its two later changes added an assertion and a case |
+| `test_old_seeds.py` | Stricter: it gained seeds 5195 and -11448, and lost none |
+| `test_sharing_slots.py` | Stricter: H41's expected failure must pass, with the same workload and limits. It gained two cases and two tests |
+
+## Tests that could vary
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_pieces.py` tried 100 random forgeries of an index | It tries all 16,384. Hypothesis no longer runs it, and so no longer times each | They were unseeded |
+| Its 100 random bundles | They are seeded, and have a core of their own. The limit of 200 ms for each stays | The same, and that limit is by the clock |
+| `test_admitted_gaps.py` gave policies as an argument | It gives them in a file. No assertion changes | Their length depends on what else is in `/tmp` |
