@@ -1,4 +1,4 @@
-"""Machines with slow links, and workers that keep pausing."""
+"""Machines with slow links, processors or disks, and workers that keep pausing."""
 
 import itertools
 from dataclasses import replace
@@ -36,6 +36,12 @@ def test_a_sick_machine_costs_little_more_than_its_absence(shape):
     without = run(scenario, workers=7).seconds
     assert run(scenario, slow_links=1).seconds < 1.3 * without
     assert run(scenario, pausing=1).seconds < 1.2 * without
+
+
+@pytest.mark.parametrize("shape", ["rechunk", "anomaly", "tree4", "stencil"])
+def test_a_slow_processor_costs_little_more_than_its_absence(shape):
+    scenario = replace(EIGHT, shape=shape)
+    assert run(scenario, first_slowness=5.0).seconds < 1.3 * run(scenario, workers=7).seconds
 
 
 def test_ballast_leaves_a_slow_link_to_the_values_that_must_cross_it():

@@ -1,5 +1,6 @@
 """Machines, and fetches between them."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -27,7 +28,8 @@ class Machine:
         self.peers: set[Machine] = set()  # that it has fetched from
         self.inward = Pipe(world.scenario.link_rate)
         self.outward = self.inward if world.scenario.one_core else Pipe(world.scenario.link_rate)
-        self.disk = Pipe(world.scenario.disk_rate)
+        most = world.scenario.first_disk_rate if number == 1 else math.inf
+        self.disk = Pipe(min(most, world.scenario.disk_rate))
 
     def read(self, names: list[int]) -> tuple[Values, float]:
         """Those of the values that it has, and when they are ready to send."""

@@ -129,7 +129,8 @@ class Worker(Machine):
         world, graph, seconds = self.world, self._fleet.graphs[order.graph], 0.0
         runs = self._batches[order.slot] = []
         last_reader = -1
-        slowness = 2 if world.scenario.one_core and self.outward.is_busy(world.now) else 1
+        slowness = world.scenario.first_slowness if self.id == 1 else 1.0
+        slowness *= 2 if world.scenario.one_core and self.outward.is_busy(world.now) else 1
         if graph.exchanges:
             self._fleet.parts |= dict.fromkeys(order.assignments, len(graph.exchanges[0].parts))
         made = {x: combine(self.values[y][0] for y in ys) for x, ys in order.gathers.items()}

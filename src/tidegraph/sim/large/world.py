@@ -43,6 +43,8 @@ class Scenario:
     slow_links: int = 0  # machines whose links turn slow as the graphs are submitted
     slow_rate: float = 3e6
     slow_for: float = math.inf
+    first_slowness: float = 1.0  # how many times as long tasks take on the first worker
+    first_disk_rate: float = math.inf  # if its disk is slower than the rest
     pausing: int = 0  # workers that run for 2 s, are frozen for 3 to 12 s, and so on
     badly_linked: float = 0.0  # the share of machines that only the scheduler can reach
 
