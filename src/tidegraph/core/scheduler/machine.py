@@ -52,7 +52,10 @@ class SchedulerCore(Cluster):
         if now > self.tick_at + self.tick_seconds:
             self.last_before_stall = self.last_assignment
             self.excusing_until = now + self.tick_seconds
+        finished = self.finished
         self._record(stimuli)
+        if self.pool.is_busy:  # reports come first, or a queue of them forms that all must wait in
+            self.budget -= min(self.finished - finished, self.budget * 7 // 8)
         if now > self.tick_at + self.tick_seconds:  # never after a restart, which sets the tick
             lifecycle.excuse_stall(self, now - self.tick_at)
         self._act()

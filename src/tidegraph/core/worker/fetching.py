@@ -40,7 +40,8 @@ from tidegraph.protocol.control import (
 )
 from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knock, Knocked
 
-MAX_TRANSFERS: Final = 64
+MAX_TRANSFERS: Final = 32
+MAX_HURRIED: Final = 32  # besides those
 MAX_CUTS: Final = 4
 FETCH_BYTES: Final = 32 << 20
 FETCH_VALUES: Final = 4096
@@ -58,8 +59,10 @@ def start_fetches(w: WorkerState) -> None:
     """A transfer that has begun cannot be held back, so packs are read only a few at a time."""
     restoring = sum([x.size for x in w.transfers.values() if x.link.peer.worker < 0])
     room = RESTORING_SHARE * w.settings.memory_limit
+    hurried = sum([x.is_hurried for x in w.transfers.values()])
     for link in list(w.backlogged.values()):
-        if len(w.transfers) >= MAX_TRANSFERS:
+        if len(w.transfers) - hurried >= MAX_TRANSFERS:
+            _hurry(w, MAX_HURRIED - hurried)
             return
         if link.retry_at > w.now:
             continue
@@ -72,13 +75,26 @@ def start_fetches(w: WorkerState) -> None:
             continue
         del w.backlogged[link.peer.worker]
         if values := _take_wanted(link):
-            restoring += _start(w, link, values) * is_pack
+            restoring += _start(w, link, values).size * is_pack
         else:
             _close_if_pack(w, link)
 
 
-def _start(w: WorkerState, link: Link, values: list[Value]) -> int:
-    """Gives their size."""
+def _hurry(w: WorkerState, most: int) -> None:
+    """During an exchange a link's turn can take seconds to come, and a whole graph may be waiting."""
+    for peer in list(w.pressing):
+        link = w.links.get(peer)
+        if link is None or peer < 0 or max(link.queues, default=0) <= 0:
+            del w.pressing[peer]
+        elif most > 0 and link.transfer is None and link.retry_at <= w.now:
+            w.pressing[peer] = w.pressing.pop(peer)
+            del w.backlogged[peer]
+            if values := _take_wanted(link):
+                _start(w, link, values).is_hurried = True
+                most -= 1
+
+
+def _start(w: WorkerState, link: Link, values: list[Value]) -> Transfer:
     relay = w.now < link.relay_until
     transfer = Transfer(w.next_operation(), link, values, relay, w.now)
     link.transfer = w.transfers[transfer.name] = transfer
@@ -86,7 +102,7 @@ def _start(w: WorkerState, link: Link, values: list[Value]) -> int:
     size = transfer.size = sum([value.size for value in values])
     fetch = Fetch(transfer.name, link.peer, names, relay, link.patience, size, values[0].slice)
     w.instructions.append(fetch)
-    return size
+    return transfer
 
 
 def _cut_own_bundles(w: WorkerState, link: Link) -> None:
@@ -100,11 +116,13 @@ def _cut_own_bundles(w: WorkerState, link: Link) -> None:
 
 
 def _take_wanted(link: Link) -> list[Value]:
-    """Graphs take turns, or one value that a whole graph awaits could queue behind an exchange."""
+    """Graphs take turns, and plain inputs have every other turn, however many exchanges wait."""
     values: list[Value] = []
     while link.queues and not values:
-        queue = link.queues.pop(graph := next(iter(link.queues)))
+        due = (x for x in link.queues if x == _AGAIN or (x > 0) != link.took_inputs)
+        queue = link.queues.pop(graph := next(due, next(iter(link.queues))))
         values = _take_from(queue)
+        link.took_inputs = graph > 0 if values else link.took_inputs
         if queue:
             link.queues[graph] = queue
     return values

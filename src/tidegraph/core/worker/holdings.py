@@ -96,7 +96,10 @@ def queue_fetch(w: WorkerState, value: Value) -> None:
         link = w.links[holder] = Link(w.peers[holder], PATIENCE * w.settings.lease)
     reader = next(iter(value.readers.values()), None)
     lane = reader.lane if reader else w.surplus.get(value.name) and value.lane
-    link.queues.setdefault(lane.graph if lane else 0, []).append(value)
+    graph = lane.graph if lane else 0
+    link.queues.setdefault(-graph if value.slice else graph, []).append(value)
+    if graph and not value.slice:
+        w.pressing[holder] = None
     if link.transfer is None or holder == w.settings.worker:
         w.backlogged[holder] = link
 

@@ -253,8 +253,9 @@ class Link:
 
     def __init__(self, peer: Peer, patience: float) -> None:
         self.peer = peer
-        # By graph, in turn, with all backups under 0. Values that are no longer wanted linger.
+        # By graph, in turn: negated for bundles, and 0 for all backups. Unwanted values linger.
         self.queues: dict[int, list[Value]] = {}
+        self.took_inputs = False  # in its latest turn, rather than a bundle or backups
         self.transfer: Transfer | None = None
         self.failures = 0
         self.retry_at = -NEVER
@@ -276,6 +277,7 @@ class Transfer:
         self.relay = relay
         self.started = started
         self.size = 0
+        self.is_hurried = False  # its link went out of turn
 
 
 class WorkerState:
@@ -319,6 +321,7 @@ class WorkerState:
         self.peers: dict[int, Peer] = {}
         self.links: dict[int, Link] = {}
         self.backlogged: dict[int, Link] = {}  # links with a queue and no transfer
+        self.pressing: dict[int, None] = {}  # peers from which plain inputs may be wanted, in turn
         self.links_tried: dict[int, bool] = {}  # these three are for the next ``Pong``
         self.fetched: dict[int, tuple[int, int]] = {}
         self.unreached: dict[int, None] = {}

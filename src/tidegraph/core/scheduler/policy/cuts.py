@@ -53,10 +53,12 @@ def _trace_lineage(s: Cluster, g: Graph, results: Results) -> None:
         cuts.lineage, cuts.made_at = (array("f", [0]) * len(g.state) for _ in range(2))
     lineage, age = cuts.lineage, s.now - g.submitted_at
     inputs, starts, each = g.inputs, g.input_start, float(tuning.TASK_MICROS)
+    caches = g.copies.caches
     for task, micros, size in zip(results.tasks, results.micros, results.sizes, strict=True):
         cost = micros + each
         for x in inputs[starts[task] : starts[task + 1]]:
-            cost += lineage[x]
+            if x not in caches or len(caches[x]) < tuning.WIDESPREAD:
+                cost += lineage[x]
         lineage[task] = (cost if cost < most else most) if size else 0
     view(cuts.made_at)[results.index] = age
 

@@ -51,7 +51,8 @@ def _workers_for(s: Cluster, g: Graph) -> list[Worker]:
 
 def _give(s: Cluster, w: Worker, g: Graph) -> bool:
     user, pool = g.user, s.pool
-    is_deep = w.load.runs > 2 * w.slots > user.runs.get(w.id, 0)
+    # Once the step's budget is spent, even an idle worker may be seconds from its turn.
+    is_deep = (w.load.runs > 2 * w.slots or s.budget <= 0) and user.runs.get(w.id, 0) < 2 * w.slots
     is_moving = s.now < w.progress_at + s.tick_seconds + pool.window_micros / 2e6
     is_usable = w.environment in g.queues.environments and not (w.lag or w.id in pool.vacating)
     is_within_share = user.slots < max(w.slots, g.crew.share * s.slots)

@@ -29,6 +29,8 @@ def keep_inputs(s: Cluster, g: Graph, results: Results) -> None:
                     kept[x] = size
                     cuts.summary_bytes += size
                     fresh.append(x)
+                elif x in kept and x in g.copies.caches:  # cuts count on it, so it must go last
+                    kept[x] = kept.pop(x)
     if fresh:
         commands.keep(g, columns.ints(fresh))
 
