@@ -5,11 +5,13 @@
 import asyncio
 import gc
 import os
+import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import click
 import dask.array as da
 import pandas as pd
 import uvloop
@@ -17,7 +19,7 @@ import xarray as xr
 
 from benchmarks.support import options
 from benchmarks.support.report import Row, benchmark, figure, percentile
-from benchmarks.support.scripted import Rig, ScriptedClient, workers_port
+from benchmarks.support.scripted import Rig, ScriptedClient, on_loop, workers_port
 from benchmarks.support.scripted_worker import ScriptedWorker
 from benchmarks.workloads import sharing
 from tidegraph.graph.compile.compiler import CompiledGraph, compile_graph
@@ -76,24 +78,41 @@ async def _run(client: ScriptedClient, graph: int) -> None:
     client.dialer.send([Close(graph)])
 
 
+async def _keep_killing(rig: Rig, slots: int, gap: float, going: asyncio.Event) -> None:
+    """One worker has a process of its own, which is killed and replaced."""
+    watcher = ScriptedClient(rig.path)
+    while True:
+        victim = rig.start(on_loop, _be_workers, rig.path, 1, slots)
+        await going.wait()
+        await asyncio.sleep(gap)
+        os.kill(victim, signal.SIGKILL)
+        status = await watcher.status()
+        done, driver = status.cluster.counters["tasks finished"], status.driver
+        click.echo(f"{driver.uptime:.0f} s: {done:,} tasks, {driver.memory / 1e9:.2f} GB", err=True)
+
+
 async def _night(
-    rig: Rig, jobs: list[CompiledGraph], workers: int, slots: int, micros: int
+    rig: Rig, jobs: list[CompiledGraph], workers: int, slots: int, micros: int, gap: float
 ) -> list[Row]:
-    watcher, waits = ScriptedClient(rig.path), list[float]()
+    watcher, waits, going = ScriptedClient(rig.path), list[float](), asyncio.Event()
+    killing = asyncio.create_task(_keep_killing(rig, slots, gap, going))
     await watcher.until(lambda status: len(status.cluster.workers) == workers)
     clients = [ScriptedClient(rig.path) for _ in jobs]
     graphs = [await client.upload(job, micros) for client, job in zip(clients, jobs, strict=True)]
     await watcher.until(lambda status: all(x.state != "arriving" for x in status.cluster.graphs))
     by_hand, began = asyncio.create_task(_work_by_hand(watcher, waits)), rig.clocks()
+    going.set()
     await asyncio.gather(*map(_run, clients, graphs))
     wall, processor, stepping = rig.clocks() - began
     by_hand.cancel()
+    killing.cancel()
     status, tasks = await watcher.status(), sum(job.tasks for job in jobs)
     assert status.cluster.counters["tasks finished"] >= tasks
     return [
         figure("tasks", tasks),
         figure("seconds", wall),
         figure("... over the ideal", wall * workers * slots / (tasks * micros / 1e6), "<=", 1.25),
+        figure("recomputed, a task", status.cluster.counters.get("tasks recomputed", 0) / tasks),
         figure("tasks a second", tasks / wall),
         figure("scheduler's us a task", 1e6 * processor / tasks, "<=", 5),
         figure("... in its core and log", 1e6 * stepping / tasks),
@@ -114,12 +133,13 @@ async def _night(
 @options.one("--slots", int, "10", "Of each worker.")
 @options.one("--users", int, "60", "Each has one graph.")
 @options.task_ms(100)
+@options.one("--gap", float, "inf", "Seconds between deaths. Progress is printed at each.")
 def scripted_night(
-    tasks: int, workers: int, slots: int, users: int, task_ms: float
+    tasks: int, workers: int, slots: int, users: int, task_ms: float, gap: float
 ) -> Iterator[Row]:
     """The scheduler's cost and pace at full size, with its state and its log on."""
     kinds = _graphs(tasks)
     with Rig(tls=False, durable=True) as rig:
-        rig.spread(_be_workers, workers, slots, processes=len(os.sched_getaffinity(0)) * 3 // 4)
+        rig.spread(_be_workers, workers - 1, slots, processes=len(os.sched_getaffinity(0)) * 3 // 4)
         jobs = [kinds[user % len(kinds)] for user in range(users)]
-        yield from uvloop.run(_night(rig, jobs, workers, slots, round(1000 * task_ms)))
+        yield from uvloop.run(_night(rig, jobs, workers, slots, round(1000 * task_ms), gap))
