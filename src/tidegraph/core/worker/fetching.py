@@ -81,7 +81,7 @@ def start_fetches(w: WorkerState) -> None:
 
 
 def _hurry(w: WorkerState, most: int) -> None:
-    """During an exchange a link's turn can take seconds to come, and a whole graph may be waiting."""
+    """During an exchange a link's turn can be seconds away, and a whole graph may be waiting."""
     for peer in list(w.pressing):
         link = w.links.get(peer)
         if link is None or peer < 0 or max(link.queues, default=0) <= 0:

@@ -71,6 +71,8 @@ class Machine:
             return
         if not relay:
             holder.sent, self.received = holder.sent + size, self.received + size
+            if scenario.meeting and holder not in self.peers:
+                size += int(scenario.meeting * scenario.link_rate)
         end = max(ready, holder.outward.carry(now, size), self.inward.carry(now, size))
         end = max(end, now + size / scenario.connection_rate)
         if relay:

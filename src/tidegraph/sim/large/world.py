@@ -35,6 +35,7 @@ class Scenario:
     memory: int = 2 << 30
     latency: float = 2e-4  # one way
     handshake: float = 3e-3  # on the first fetch from a peer
+    meeting: float = 0.0  # for which that also keeps both ends from carrying anything
     link_rate: float = 1.25e9  # of a machine, each way
     connection_rate: float = math.inf  # of one fetch
     one_core: bool = False  # sending, receiving and computing get in each other's way
