@@ -2,6 +2,7 @@
 
 import pytest
 
+from tidegraph.core.scheduler.policy import balance
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
@@ -76,3 +77,25 @@ def test_a_small_graph_does_not_wait_for_the_queues_of_many_large_ones():
         waits.append(seconds_to_answer(world, client.submit(small)))
     assert world.scheduler.core.pool.unit_micros and not all(job.outcome for job in jobs)
     assert max(waits) < 0.4 and sum(waits) < 0.75
+
+
+def test_a_small_graph_does_not_wait_for_the_scheduler_to_get_to_its_worker(monkeypatch):
+    """Each step's budget is spent before any worker's turn comes."""
+    world = cluster()
+    for n in range(12):
+        world.add_client(f"user{n}").submit(smoothing(f"large{n}", 300))
+    client = world.add_client("by hand")
+    world.run_for(1.0)
+    dispatch = balance.dispatch
+
+    def with_no_budget(s):
+        budget, s.budget = s.budget, 0
+        dispatch(s)
+        s.budget = budget
+
+    monkeypatch.setattr(balance, "dispatch", with_no_budget)
+    world.run_for(2.0)
+    small = Plan("small", [[], [], [0, 1]], [1e-4] * 3, [8] * 3, [0] * 3)
+    job = client.submit(small)
+    world.run_for(0.4)
+    assert job.outcome

@@ -56,7 +56,7 @@ def _give(s: Cluster, w: Worker, g: Graph) -> bool:
     is_moving = s.now < w.progress_at + s.tick_seconds + pool.window_micros / 2e6
     is_usable = w.environment in g.queues.environments and not (w.lag or w.id in pool.vacating)
     is_within_share = user.slots < max(w.slots, g.crew.share * s.slots)
-    if not (is_deep and is_moving and is_usable and is_within_share):
+    if not (is_deep and (is_moving or not w.load.runs) and is_usable and is_within_share):
         return False
     most = limits.most_runs(s, w, g)
     return bool(most) and blocks.fill(s, w, g, most, most, stealing=False, prompt=True)
