@@ -358,9 +358,7 @@ def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp
         expect(dask.delayed(count_hidden)(stored).compute() == 0, "it is listed")
 
 
-@pytest.mark.parametrize(
-    "counts_itself", [False, pytest.param(True, marks=open_bug("T88: its output has no name"))]
-)
+@pytest.mark.parametrize("counts_itself", [False, True])
 def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_path, counts_itself):
     def count_hidden(_):
         if counts_itself:
@@ -371,9 +369,8 @@ def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_pa
     array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
     first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
     hidden = da.from_delayed(dask.delayed(count_hidden)(first), (1,), int)
-    with contextlib.suppress(*LOUD):
-        da.store(hidden, array, regions=(slice(1, 2),))
-        expect(array[1] == 0, "it is listed")
+    da.store(hidden, array, regions=(slice(1, 2),))
+    expect(array[1] == 0, "it is listed")
 
 
 def test_partitions_end_where_they_would_serially_after_a_large_exchange(client):

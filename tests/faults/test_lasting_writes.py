@@ -24,7 +24,7 @@ from tests.faults.test_writers import WRITERS, Sources
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import TaskError
-from tidegraph.graph.recipes import fencing
+from tidegraph.graph.recipes import fencing, permits
 from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, pieces, staging
 
 
@@ -259,13 +259,19 @@ def test_a_repeat_of_a_finished_write_is_not_led_astray_by_links(rig, out, link)
     assert set(pd.read_csv(latest / "0.csv").n) == {2}
 
 
-def test_a_staged_write_does_not_make_its_folder_again(client, out, tmp_path):
+@pytest.mark.parametrize("is_concealed", [False, True])
+def test_a_staged_write_does_not_make_its_folder_again(
+    client, out, tmp_path, monkeypatch, is_concealed
+):
+    if not is_concealed:  # as on a disk without extended attributes
+        monkeypatch.setattr(permits, "grant", lambda *_: False)
     frame(0).repartition(npartitions=2).to_parquet(out)
     held = frame(1, waits_for(gate := tmp_path / "gate")).repartition(npartitions=2)
     job = client.submit(held.to_parquet(out, write_metadata_file=True, compute=False))
-    assert len(list(out.glob(".tidegraph-*"))) == 2  # its fence, and its staging folder
-    for folder in out.glob(".tidegraph-*"):
-        staging.discard(str(folder))
+    names = list(permits.names_in(out) if is_concealed else out.glob(".tidegraph-*"))
+    assert len(names) == 2  # its fence, and its staging folder
+    for name in names:
+        (staging.revoke if is_concealed else staging.discard)(str(out / name))
     gate.touch()
     with pytest.raises(TaskError):
         job.result(PATIENCE)

@@ -1,14 +1,18 @@
 """Once its graph's fence has gone, a run changes no file, however far it had got."""
 
 import contextlib
+import functools
 import itertools
 import os
+import queue
+import random
+import threading
 from pathlib import Path
 
 import pytest
 
-from tidegraph.graph.recipes import fencing
-from tidegraph.graph.writes import staging
+from tidegraph.graph.recipes import fencing, permits
+from tidegraph.graph.writes import rivals, staging
 from tidegraph.graph.writes.fences import Replacement
 
 
@@ -62,3 +66,93 @@ def test_missing_folders_are_fenced_too(tmp_path, monkeypatch, happens, step):
     else:
         write("0")
         assert sorted(os.listdir(tmp_path / "c/5")) == ["0", "1"] and not os.listdir(fence)
+
+
+class Stepped:
+    """Runs a function in a thread, which stops before each change or look at the disk."""
+
+    CALLS = ("mkdir", "rmdir", "rename", "replace", "listdir", "getxattr", "removexattr")
+
+    def __init__(self, function):
+        self._go, self._stopped, self.is_done = threading.Semaphore(0), queue.Queue(), False
+        thread = threading.Thread(target=self._run, args=(function,), daemon=True)
+        thread.pause = lambda: (self._stopped.put(False), self._go.acquire())
+        thread.start()
+
+    def _run(self, function):
+        self._go.acquire()
+        try:
+            function()
+        finally:
+            self._stopped.put(True)
+
+    def advance(self, steps=1000):
+        while steps and not self.is_done:
+            self._go.release()
+            self.is_done, steps = self._stopped.get(), steps - 1
+
+    @staticmethod
+    def call(original, *args, **named):
+        getattr(threading.current_thread(), "pause", bool)()
+        return original(*args, **named)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("claim", ["", "{}"], ids=["goes again", "settles"])
+def test_a_concealed_fence_never_comes_back_however_its_runs_are_paused(
+    tmp_path, monkeypatch, claim
+):
+    def write(name):
+        with contextlib.suppress(OSError), contextlib.closing(Replacement(f"{out}/{name}")) as own:
+            own.write(b"new")
+            own.commit()
+
+    monkeypatch.setattr(os, "fsync", bool)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    for name in Stepped.CALLS:
+        monkeypatch.setattr(os, name, functools.partial(Stepped.call, getattr(os, name)))
+    counts = set()
+    for seed in range(300):
+        os.makedirs(fence := f"{(out := tmp_path / str(seed))}/.tidegraph-0")
+        assert permits.grant(fence, {permits.CLAIM: ""})
+        os.rmdir(fence)
+        fences = fencing.Fences({str(out): fence}, True, concealed={fence: claim})
+        monkeypatch.setattr(fencing, "_fences", fences)
+        runs, draw = [Stepped(functools.partial(write, x)) for x in "abc"], random.Random(seed)
+        ending = Stepped(functools.partial(staging.revoke, fence))
+        for _ in range(draw.randrange(30) if seed % 3 else 1000):
+            draw.choice(runs).advance(draw.randrange(4))
+        while not ending.is_done:
+            draw.choice([*runs[seed % 2 :], ending, ending]).advance(draw.randrange(4))
+        written = sorted(path.name for path in out.glob("[abc]"))
+        for _ in range(1000):
+            draw.choice(runs).advance(draw.randrange(4))
+        assert all(run.is_done for run in runs) and (seed % 3 or len(written) == 3)
+        assert sorted(os.listdir(out)) == written and not permits.names_in(out), seed
+        counts.add(len(written))
+    assert counts == {0, 1, 2, 3}
+
+
+def test_a_concealed_fence_that_has_settled_is_not_made_again(tmp_path, monkeypatch):
+    def write(name):
+        with contextlib.closing(Replacement(str(tmp_path / name))) as change:
+            change.write(b"new")
+            change.commit()
+
+    os.mkdir(fence := str(tmp_path / ".tidegraph-0"))
+    assert permits.grant(fence, {})
+    os.rmdir(fence)
+    fences = fencing.Fences({str(tmp_path): fence}, True, concealed={fence: '{"a": []}'})
+    monkeypatch.setattr(fencing, "_fences", fences)
+    write("a")
+    assert rivals.claim_in(fence) == {"a": []}
+    staging.discard(fence)  # by a program that empties the folder, or a rival that sees no permits
+    with pytest.raises(OSError, match="emptied its folder"):
+        write("b")
+
+
+def test_a_brief_claim_covers_every_name_and_spares_other_kinds_of_file():
+    claim = {f"2020-{day:03}-heat.csv": [] for day in range(366)}
+    ((span, box),) = rivals.brief(claim).items()
+    assert all(rivals._is_wanted(span, box, {name: []}) for name in (*claim, rivals.ALL))
+    assert not rivals._is_wanted(span, box, {"2020-100-rain.csv": [], "2021-000-heat.csv": []})

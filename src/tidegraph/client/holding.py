@@ -28,6 +28,7 @@ def holding(
     writes: Iterable[str] = (),
     empties: bool = False,
     is_refilled: bool = False,
+    stays_in_sight: bool = False,
 ) -> Iterator[Caution]:
     """Have a turn at these addresses while a library changes them, before there is any graph.
 
@@ -35,8 +36,10 @@ def holding(
     The trees may be in a ``store``. Its fence goes beside it, to last when it is emptied.
     The call itself ``writes`` some addresses there. If it ``empties`` the trees, those are all
     that it or its graph is going to fill. What ``is_refilled`` by tasks must be within their reach.
+    A fence ``stays_in_sight`` while the call's graphs run if something has a link to it.
     """
     claims = Claims()
+    claims.stays_in_sight = stays_in_sight
     interrupts.on_failure(claims.close)
     for address in filter(addresses.is_local, files):
         claims.add(*os.path.split(address))
@@ -86,7 +89,7 @@ def _require(claims: Claims, address: str) -> None:
     fence = claims.fence_over(address)
     if isinstance(claims.scheduler, SessionTurns):
         claims.scheduler.require(claims.name, is_fenced=fence is not None)
-    if fence is not None and not os.path.exists(fence):
+    if fence is not None and not claims.show(fence):
         raise GraphLost(LOST)
 
 

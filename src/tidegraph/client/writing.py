@@ -55,6 +55,7 @@ class WritingJob(Job):
     @interrupts.guarded
     def _go_on(self, failed: GraphFailed) -> None:
         with self._turn_again(failed.marks) as files, files.beginning():
+            files.claims.conceal(list(files.claims.concealed))
             self._holds += filter(None, [hold() for hold in self._former_holds])
             interrupts.on_failure(self._done.set)
             self._done.clear()

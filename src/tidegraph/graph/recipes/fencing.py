@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Final, NamedTuple
 
 from tidegraph.errors import TargetInDoubt
+from tidegraph.graph.recipes import permits
 from tidegraph.protocol.turns import Caution
 
 Span = tuple[int, int]  # its first number, and the one after its last
@@ -28,12 +29,15 @@ class Fences(NamedTuple):
     following: tuple[Following, ...] = ()  # ascending
     caution: Caution = Caution()
     lifts_early: bool = False  # a follower does not wait until it starts a program
+    # The folders that have ``permits``. One with the text of a claim stays once it has been made.
+    concealed: dict[str, str] = {}
 
 
 _fences: Fences | None = None  # the running graph's
 _await_lease: Callable[[], None] | None = None
 _is_late = False
 _running_task: Callable[[], int] = int
+_require_current: Callable[[], object] = bool
 _left: Final[dict[int, int]] = {}  # by task, in this batch: the writes that it has yet to make
 
 
@@ -42,10 +46,12 @@ def switch(
     await_lease: Callable[[], None],
     is_late: bool,
     running_task: Callable[[], int],
+    require_current: Callable[[], object],
 ) -> None:
     """An executor is about to run tasks of the graph with these fences."""
-    global _fences, _await_lease, _is_late, _running_task
+    global _fences, _await_lease, _is_late, _running_task, _require_current
     _left.clear()
+    _require_current = require_current
     _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
 
 
@@ -66,6 +72,22 @@ def await_lease() -> None:
     """Never returns if this worker has been given up for dead."""
     if _await_lease is not None:
         _await_lease()
+
+
+def is_permitted(folder: str) -> bool:
+    """Whether this folder may be made. Where its permit cannot be read, the scheduler says."""
+    if permits.read(folder, permits.PERMIT) is not None:
+        return True
+    if _is_late or folder not in current().concealed or not permits.are_unreadable(folder):
+        return False
+    if current().lifts_early and folder in served():
+        return False
+    _require_current()
+    return True
+
+
+def stands(fence: str) -> bool:
+    return permits.stands(fence) or is_permitted(fence)
 
 
 def note_written(writes: int) -> None:
@@ -100,6 +122,6 @@ def fence_over(path: str) -> str | None:
     while _fences and (parent := os.path.dirname(path)) != path:
         if (path := parent) in _fences.by_folder:
             fence = _fences.by_folder[path]
-            is_gone = _fences.following and not os.path.isdir(fence)
-            return None if is_gone and fence in served() else fence
+            is_absent = _fences.following and not os.path.isdir(fence)
+            return None if is_absent and fence in served() and not stands(fence) else fence
     return None

@@ -3,9 +3,9 @@
 A listing by descriptor has everything, since that is how ``shutil.rmtree`` empties a folder.
 One that seems empty can be removed.
 
-Nothing can be hidden from another program, or from compiled code. So a task first takes away the
-fences whose writes all come before it. A write that is repeated after that may change nothing.
-If a fence must stay, and a program's output names it, the task raises.
+Nothing can be hidden from another program, or from compiled code. So a fence is absent until it is
+needed (``permits``), and a task first takes away those whose writes all come before it. A write
+that is repeated after that may change nothing. If a program's output names one, the task raises.
 """
 
 import contextlib
@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from typing import Any, Self
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import fencing
+from tidegraph.graph.recipes import fencing, permits
 from tidegraph.graph.recipes.library_hooks import Hooks
 
 
@@ -68,7 +68,8 @@ def _listen(original: Any, *args: Any, **named: Any) -> Any:
 
 def lifting(original: Any, *args: Any, **named: Any) -> Any:
     for fence in fencing.served():
-        with contextlib.suppress(OSError):  # another follower may be at it too
+        # Another follower may be at it too.
+        with contextlib.suppress(OSError), permits.revoking(fence), contextlib.suppress(OSError):
             os.rename(fence, f"{fence}-discarded")
         shutil.rmtree(f"{fence}-discarded", ignore_errors=True)
     return original(*args, **named)
@@ -83,10 +84,7 @@ def after_write(writes: int, result: Any) -> Any:
 def _fence_in(folder: Any) -> str | None:
     """Its name, with which those of its staging folders begin."""
     fence = next(iter(fencing.current().by_folder.values()), None)
-    if fence is None or isinstance(folder, int):
-        return None
-    name = os.path.basename(fence)
-    return name if os.path.lexists(os.path.join(os.fsdecode(folder or "."), name)) else None
+    return None if fence is None or isinstance(folder, int) else os.path.basename(fence)
 
 
 class _Entries:

@@ -8,20 +8,24 @@ lists what will be written in its folder, and ``rivals`` waits for any that is i
 folder that we can write (a bucket, a table) is listed in this machine's temporary folder.
 """
 
+import contextlib
 import json
 import os
+import stat
 import tempfile
 import threading
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
 from typing import Final, Protocol
 
 from tidegraph.errors import GraphLost, SchedulerUnavailable
+from tidegraph.graph.recipes import permits
 from tidegraph.graph.recipes.fencing import Fences, Following
 from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
+from tidegraph.graph.writes.fences import restore
 from tidegraph.protocol.targets import Box, Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk
 
@@ -30,7 +34,7 @@ _POLL_SECONDS: Final = 0.02
 LOST: Final = "this call lost its turn to write to another writer: check its target"
 _WHAT_IS_CLAIMED: Final = (
     *("name", "has_zarr", "_exposed", "_emptied", "_of_runs", "_of_granted"),
-    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced"),
+    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "concealed"),
 )
 
 _held: Final[set["Claims"]] = set()
@@ -63,6 +67,9 @@ class Claims:
         self.has_zarr = False
         self.has_unknown = self.lifts_early = False  # as in ``Fences``
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
+        self.concealed: dict[str, str] = {}  # likewise
+        self.is_chained = False  # one of its writes comes after another
+        self.stays_in_sight = False  # it is never concealed for the graphs that it encloses
         self.is_sent = False  # or is about to be
         self.scheduler: Scheduler | None = None  # once it has been asked
         self.targets = addresses.as_targets({}, ())  # likewise
@@ -184,7 +191,33 @@ class Claims:
     def for_executors(self) -> Fences:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
-        return Fences(by_folder, *kinds, *self.followed, self.caution, self.lifts_early)
+        fences = Fences(by_folder, *kinds, *self.followed, self.caution, self.lifts_early)
+        return fences._replace(concealed=self.concealed)
+
+    def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
+        """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.
+
+        In a sticky folder, only the owner could revoke a permit, and only its maker a folder.
+        """
+        done = [x for x in fences if not _is_sticky(x) and self._lock.conceal(x)]
+        briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x))) for x in done}
+        beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
+        for folder in (x for x in others if os.path.dirname(x) in beside):
+            done += [folder] * permits.grant(folder, {})
+        staging.sync(*set(map(os.path.dirname, done)))
+        self.concealed = {x: "" if self.is_chained else briefs.get(x, "") for x in done}
+        lasting = {*self.fences, os.path.join(self._temporary, self.name)}.difference(done)
+        self._lock.retreat(sorted(lasting))
+        for folder in reversed(done):
+            staging.discard(folder)
+            permits.note_absence(folder)
+
+    def show(self, fence: str) -> bool:
+        """This process is about to write through it. False if it has been revoked."""
+        if os.path.exists(fence):
+            return True
+        with _guard:  # or one thread's might replace another's
+            return os.path.exists(fence) or restore(fence)
 
     def take(self, scheduler: Scheduler | None, *, is_away: bool = False) -> None:
         """Wait for this graph's turn. With no scheduler, only other clusters' ways are used.
@@ -219,7 +252,7 @@ class Claims:
     def require_held(self) -> None:
         """Raise if another writer may have had a turn since, as when this process was paused."""
         is_held = self.scheduler is None or self.scheduler.is_held(self.name)
-        if not (is_held and all(map(os.path.exists, self.fences))):
+        if not (is_held and all(map(permits.stands, self.fences))):
             raise GraphLost(LOST)
 
     @interrupts.contextmanager
@@ -241,8 +274,8 @@ class Claims:
         """Stop the graph's runs from writing. Any that cannot be stopped get a lease."""
         for old, new in self._lock.moves():  # a task has published the folder by a rename
             for fence in map(os.path.realpath, self.fences):
-                if fence.startswith(old) and os.path.isdir(moved := new + fence[len(old) :]):
-                    staging.discard(moved)
+                if fence.startswith(old) and permits.stands(moved := new + fence[len(old) :]):
+                    staging.revoke(moved)
         for fence in self.fences:
             skeletons.close_folder(fence)
         if may_yet_write and self.is_sent and self._unfenced and self.scheduler is not None:
@@ -347,6 +380,15 @@ def _with_fields(fields: dict[str, object]) -> Claims:
     return claims
 
 
+def conceal_enclosing() -> None:
+    """For the calls that are about to wait for a graph, such as ``to_zarr``."""
+    with _guard:
+        outer = [x for x in _held if x.name in _enclosing.get()]
+    for claims in outer:
+        if not (claims.is_sent or claims.stays_in_sight):
+            claims.conceal(claims.fences)
+
+
 def under_way() -> list[Claims]:
     """Those of this process's graphs that have been sent, and have not ended."""
     with _guard:
@@ -374,6 +416,12 @@ def _widen(boxes: dict[str, Box], name: str, box: Box | None) -> None:
 
 def _is_writable(folder: str) -> bool:
     return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
+
+
+def _is_sticky(fence: str) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(os.stat(os.path.dirname(fence)).st_mode & stat.S_ISVTX)
+    return False
 
 
 def _home_for(folder: str) -> str | None:

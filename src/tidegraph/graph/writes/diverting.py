@@ -12,6 +12,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable
+from pathlib import Path
 from typing import IO, Any, Final, NamedTuple
 
 import numpy as np
@@ -107,7 +108,7 @@ def stage(route: Route, listing: str, function: Any, /, *args: Any, **named: Any
     def open_piece(path: str, mode: str) -> IO[bytes]:
         return _new_piece(folder, route.target_of(path), mode, pieces)
 
-    if is_late() or not os.path.isdir(folder):
+    if is_late() or not fences.add_to(folder, Path(staging.temporary(folder)).touch):
         if not route.returns:
             raise fences.refusal(os.path.dirname(folder))
         # Only a lost result is wanted, or else ``assemble`` will find that the graph has ended.
@@ -115,6 +116,7 @@ def stage(route: Route, listing: str, function: Any, /, *args: Any, **named: Any
             return _call_diverted(open_piece, None, function, args, named)
     result = _call_diverted(open_piece, None, function, args, named)
     staging.sync(*(piece.file for piece in pieces))
+    durability.sync_parent(folder, folder)  # a run may have made it
     with contextlib.closing(fences.Replacement(listing, folder)) as replacement:
         with open(replacement.file, "w") as file:
             json.dump(pieces, file)
@@ -147,7 +149,7 @@ def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
         for target in {os.path.dirname(piece.target): piece.target for piece in pieces}.values():
             durability.sync_name(target, fence_over(target))
     finally:
-        staging.discard(folder)
+        staging.revoke(folder)
 
 
 def _replace(replacement: fences.Replacement, target: str) -> None:

@@ -21,7 +21,7 @@ def sync_name(path: str, fence: str | None) -> None:
         staging.sync(*list(_upwards(folder))[1:])
         return
     while len(folder) > len(os.path.dirname(fence)):
-        _sync_parent(fence, folder)
+        sync_parent(fence, folder)
         folder = os.path.dirname(folder)
 
 
@@ -51,7 +51,7 @@ def sync_trees(roots: Iterable[str], since: float) -> None:
 
 
 @functools.lru_cache(4096)
-def _sync_parent(_fence: str, folder: str) -> None:
+def sync_parent(_fence: str, folder: str) -> None:
     """Once for each graph."""
     staging.sync(os.path.dirname(folder))
 

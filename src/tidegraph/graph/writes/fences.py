@@ -3,6 +3,8 @@
 A graph has a *fence* in each folder that it writes: a hidden folder, which its client creates and
 removes (``claims``). A run changes a file only by a rename out of the fence or into it. So once the
 fence has gone no run can, wherever it was frozen. This module is the executor's side of that.
+
+A fence that is concealed is made by the run that needs it, as ``recipes.permits`` explains.
 """
 
 import contextlib
@@ -11,12 +13,14 @@ import filecmp
 import os
 import shutil
 import tempfile
+from collections.abc import Callable
 from typing import Final
 
 import xxhash
 
+from tidegraph.graph.recipes import fencing, permits
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
-from tidegraph.graph.writes import durability, staging
+from tidegraph.graph.writes import durability, rivals, staging
 
 _ENDED: Final = (
     "was not written, because its graph has ended, or something else has since taken over or "
@@ -29,7 +33,7 @@ _UNSEEN: Final = ", or this worker lacks the mount on which the client sees that
 def has_ended(target: str) -> bool:
     """Whether the running graph may no longer change this real path."""
     fence = fence_over(target)
-    return is_late() or (fence is not None and not os.path.isdir(fence))
+    return is_late() or (fence is not None and not fencing.stands(fence))
 
 
 def refusal(target: str) -> OSError:
@@ -44,6 +48,50 @@ def require_turn(target: str) -> None:
     if has_ended(target):
         raise refusal(target)
     await_lease()
+
+
+def restore(folder: str) -> bool:
+    """Make a concealed folder, unless it has been revoked. While it is empty, it may go again."""
+    if not fencing.is_permitted(folder):
+        return False
+    try:
+        staging.create(draft := permits.draft_of(folder))
+        with contextlib.suppress(OSError):  # so that the client, as another user, can empty it
+            os.chown(draft, -1, os.stat(os.path.dirname(folder)).st_gid)
+        if is_permitted := fencing.is_permitted(folder):
+            _moved(draft, folder)
+        return is_permitted
+    except FileNotFoundError:
+        return False
+    finally:
+        with contextlib.suppress(OSError):
+            os.rmdir(draft)
+
+
+def add_to(folder: str, add: Callable[[], object]) -> bool:
+    """Put something in a folder that may be concealed. False if that has gone for good."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):
+            add()
+            return True
+        if folder not in current().concealed:
+            return False
+        if not (restore(folder) or os.path.isdir(folder)):  # another run's may have settled
+            return False
+        if claim := current().concealed.get(folder):
+            _settle(folder, claim)
+
+
+def _settle(fence: str, claim: str) -> None:
+    """Make it stay for the other writes, as if it had never been concealed."""
+    with contextlib.suppress(OSError):
+        own, parent = os.stat(rivals.show(fence)), os.stat(os.path.dirname(fence))
+        if own.st_gid == parent.st_gid or own.st_uid == parent.st_uid:  # the client can remove it
+            with open(os.path.join(fence, rivals.CLAIM), "x") as file:
+                file.write(claim)
+            rivals.show(file.name)
+            staging.sync(fence, os.path.dirname(fence))
+            permits.remove(fence, permits.PERMIT)
 
 
 class Replacement:
@@ -110,6 +158,9 @@ class Replacement:
                 os.unlink(self.file)
         with contextlib.suppress(OSError):
             os.rmdir(self._folder)
+            if self._fence in current().concealed:
+                os.rmdir(self._fence)  # unless it is in use, or has settled
+                permits.note_absence(self._fence)
 
     def _commit_with_folders(self) -> None:
         """Missing folders come out of the fence too, so that a late run cannot make them."""
@@ -128,17 +179,16 @@ class Replacement:
 
     def _take_folder(self) -> bool:
         stray = _folder_for(self._target, os.path.dirname(self._target))
-        if self._fence and os.path.exists(stray) and os.path.isdir(self._fence):
+        if self._fence and os.path.exists(stray) and fencing.stands(self._fence):
             staging.discard(stray)
+        return add_to(os.path.dirname(self._folder), self._create_folder)
+
+    def _create_folder(self) -> None:
         try:
-            try:
-                staging.create(self._folder)
-            except FileExistsError:
-                staging.discard(self._folder)
-                staging.create(self._folder)
-        except FileNotFoundError:
-            return False
-        return True
+            staging.create(self._folder)
+        except FileExistsError:
+            staging.discard(self._folder)
+            staging.create(self._folder)
 
     def _require(self, is_done: bool) -> None:
         if not is_done:

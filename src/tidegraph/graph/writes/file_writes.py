@@ -11,7 +11,7 @@ import numpy as np
 
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
-from tidegraph.graph.recipes import listings
+from tidegraph.graph.recipes import listings, permits
 from tidegraph.graph.writes import (
     addresses,
     caches,
@@ -70,7 +70,8 @@ class FileWrites:
                 writers[fence] += [task for task in map(task_of, keys) if task >= 0]
         own = {fence for folder in self.own_folders for fence in fences_for(folder)}
         by_fence = {x: sorted(tasks) for x, tasks in writers.items() if tasks and x not in own}
-        if following := followers.find(list(by_fence.values()), edges):
+        following, self.claims.is_chained = followers.find(list(by_fence.values()), edges)
+        if following:
             self.claims.followed = tuple(by_fence), following
             if later := [nodes[slice(*own.tasks)] for own in following if own.fences]:
                 self.claims.lifts_early = followers.may_list(scan, np.concatenate(later))
@@ -139,10 +140,17 @@ class FileWrites:
         for claim in self.in_place:
             claim.begin(withdraw=False)
 
+    def conceal(self) -> None:
+        """Except beside a single file that is being saved, whose own folders hold data."""
+        saving = self.own_folders.union(map(os.path.dirname, self.targets))
+        real = {x: os.path.realpath(x) if saving else x for x in self.claims.fences}
+        fences = [x for x in real if os.path.dirname(real[x]) not in saving]
+        self.claims.conceal(fences, [x for x in self.folders if self.claims.name in x])
+
     def ousted(self) -> set[str]:
         """The folders in which another writer has had a turn, as when this process was paused."""
         lasting = set(self.claims.fences).difference(self.claims.followed[0])
-        return {os.path.dirname(x) for x in lasting if not os.path.exists(x)}
+        return {os.path.dirname(x) for x in lasting if not permits.stands(x)}
 
     def conclude(self, began: float) -> None:
         """The client has made the last of its writes, and later tasks are to see only those."""

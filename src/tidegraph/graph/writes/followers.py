@@ -34,11 +34,11 @@ def may_list(scan: Scan, nodes: Indexes) -> bool:
     return bool(find_calls(scan, nodes, lambda name: name not in _ENDINGS))
 
 
-def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
-    """From the tasks that write through each fence."""
+def find(writers: list[list[int]], edges: Edges) -> tuple[tuple[Following, ...], bool]:
+    """From the tasks that write through each fence. Also whether a write comes after another."""
     fan_out = edges.fan_out()
-    if not any(len(tasks) == 1 or fan_out[tasks].any() for tasks in writers):
-        return ()
+    if not any(tasks[0] == tasks[-1] or fan_out[tasks].any() for tasks in writers):
+        return (), False
     # A writer's rank is its place in all those lists together.
     behind = defaultdict[int, list[Span]](list)
     own = defaultdict[int, list[Span]](list)
@@ -47,7 +47,7 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
     bounds = [0, *itertools.accumulate(map(len, writers))]
     readers = Edges.from_counts(fan_out, edges.readers()[edges.inputs.argsort()])
     edges.forget_readers()
-    found, pending = list[Following](), sorted(own)
+    found, pending, is_chained = list[Following](), sorted(own), False
 
     def fences_in(ranks: list[Span]) -> tuple[Span, ...]:
         spans = ((bisect_left(bounds, x), bisect_right(bounds, y) - 1) for x, y in ranks)
@@ -56,6 +56,7 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
     while pending:
         before = _joined(behind.pop(task := heapq.heappop(pending), ()))
         after = _joined(before + own[task]) if task in own else before
+        is_chained |= task in own and len(before + own[task]) > 1
         if fused := fences_in(after):
             served = fences_in(before), fused
             is_next = found and found[-1].tasks[1] == task and found[-1][1:] == served
@@ -64,7 +65,7 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
             if reader not in behind and reader not in own:
                 heapq.heappush(pending, reader)
             behind[reader] += after
-    return tuple(found)
+    return tuple(found), is_chained
 
 
 def _joined(spans: Iterable[Span]) -> list[Span]:

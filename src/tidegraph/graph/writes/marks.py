@@ -13,6 +13,7 @@ from typing import Final
 
 import xxhash
 
+from tidegraph.graph.recipes import permits
 from tidegraph.graph.writes.claims import Claims
 
 Marks = dict[str, tuple[int, int]]  # by fence
@@ -37,13 +38,20 @@ def last_uses(claims: Claims) -> dict[str, int]:
     uses = {}
     for fence in claims.fences:
         with contextlib.suppress(OSError):
-            times = [os.stat(fence).st_mtime_ns]
-            for entry in list(os.scandir(fence)):
-                with contextlib.suppress(FileNotFoundError):
-                    times += [entry.stat().st_mtime_ns] * entry.is_dir()
-            if os.stat(os.path.dirname(fence)).st_ctime_ns <= max(times) + _SLACK:
-                uses[fence] = max(times) + _SLACK
+            permit, is_concealed = (permits.read(fence, x) for x in (permits.PERMIT, permits.CLAIM))
+            used = max([int(permit or 0), *_times_in(fence)]) + _SLACK
+            parent = os.stat(os.path.dirname(fence))  # whose ``ctime`` our attributes change too
+            if (parent.st_mtime_ns if is_concealed else parent.st_ctime_ns) <= used:
+                uses[fence] = used
     return uses
+
+
+def _times_in(fence: str) -> Iterator[int]:
+    with contextlib.suppress(FileNotFoundError):
+        yield os.stat(fence).st_mtime_ns
+        for entry in list(os.scandir(fence)):
+            with contextlib.suppress(FileNotFoundError):
+                yield from [entry.stat().st_mtime_ns] * entry.is_dir()
 
 
 def first_change(claims: Claims, marks: Marks) -> str | None:

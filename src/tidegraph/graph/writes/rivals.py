@@ -3,8 +3,12 @@
 For a graph of the same cluster, the scheduler says. One of another cluster counts while its client
 keeps a file in the fence locked, and goes on touching it. That only saves a live graph from
 failing, so nothing goes wrong on a file system that ignores locks.
+
+A concealed fence has attributes in place of files (``recipes.permits``). Its client touches those
+only when a rival asks, since ``tar`` fails if a folder's attributes change while it is being read.
 """
 
+import atexit
 import contextlib
 import fcntl
 import json
@@ -17,6 +21,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Final, NamedTuple
 
+from tidegraph.graph.recipes import permits
 from tidegraph.graph.writes import addresses, staging
 from tidegraph.protocol.targets import Box, meet
 
@@ -28,6 +33,7 @@ _FENCE: Final = re.compile(r"\.tidegraph-[0-9a-f]{16}")
 _POLL_SECONDS: Final = 0.05
 _TOUCH_SECONDS: Final = 1.0
 _LEAST_SILENCE: Final = 30.0  # seconds
+_LONGEST_BRIEF: Final = 200  # characters. On ext4, all a folder's attributes share 4 KiB
 
 _locks: Final[set["Lock"]] = set()
 
@@ -42,6 +48,8 @@ class Lock:
 
     def __init__(self) -> None:
         self._descriptors: dict[str, int] = {}  # by path
+        self._concealed: dict[str, tuple[Owner, dict[str, Box]]] = {}  # by fence
+        self._anchors: dict[str, int] = {}  # a folder with one of those, so as to follow its moves
         self._closed = threading.Lock()  # once released. Ctrl-C can leave an event's own lock held
 
     def put_in(self, fence: str, owner: Owner) -> None:
@@ -62,8 +70,32 @@ class Lock:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
         return None
 
+    def conceal(self, fence: str) -> bool:
+        """Give it its attributes, so that the folder can go. False if there is no room for them."""
+        if fence in self._concealed:
+            return True
+        self._concealed[fence] = record = _owner_of(fence), brief(claim_in(fence))
+        if not permits.grant(fence, {permits.CLAIM: json.dumps(record), permits.PULSE: 0}):
+            del self._concealed[fence]
+        elif not self._anchors:
+            self._anchors[os.path.dirname(fence)] = os.open(os.path.dirname(fence), os.O_RDONLY)
+        return fence in self._concealed
+
+    def retreat(self, remaining: list[str]) -> None:
+        """Have no file open in a concealed fence, which NFS could then not remove."""
+        for path in [x for x in self._descriptors if os.path.dirname(x) in self._concealed]:
+            for fence in remaining:  # whose lock may be the same file
+                with contextlib.suppress(OSError):
+                    os.rename(path, moved := staging.temporary(fence))
+                    self._descriptors[moved] = self._descriptors.pop(path)
+                    break
+            else:
+                os.close(self._descriptors.pop(path))
+
     def insist(self) -> None:
         """Pass for the oldest, so that whoever waits for these fences withdraws meanwhile."""
+        for fence, (owner, claim) in self._concealed.items():
+            permits.write(fence, permits.CLAIM, json.dumps([owner._replace(since=0.0), claim]))
         for descriptor in self._descriptors.values():
             text = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
             oldest = Owner(*json.loads(text))._replace(since=0.0)
@@ -72,7 +104,7 @@ class Lock:
     def moves(self) -> list[tuple[str, str]]:
         """The old path and the new of each folder that has been renamed with one of the fences."""
         found = []
-        for path, descriptor in list(self._descriptors.items()):
+        for path, descriptor in (self._descriptors | self._anchors).items():
             with contextlib.suppress(OSError):
                 if not os.path.exists(path):
                     old, new = os.path.realpath(path), os.readlink(f"/proc/self/fd/{descriptor}")
@@ -85,14 +117,22 @@ class Lock:
         with contextlib.suppress(RuntimeError):
             self._closed.release()
         _locks.discard(self)
-        while self._descriptors:
-            os.close(self._descriptors.popitem()[1])
+        for opened in (self._descriptors, self._anchors):
+            while opened:
+                os.close(opened.popitem()[1])
+        for fence in list(self._concealed):
+            with contextlib.suppress(OSError):
+                permits.remove(fence, permits.PULSE)
+        self._concealed = {}
 
     def _touch(self, closed: "threading.Lock") -> None:
         while not closed.acquire(timeout=_TOUCH_SECONDS):
             for path in list(self._descriptors):
                 with contextlib.suppress(OSError):
                     os.utime(path)
+            for fence in list(self._concealed):
+                if (pulse := _pulse_of(fence)) and pulse % 2:
+                    permits.write(fence, permits.PULSE, pulse + 1)
 
 
 class Watch:
@@ -101,7 +141,7 @@ class Watch:
     def __init__(self, owner: Owner, is_held: IsHeld, lease: float | None) -> None:
         self._owner, self._is_held = owner, is_held
         self._silence = max(_LEAST_SILENCE, 2 * (lease or 0))
-        self._touched: dict[str, tuple[int, float]] = {}  # a lock's time, and when that was new
+        self._touched: dict[str, tuple[int, float]] = {}  # a sign of life, and when that was new
 
     def must_yield(self, fence: str, own_name: str) -> bool:
         other = _owner_of(fence)
@@ -116,24 +156,30 @@ class Watch:
                     return False
                 time.sleep(_POLL_SECONDS)
             # One that has gone may be made again, by an owner who only withdrew.
-            if os.path.exists(os.path.join(fence, CLAIM)) and not self._is_live(fence):
+            if claim_in(fence) and not self._is_live(fence):
                 _revoke(fence)
         return True
 
     def _is_live(self, fence: str) -> bool:
-        if not os.path.exists(fence):
+        if not permits.stands(fence):
             return False
         if self._owner.cluster and _owner_of(fence).cluster == self._owner.cluster:
             return self._is_held(os.path.basename(fence))
         with contextlib.suppress(OSError), open(os.path.join(fence, _LOCK)) as file:
-            touched = os.fstat(file.fileno()).st_mtime_ns
-            if self._touched.get(fence, (None,))[0] != touched:
-                self._touched[fence] = touched, time.monotonic()
             try:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
-                return time.monotonic() - self._touched[fence][1] < self._silence
-        return False
+                return self._is_recent(fence, os.fstat(file.fileno()).st_mtime_ns)
+        if (pulse := _pulse_of(fence)) is None:
+            return False
+        if not pulse % 2:
+            permits.write(fence, permits.PULSE, pulse + 1)
+        return self._is_recent(fence, pulse | 1)
+
+    def _is_recent(self, fence: str, sign: int) -> bool:
+        if self._touched.get(fence, (None,))[0] != sign:
+            self._touched[fence] = sign, time.monotonic()
+        return time.monotonic() - self._touched[fence][1] < self._silence
 
 
 def around(
@@ -161,7 +207,8 @@ def find(wanted: Mapping[str, dict[str, Box]], own: set[str]) -> list[str]:
     found = []
     for folder, boxes in wanted.items():
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-            for name in set(filter(_FENCE.fullmatch, os.listdir(folder))) - own:
+            names = *os.listdir(folder), *permits.names_in(folder)  # in the order of its two forms
+            for name in set(filter(_FENCE.fullmatch, names)) - own:
                 claim = claim_in(fence := os.path.join(folder, name)).items()
                 if any(_is_wanted(claimed, box, boxes) for claimed, box in claim):
                     found.append(fence)
@@ -172,7 +219,24 @@ def _is_wanted(name: str, box: Box, boxes: dict[str, Box]) -> bool:
     """A wanted name that ends in a slash stands for all that is below it."""
     if name == ALL or ALL in boxes or (name in boxes and meet(box, boxes[name])):
         return True
+    if "\0" in name:  # from ``brief``
+        first, last, ending = name.split("\0")
+        return any(first <= x <= last and x.endswith(ending) for x in _entries(boxes))
     return any(f"{folder}/" in boxes for folder in addresses.above(name))
+
+
+def brief(claim: dict[str, Box]) -> dict[str, Box]:
+    """One that covers it, and fits in an attribute. Many names become a range, and their ending."""
+    if len(claim) == 1 or len(json.dumps(claim)) <= _LONGEST_BRIEF:
+        return claim
+    if "" in (names := _entries(claim)):
+        return {ALL: []}
+    ending = os.path.commonprefix([name[::-1] for name in names])[::-1]  # noqa: RUF071
+    return {"\0".join([min(names), max(names), ending]): []}
+
+
+def _entries(names: Iterable[str]) -> set[str]:
+    return {name.partition("/")[0] for name in names}
 
 
 def is_a_clusters(fence: str) -> bool:
@@ -197,6 +261,8 @@ def claim_in(fence: str) -> dict[str, Box]:
     """Empty if it has gone, or is yet to be made: then its owner is going to see ours."""
     with contextlib.suppress(OSError, ValueError), open(os.path.join(fence, CLAIM)) as file:
         return dict(json.load(file))
+    with contextlib.suppress(ValueError):
+        return dict(json.loads(permits.read(fence, permits.CLAIM) or "")[1])
     return {}
 
 
@@ -212,23 +278,39 @@ def _owner_of(fence: str) -> Owner:
     path = os.path.join(fence, _LOCK)
     with contextlib.suppress(OSError, ValueError, TypeError), open(path) as file:
         return Owner(*json.load(file))
+    with contextlib.suppress(ValueError, TypeError):
+        return Owner(*json.loads(permits.read(fence, permits.CLAIM) or "")[0])
     return Owner("", 0.0)
+
+
+def _pulse_of(fence: str) -> int | None:
+    pulse = permits.read(fence, permits.PULSE)
+    return int(pulse) if pulse and pulse.isdigit() else None
 
 
 def _revoke(fence: str) -> None:
     """Its graph's staging folders have names that begin with its own."""
     folder, name = os.path.split(fence)
     with contextlib.suppress(FileNotFoundError):
-        for entry in sorted(os.listdir(folder), reverse=True):
-            if entry.startswith(name):
+        for _ in range(2):  # its owner may wake, and conceal them, during the first pass
+            entries = {*os.listdir(folder), *permits.names_in(folder)}
+            for entry in sorted((x for x in entries if x.startswith(name)), reverse=True):
                 # Another user's, in a sticky folder. So are the files that it could change.
                 with contextlib.suppress(PermissionError):
-                    staging.discard(os.path.join(folder, entry))
+                    staging.revoke(os.path.join(folder, entry))
+
+
+@atexit.register
+def _close_all() -> None:
+    """Or another cluster would wait in vain for a detached job's client to answer."""
+    for lock in list(_locks):
+        lock.close()
 
 
 def _disown() -> None:
     """A forked process must not keep its parent's locks."""
     for lock in list(_locks):
+        lock._concealed = {}  # whose attributes are the parent's
         lock.close()
 
 

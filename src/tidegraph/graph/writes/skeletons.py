@@ -74,7 +74,7 @@ def open_folder(folder: str) -> str:
 
 
 def close_folder(folder: str) -> None:
-    staging.discard(folder)
+    staging.revoke(folder)
     cleanup.forget(folder)
 
 

@@ -16,6 +16,8 @@ import tempfile
 import uuid
 from collections.abc import Iterable, Iterator
 
+from tidegraph.graph.recipes import permits
+
 _LONGEST_HINT = 40  # characters of the target's name, which leaves room for ours
 _REMOVALS = 5
 _PROBE = 1 << 16  # bytes
@@ -57,6 +59,12 @@ def discard(folder: str) -> None:
         shutil.rmtree(condemned, ignore_errors=True)
         if not os.path.lexists(condemned):
             break
+
+
+def revoke(folder: str) -> None:
+    """Discard one that may be concealed, for good."""
+    with permits.revoking(folder):
+        discard(folder)
 
 
 def temporary(folder: str, suffix: str = "") -> str:

@@ -55,6 +55,13 @@ class BegunFiles:
                 elif half_files.is_in_sight(file):
                     self.inherited[path] = file.start, _inode(path)
 
+    def require_current(self) -> None:
+        """Raise if the scheduler has cancelled or replaced this run."""
+        with self._lock:
+            if not self.is_in_batch:
+                raise InterruptedError("this run has ended, so may begin no file")
+            self._tell(Event.INHERITS)  # any files that this names have been seen to
+
     def use(self, path: str, use: Use) -> Finish | None:
         """The task is about to. Gives what to call once the file is whole."""
         if self._channel.is_asking():  # a finaliser or a signal's handler has cut in

@@ -400,7 +400,8 @@ class Runner:
             graph.changed = list(map(_defined, graph.environment.classes))
         self._imports.check(graph.environment.own)
         self._early_reads.switch(graph.environment.unfinished)
-        fencing.switch(graph.environment.fences, self._await_lease, self._late, lambda: self._task)
+        fences, ask = graph.environment.fences, self._files.require_current
+        fencing.switch(fences, self._await_lease, self._late, lambda: self._task, ask)
         return graph.opened[0]
 
     def _pull(self, graph: int, blob: int) -> bytes | bytearray | memoryview:

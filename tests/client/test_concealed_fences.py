@@ -1,0 +1,165 @@
+"""Before and between a graph's writes, no program finds anything of ours in their folder."""
+
+import errno
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pyarrow.fs as arrow
+import pytest
+import xarray as xr
+import zarr
+
+from tests.faults.rig import PATIENCE
+from tests.support.tasks import waits_for
+from tests.support.waiting import eventually
+from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.graph.recipes import permits
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:Consolidated", "ignore::tidegraph.UnsavedResultsWarning"
+)
+
+
+def rows(number):
+    table = dask.delayed(lambda n: pd.DataFrame({"n": [n]}))(number)
+    return dd.from_delayed([table, table.copy()], meta={"n": int})
+
+
+def array(number):
+    return da.from_delayed(dask.delayed(np.full)(2, number), (2,), int).rechunk(1)
+
+
+def opened(path):
+    return zarr.open_array(path, mode="a", shape=2, chunks=1, dtype=int)
+
+
+WRITERS = {
+    "csv": lambda to, n, **how: rows(n).to_csv(f"{to}-*.csv", **how),
+    "one csv": lambda to, n, **how: rows(n).to_csv(f"{to}.csv", single_file=True, **how),
+    "parquet": lambda to, n, **how: rows(n).to_parquet(to, **how),
+    "hdf": lambda to, n, **how: rows(n).to_hdf(f"{to}.h5", "t", **how),
+    "text": lambda to, n, **how: db.from_delayed(dask.delayed(lambda x: [str(x)])(n)).to_textfiles(
+        f"{to}-*.txt", **how
+    ),
+    "store": lambda to, n, **how: da.store(array(n), opened(to), **how),
+    "xarray": lambda to, n, **how: xr.Dataset({"v": ("t", array(n))}).to_zarr(to, mode="w", **how),
+}
+
+
+def counter(top, log):
+    """Notes what a program and compiled code find, in a way that names none of it."""
+
+    def count(*_):
+        by_program = int(subprocess.check_output("find | wc -l", shell=True, cwd=top))
+        found = arrow.LocalFileSystem().get_file_info(arrow.FileSelector(str(top), recursive=True))
+        log.write_text(f"{by_program} {len(found)}")
+        return 7
+
+    return dask.delayed(count)
+
+
+def leftovers(top):
+    return [*top.rglob(".tidegraph-*"), *filter(permits.names_in, [top, *top.rglob("*/")])]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("when", ["before", "before overwriting", "between"])
+@pytest.mark.parametrize("kind", WRITERS)
+def test_programs_and_compiled_code_count_what_they_would_serially(client, tmp_path, kind, when):
+    def run(top, write=WRITERS[kind]):
+        top.mkdir()
+        count = counter(top, log := top.with_suffix(".log"))
+        if when == "between":
+            dask.compute(write(top / "b", count(write(top / "a", 1, compute=False)), compute=False))
+        else:
+            for number in [1] * (when != "before") + [count()]:
+                write(top / "a", number)
+        return log.read_text(), sorted(path.relative_to(top) for path in top.rglob("*"))
+
+    ours = run(tmp_path / "ours")
+    assert not leftovers(tmp_path)
+    client.close()
+    with dask.config.set(scheduler="sync"):
+        assert ours == run(tmp_path / "serial")
+
+
+@pytest.mark.parametrize("is_watched", [True, False])
+def test_another_clusters_writer_waits_for_a_client_and_ousts_a_job_without_one(
+    cluster, tmp_path, is_watched
+):
+    wait, target = waits_for(gate := tmp_path / "gate"), opened(out := tmp_path / "out")
+    store = da.store(array(dask.delayed(lambda: (wait(), 1)[1])()), target, compute=False)
+    script = f"""if True:
+        import zarr
+        from tidegraph.graph.writes.claims import Claims
+        (claims := Claims()).add({str(out)!r}, "")
+        claims.take(None)
+        zarr.open_array({str(out)!r})[:] = 2
+        claims.close()
+    """
+    with ThreadPoolExecutor() as threads, Client(cluster) as first, Client(cluster) as second:
+        job = first.submit(store, detach=True)
+        (fence,) = (str(out / name) for name in permits.names_in(out))
+        if not is_watched:
+            first.close()
+        rival = threads.submit(subprocess.run, [sys.executable, "-c", script], check=True)
+        if is_watched:  # until it has asked, been answered, and asked again
+            eventually(lambda: int(permits.read(fence, permits.PULSE)) >= 3, PATIENCE)
+        else:
+            rival.result(PATIENCE)
+        gate.touch()
+        failure = threads.submit(second.job(job.id).result, PATIENCE).exception()
+        rival.result(PATIENCE)
+        second.job(job.id).cancel()
+    assert failure is None if is_watched else "taken over" in str(failure)
+    assert target[:].tolist() == [2, 2] and not leftovers(out)
+
+
+def test_a_detached_job_that_failed_before_its_first_write_is_retried(client, tmp_path):
+    count = counter(out := tmp_path / "out", log := tmp_path / "missing" / "log")
+    job = client.submit(da.store(array(count()), opened(out), compute=False), detach=True)
+    with pytest.raises(TaskError):
+        job.result(PATIENCE)
+    log.parent.mkdir()
+    job.retry().result(PATIENCE)
+    assert log.read_text() == "2 1" and opened(out)[:].tolist() == [7, 7]
+
+
+@pytest.mark.slow
+def test_a_killed_client_leaves_no_attribute(cluster, tmp_path):
+    script = f"""if True:
+        import os, time, dask, tidegraph
+        from tests.client.test_concealed_fences import WRITERS, permits
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        never = dask.delayed(time.sleep)(600)
+        job = client.submit(WRITERS["one csv"]({str(tmp_path / "a")!r}, never, compute=False))
+        os._exit(len(permits.names_in({str(tmp_path)!r})))
+    """
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 2
+    eventually(lambda: not leftovers(tmp_path), PATIENCE)
+
+
+@pytest.mark.slow
+def test_a_worker_whose_mount_has_no_attributes_asks_the_scheduler(tmp_path):
+    def go_blind():
+        def unsupported(*_):
+            raise OSError(errno.ENOTSUP, "Operation not supported")
+
+        os.getxattr = os.setxattr = os.listxattr = os.removexattr = unsupported
+        return 7
+
+    with LocalCluster(workers=1, slots=1) as cluster, Client(cluster):
+        for kind in ("store", "one csv"):
+            WRITERS[kind](tmp_path / "a", dask.delayed(go_blind)())
+    assert (
+        opened(tmp_path / "a")[:].tolist() == pd.read_csv(tmp_path / "a.csv").n.tolist() == [7, 7]
+    )
+    assert not leftovers(tmp_path)
