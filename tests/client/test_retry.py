@@ -16,7 +16,6 @@ import pytest
 import xarray as xr
 import zarr
 
-from tests.bugs.marks import BugShows, open_bug
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, GraphError, TaskError, at_most_once, wait
 from tidegraph.graph.writes import marks
@@ -294,7 +293,6 @@ def test_an_undone_append_is_redone_whole(client, source, tmp_path, is_overtaken
     assert (xr.open_zarr(path).x.values == np.concatenate([expected(2), expected(3)])).all()
 
 
-@open_bug("T90: the retry makes the failed job's fence again")
 def test_a_run_that_has_yet_to_stop_does_not_spoil_a_retry(client, source, tmp_path, monkeypatch):
     def after_a_late_run(claims, own, look=marks.first_change):
         for fence in filter(os.path.isdir, error._attempt.job._plan.fences):
@@ -307,11 +305,8 @@ def test_a_run_that_has_yet_to_stop_does_not_spoil_a_retry(client, source, tmp_p
     error = failure_of(source.dataset(3, start=2).to_zarr, path, append_dim="time")
     source.mend()
     monkeypatch.setattr(marks, "first_change", after_a_late_run)
-    try:
-        client.retry(error)
-    except CannotRetry as refusal:
-        assert "has been written since" in str(refusal)
-        raise BugShows(str(refusal)) from None
+    client.retry(error)
+    assert (xr.open_zarr(path).x.values == np.concatenate([expected(2), expected(3)])).all()
 
 
 def test_new_files_go_on_and_a_netcdf_file_is_refused(client, source, tmp_path):

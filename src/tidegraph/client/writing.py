@@ -77,12 +77,17 @@ class WritingJob(Job):
         while turns.is_held(files.claims.name):  # until its last runs are sure to have stopped
             self._suspension()
             time.sleep(TICK)
-        # Look first too, since the failed job's runs can write while its fences are back.
-        if not (path := marks.first_change(files.claims, self._marks | left)):
-            with contextlib.suppress(FileNotFoundError):  # the marks show that too
-                files.take_turn(turns)
-        if path := path or marks.first_change(files.claims, self._marks | left):
-            raise CannotRetry(f"{refusal}: {path} has been written since it failed")
+
+        def look() -> None:
+            if path := marks.first_change(files.claims, self._marks | left):
+                raise CannotRetry(f"{refusal}: {path} has been written since it failed")
+
+        look()  # so as not to wait for a turn in vain
+        try:
+            files.claims.take(turns, look=look)
+        except FileNotFoundError:
+            look()  # the marks show that too
+            raise
         self._suspension()  # which another's turn would have ended
         yield files
 

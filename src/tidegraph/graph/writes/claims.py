@@ -9,6 +9,7 @@ folder that we can write (a bucket, a table) is listed in this machine's tempora
 """
 
 import contextlib
+import copy
 import json
 import os
 import stat
@@ -17,7 +18,7 @@ import threading
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from typing import Final, Protocol
 
@@ -219,10 +220,17 @@ class Claims:
         with _guard:  # or one thread's might replace another's
             return os.path.exists(fence) or restore(fence)
 
-    def take(self, scheduler: Scheduler | None, *, is_away: bool = False) -> None:
+    def take(
+        self,
+        scheduler: Scheduler | None,
+        *,
+        is_away: bool = False,
+        look: Callable[[], None] | None = None,
+    ) -> None:
         """Wait for this graph's turn. With no scheduler, only other clusters' ways are used.
 
         If it only ``is_away``, it may come back with a graph that those ways take for dead.
+        ``look`` is called when nobody can write: no rival, and no earlier run under this name.
         """
         within = list(_enclosing.get())
         self.targets = targets = addresses.as_targets(self._boxes, self._trees)
@@ -241,7 +249,16 @@ class Claims:
             asked = targets, self.has_unfenced, Exposure(exposed, self._of_runs, self._of_granted)
             cluster, self.caution = scheduler.take(self.name, *asked, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
-        self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, outer)
+        owner = rivals.Owner(cluster, time.time())
+        if look is None:
+            self._outlast_rivals(owner, is_held, outer)
+        else:
+            with contextlib.closing(copy.copy(self)) as stand_in:
+                stand_in.name = Claims().name
+                stand_in._outlast_rivals(owner, is_held, [*outer, self])
+                look()
+                self._outlast_rivals(owner, is_held, [*outer, stand_in])
+                stand_in.require_held()
         with _guard:
             _held.add(self)
         if scheduler is not None:  # it may have been granted, and lost, during a pause
