@@ -33,6 +33,7 @@ class Unfinished(NamedTuple):
 
     fence: str  # its name. It is blank if some target has none, to show when the graph has ended
     targets: bytes  # their addresses, joined by zero bytes and compressed
+    is_concealed: bool = False  # its fences may have ``permits``
 
 
 class Logs(msgspec.Struct, array_like=True, frozen=True):

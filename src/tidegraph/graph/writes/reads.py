@@ -47,7 +47,11 @@ def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
         return ()
     allowed = {address for x in besides for address in x.addresses}
     return tuple(
-        Unfinished("" if x.has_unfenced else x.name, zlib.compress(os.fsencode(listed), 1))
+        Unfinished(
+            "" if x.has_unfenced else x.name,
+            zlib.compress(os.fsencode(listed), 1),
+            bool(x.concealed),
+        )
         for x in earlier
         if (listed := "\0".join(sorted(x.addresses - allowed)))
     )

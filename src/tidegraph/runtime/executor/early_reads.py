@@ -18,6 +18,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any, Final
 
+from tidegraph.graph.recipes import permits
 from tidegraph.graph.recipes.environment import Unfinished
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
@@ -134,7 +135,11 @@ def _after(look: Callable[..., None]) -> Hook:
 
 
 def _may_go_on(write: Unfinished, target: str) -> bool:
-    while target and not os.path.lexists(f"{target}/{write.fence}"):
+    while target and not os.path.isdir(target):  # ``exists`` has a hook, which leads here
+        target = target.rpartition("/")[0]
+    if write.is_concealed and permits.are_unreadable(f"{target}/{write.fence}"):
+        return True
+    while target and not permits.stands(f"{target}/{write.fence}"):
         target = target.rpartition("/")[0]
     return bool(target) or not write.fence
 
