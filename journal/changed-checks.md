@@ -1446,3 +1446,11 @@ An independent tester judged that change, and three files that had not been list
 | `test_pieces.py` tried 100 random forgeries of an index | It tries all 16,384. Hypothesis no longer runs it, and so no longer times each | They were unseeded |
 | Its 100 random bundles | They are seeded, and have a core of their own. The limit of 200 ms for each stays | The same, and that limit is by the clock |
 | `test_admitted_gaps.py` gave policies as an argument | It gives them in a file. No assertion changes | Their length depends on what else is in `/tmp` |
+
+## Concealed fences: T88 and T90
+
+| Before | Now | Why |
+|---|---|---|
+| T88's test allowed an error, and its twin that counts was expected to fail | Both must give the serial answer. A twin in a sticky folder is expected to fail | Only that part is open |
+| `test_a_staged_write_does_not_make_its_folder_again` found two folders and discarded them | It does so with no attributes to be had, and otherwise finds and revokes two permits. The other assertions are the same | Those folders are now absent until the first write |
+| T90's test was expected to fail | It must pass, and checks the data | Fixed |

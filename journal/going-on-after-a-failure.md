@@ -40,8 +40,8 @@ for the failed turn's lease: 16 s.
 An independent tester had two retries refused under faults, though nobody had written. A run that had been held up could make its chunk's folders after the mark, since only
 the file was fenced. Missing folders are now made in the fence and renamed out with the file in them, which an empty one could not safely be: it would replace another run's.
 Saving 1,500 tiny chunks with two folders each took 3.9, 3.9 and 3.5 s before, and 3.9, 3.7 and 4.4 s after.
-The refusal then came again, so that was not its only cause, if it was one. A retry makes the fences again under their old name, and a run that has yet to stop can use them (T90, open).
-The retry now looks before it makes them too, so that such a run is not let into a target that another has written.
+The refusal then came again, so that was not its only cause, if it was one. A retry makes the fences again under their old name, and a run that has yet to stop can use them (T90).
+The retry now keeps other clusters out with fences of a new name while it looks, and only then makes the old ones. What such a run writes afterwards is the job's own data.
 
 Staged and single files are undone at a failure, and their pieces are not values, so those jobs are refused.
 

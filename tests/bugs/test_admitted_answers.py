@@ -358,14 +358,24 @@ def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp
         expect(dask.delayed(count_hidden)(stored).compute() == 0, "it is listed")
 
 
-@pytest.mark.parametrize("counts_itself", [False, True])
-def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_path, counts_itself):
+@pytest.mark.parametrize(
+    ("counts_itself", "mode"),
+    [
+        (False, 0o700),
+        (True, 0o700),
+        pytest.param(True, 0o1700, marks=open_bug("T88: it is sticky")),
+    ],
+)
+def test_a_program_between_two_writes_to_one_folder_sees_no_fence(
+    client, tmp_path, counts_itself, mode
+):
     def count_hidden(_):
         if counts_itself:
             program = "ls -A | grep .tidegraph- | wc -l"
             return np.array([int(subprocess.check_output(program, shell=True, cwd=tmp_path))])
         return np.array([subprocess.check_output(["ls", "-A", tmp_path]).count(b".tidegraph-")])
 
+    tmp_path.chmod(mode)
     array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
     first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
     hidden = da.from_delayed(dask.delayed(count_hidden)(first), (1,), int)
