@@ -57,19 +57,19 @@ This is in the guarantees, and is not fixed. An independent tester accepted the 
 - A system that replaces files whole has temporary ones in sight. With no fault, `find -name '*.partial'` in a task beside `da.store` found 21 in 100 looks on Dask distributed 2026.11. Serially it finds none. To avoid that, no unknown code could run beside a write.
 - Nor can the listing be refused. `ls *.nc` and `ls -A` make the same system calls, and the first is ordinary and right in a folder that is being written.
 
-### Before or between writes: open
+### Before or between writes: two arguments that failed
 
-This is what T88 now means. We argued that it is a limit too. Promise 1 asks that what a graph reads stay as it is, and a system that recomputes lost values lists the folder again after the later write: on Dask distributed, with one worker killed, `ls -A | wc -l` before a write gave 1 for the serial 0.
+We argued that it is a limit too. Promise 1 asks that what a graph reads stay as it is, and a system that recomputes lost values lists the folder again after the later write: on Dask distributed, with one worker killed, `ls -A | wc -l` before a write gave 1 for the serial 0.
 
 **The tester rejected that, rightly.** With no fault Dask gives the serial answer. With faults, a system could seal the listing's value, as we do a persisted one.
 It is the price of stopping frozen writers and other clusters with nothing but names. To close it, the scheduler must say whether a writer may make its fence again, which gives up turns between clusters meanwhile.
 
-We leave it open because of that. Suppose that a graph has no name on the disk between two writes. Another cluster's writer then sees what it would if the graph had ended, and goes ahead. The first graph must overwrite that later call's data, or fail, where today both succeed in order.
+We left it open because of that. Suppose that a graph has no name on the disk between two writes. Another cluster's writer then sees what it would if the graph had ended, and goes ahead. The first graph must overwrite that later call's data, or fail, where today both succeed in order.
 The tester rejected this as a limit too: most file systems could keep the claim in an extended attribute. Doing so would change every write that has the user's code before it, and a lazy save's previous file would still need a folder.
 
 A task raises if the output that it captures from a program has the fence's name. That refuses a right program that lists everything and filters it in Python.
 
-These were weighed, and none was built:
+These were weighed at the time:
 
 | Rule | Why not |
 |---|---|
@@ -82,3 +82,34 @@ These were weighed, and none was built:
 | Keep it at the top of the disk | A rename cannot leave a confined task's data folder, or a project's quota. New files would take that folder's group and access list |
 | Keep it in an extended attribute | NFS 3 has none, and nothing can be renamed out of one |
 | Preload a library that filters `readdir` | It needs a compiler or a binary, and Go's programs, such as `rclone`, do not call it |
+
+### Before or between writes: fixed where a folder has extended attributes
+
+**The rule.** A graph that may have unknown code has no name in a folder until it writes there. That covers its fence, its staging folders, and the fence of a call that waits for it, such as `to_zarr`.
+The client swaps each for a *permit* in the folder's attributes, beside the claim, and the first writer makes it again (`recipes/permits.py`).
+
+| Question | Answer, and what was rejected |
+|---|---|
+| Can a frozen run make a revoked fence again? | No. It makes a draft of a new name, sees the permit, and renames the draft. A revoker removes the permit, the drafts and the fence, in that order. A plain `mkdir` and a check would not do: one late run's folder would let in another that had passed its check |
+| Which graphs? | Those whose pickles have unknown code, and those too large to tell before they are sent. Finding the tasks that precede every write would take a walk for each fence, and compiled code cannot be seen coming |
+| When does it go again? | After each write, if one of the graph's writes comes after another. Otherwise any task that could see it is beside a write or follows them all. So it *settles*: it takes its claim, uses up its permit, and is as it always was |
+| How does another cluster tell that the client lives? | It makes a number odd, and the client makes it even within a second. Touching the attribute every second would make `tar` of that folder fail, with "file changed as we read it" |
+| A claim of thousands of names, in ext4's 4 KiB? | It becomes their range and common ending. A rival inside that range waits, though its own name may not be claimed |
+| A worker on NFS 3, and a client on the file server? | The worker asks the scheduler whether its run is current, in place of reading the permit |
+
+Filtering `getdents64` was weighed again, since it would leave the fence alone. But a signal interrupts a call that waits for a seccomp supervisor, and `glob` takes that error for the end of the folder: a new silent wrong answer.
+
+**What failed.** A task that works out a path for itself took a missing fence for a finished graph, and read the target early. Eleven tests caught that.
+And the first version kept the permit after the fence had settled, so a folder that was emptied midway would have been filled again in part, with no error.
+
+**What is weaker.** Each needs machines that disagree on whether one folder has attributes, and lasts until the fence settles.
+A client that cannot read them does not see the claim. Its own cluster still orders the turns, but it neither waits for another cluster's graph nor revokes a permit that an absent client has left. A worker that cannot read them does not learn of another cluster's revocation.
+With uniform mounts, another cluster waits 30 s for a client that was killed with its children, where the lock told at once.
+
+**What is left.**
+
+- A folder with no attributes, or no room for more, keeps its fence in sight. So does a sticky one, where only its owner could revoke a permit. That is what T88 now means. There a claim that another cluster can see has to be a name.
+- A save of a single file keeps its draft and the previous file in hidden folders, and an append to Zarr keeps a record in the array. Both are writes that the serial run has under way too: its listing has the half-written file, which we promise never to show.
+- `cp -a` copies the attributes. The next writer of the same names removes them from the copy.
+
+**Tests.** `tests/client/test_concealed_fences.py` compares what `find` and Arrow count with the serial run, for seven writers. `test_a_concealed_fence_never_comes_back_however_its_runs_are_paused` in `tests/graph/test_fences.py` tries 600 orders of three runs' and a revoker's system calls.
