@@ -4,7 +4,7 @@ One entry for each decision: the problem, the options with their measurements, a
 Entries describe the code as it was when they were written. [Architecture](../docs/architecture.md)
 describes it as it is. Most commits after 577b56e that the entries name are [no longer in the history](landing.md#the-history).
 
-**[Where every gate stands](gates.md)** has the latest figure for each, and says whether it is met.
+**[Where every target stands](gates.md)** has the latest figure for each, and says whether it is met. [The gates up to e273d4d](earlier-gates.md) came before.
 
 ## Bugs
 
@@ -31,11 +31,17 @@ N for needless failures, and K for what had been written down as a limit.
 - [Closing the gaps in security](security.md)
 - [An executor for each client](executor-per-client.md)
 - [Values that stay in their executor, and keeping executors fed](inner-values.md)
+- [Units](units.md)
+- [The machine is the worker](the-machine-is-the-worker.md)
+- [Unknown code is presumed to have side effects](unknown-code-has-effects.md)
 - [Confining tasks](confinement.md)
+- [Confine by what is allowed](confine-by-what-is-allowed.md)
 
 ## The client and its graphs
 
 - [The client: telling a frozen scheduler from a busy graph](client.md)
+- [Waiting for a client that is cut off or asleep](absent-clients.md)
+- [Hook libraries only when that is needed](hooks-only-when-needed.md)
 - [Compiling a graph on the client](compiling.md)
 - [Compiling a layer at a time](layers.md)
 - [Starting a large graph at once](starting-at-once.md)
@@ -47,15 +53,26 @@ N for needless failures, and K for what had been written down as a limit.
 - [Building rechunks and shuffles as exchanges](exchange-rewrites.md)
 - [Encoding values](values.md)
 - [What a Dask user takes for granted: calls, settings and annotations](settings.md)
+- [Going on after a failure](going-on-after-a-failure.md)
+- [Published datasets](published-datasets.md)
+- [An analyst's own environment](own-environments.md)
+- [Several cores for a task](several-cores.md)
 - [Writes that cannot be repeated](repeated-writes.md)
 - [Two graphs, one target](two-writers.md)
+- [Turns at writing](turns.md)
+- [Files that a lost run had begun](begun-files.md)
+- [Appends to Zarr that do not finish](unfinished-appends.md)
+- [Silent writers, and the holes in S3's fence](silent-writers.md)
+- [Maps stored into shards that span the record](stores-into-shards.md)
 - [Overwriting a data set that tasks may not write](overwriting-out-of-reach.md)
 - [Copies that a reader cannot tell from the original](faithful-copies.md)
+- [Copies that differ: refuse what cannot be imitated](copies-that-differ.md)
 - [Inputs that were one memory](origins.md)
 - [Huge pages, and what an executor keeps](huge-pages.md)
 - [The data path's targets, and how far their limits are](limits-of-the-data-path.md)
 - [A reduction's step makes the days that it combines](branches.md)
 - [Reading whole Zarr chunks in place](whole-chunks.md)
+- [When an absent chunk is a fill value](absent-chunks.md)
 - [One copy of the libraries for several workers](shared-libraries.md)
 
 ## The scheduler
@@ -68,8 +85,11 @@ N for needless failures, and K for what had been written down as a limit.
 - [A second process for a large cluster's sockets](switchboard.md)
 - [Crews: sixty users' jobs, each on few machines](crews.md)
 - [The shared night: sixty users' jobs, with rechunks among them](shared-night.md)
+- [Exchanges are split evenly](even-splits.md)
 - [Fair shares when an estimate was wrong](debts.md)
 - [A large graph of quick tasks in a crowd](crowds.md)
+- [Admitting graphs by the room that they need](room.md)
+- [Pinning a graph with `resources=`](pinned-graphs.md)
 - [Keeping a grid's columns in place](bands.md)
 - [Stalls of a scheduler that is crowded, or large](stalls.md)
 - [Where recipes and tiny results wait](spools.md)
@@ -79,7 +99,10 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [User code runs in a child process, and hands results over through shared memory](executors.md)
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
+- [Fewer new pages: segments, the heap, splits and spill files](pages-of-values.md)
+- [Starting a user's next script warm](starting-warm.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
+- [Large values move in threads, outside TLS](sealed-transfers.md)
 - [Bad links between workers: ask the relay as well](bad-links.md)
 - [Doing without workers that their peers cannot reach](isolated-workers.md)
 - [Slow links, and workers that keep pausing](sick-machines.md)
@@ -87,8 +110,13 @@ N for needless failures, and K for what had been written down as a limit.
 - [A death at the end of a reduction, and the order of a drain](deaths-at-the-end.md)
 - [Thieves that crowd a link, and waits for silent workers](moves-and-silences.md)
 - [Peak memory, and moving large data once](memory.md)
+- [What to spill, and how far to load ahead](what-to-spill.md)
+- [Subprocesses and tmpfs count as memory](memory-outside-the-executor.md)
 - [Checkpoints on shared storage, and keeping a freed slot](packs.md)
 - [Where the time went in real workloads](data-speed.md)
+- [Where a night's processor time goes](night-account.md)
+- [Real storage, and graphs that should stream](real-storage.md)
+- [Waiting out storage's passing errors](passing-errors-of-storage.md)
 
 ## Evidence
 
@@ -101,8 +129,12 @@ N for needless failures, and K for what had been written down as a limit.
 - [Checking the promises from outside](chaos.md)
 - [Checks that were changed after they failed](changed-checks.md)
 - [What real machines showed](real-machines.md), and [the rehearsal for a thousand](rehearsing-a-thousand.md)
+- [The night on many machines, with units](night-on-units.md)
+- [A thousand machines](a-thousand-machines.md)
 - [The closing audit](closing-audit.md), and those of [the second round](audit-of-the-second-round.md) and [the third](audit-of-the-third-round.md)
 - [The closing check of the promises](closing-check.md)
+- [Checking units and sick machines](checking-units-and-sick-machines.md)
+- [An independent test of the analysts' features](testing-the-analysts-features.md)
 - [Aiming at promise 1](aiming-at-promise-one.md)
 - The measurements of the first round, commit by commit: [on one machine](runs-on-one-machine.md),
   [on many](runs-on-many-machines.md), and [under faults](runs-under-faults.md)
@@ -111,6 +143,9 @@ N for needless failures, and K for what had been written down as a limit.
 - [The baseline](baseline.md)
 - [The yardstick: real analyses against their own arithmetic](yardstick.md)
 - [The real night](real-night.md)
+- [What the fixes of the `bug-` files cost in time](costs-of-the-fixes.md)
+- [What the rules against wrong answers cost the night](cost-of-the-rules.md)
+- [Timings beside e273d4d](beside-e273d4d.md)
 - [Keeping executors fed](feeding-executors.md)
 - [Configuring the peers for the benchmarks](benchmark-method.md)
 

@@ -1,59 +1,88 @@
-# Where every gate stands
+# Where every target stands
 
-The gates of the large pieces of work: the scheduler (issue 14), exchanges (15), xarray (16), restarts (17) and sharing (23).
-Most rows are from before units. Later figures are in [the night](night-on-units.md), [a thousand machines](a-thousand-machines.md) and [the data path](limits-of-the-data-path.md).
+The targets set for the work since e273d4d. [The earlier ones](earlier-gates.md) have their own table.
+Each figure is the latest, and may be of older code than today's: its entry names the commit and the machine. A single figure is a single run, and many were taken on a busy machine.
 
-- **Met** and **missed** are of the commit named, which may be older than today's code. Placement among several graphs last changed for [the shared night](shared-night.md).
-  `benchmarks/results/commits.csv` gives their order.
-- **Not yet measured** means that no run has met the gate's conditions. The row then has the nearest one.
-- A single figure is a single run.
+## Right answers
 
-| Issue | What | Gate | Latest figure | Commit | Verdict |
-|---|---|---|---|---|---|
-| [14](runs-of-the-rebuilt-scheduler.md) | Two silent waves, 800 workers | 5% rerun; 1.25x the ideal | 0.53%; 1.10x | 45ce171 | Met |
-| 14 | The same with 1 MB values and a history of ten times the memory | 15% rerun | 800 workers on 100 machines: stencil 0.86%, random graph 1.7%. Workers of the latter outgrew their limit, [for a cause since mended](transfers.md#what-an-idle-connection-keeps) | ff887bd | Met |
-| 14 | Half of the workers lost and then all, with `--checkpoint-dir` | 10% rerun | 2.3%, with the folder on a local disk | fd69096 | Met. Not tried on a network file system |
-| 14 | `--checkpoint-dir` without faults | 10% slower | 2% faster, likewise | 0a3a697 | Met, likewise |
-| 14 | Steady deaths: many outputs, and a random graph | End, within 2x the calm time | 1.26x and 1.02x | fd69096 | Met |
-| 14 | The night, with a death every 5 s | Finishes; 15% rerun | 2,900 s; 1.5% | c6d81b6 | Met |
-| 14 | The scheduler's processor time, 800 workers | 40 µs a task; slots 95% busy | 132 and 125 µs; 88.6% and 94.6% | 45ce171 | **Missed** |
-| 14 | Partial results moved in a reduction, 48 workers | 5 a worker | 5.08, 5.00 and 5.19. [A second design](rebuilt-scheduler.md#bytes-of-a-reduction) was worse | 5481986 | **Missed** |
-| 14 | The storm: 40,000 keys, 300 peers | Messages grow with workers | One report a peer when the holder is killed. No figure at this size for a frozen one | e86efc0 | Met |
-| 14 | The soak passes on the new core | No failure | CI's 30 million transitions pass. So do the five seeds that [failed beyond them](inner-values.md#the-soak-since): one for a fault in the system, and four for flaws in checks | Every run of CI | Met |
-| 14 | Chaos passes on the new core | No failure | [The default run](crowds.md#the-whole-default-run) passes: 669 faults in 31 minutes. So does CI's short one | 2990a36 | Met |
-| 14 | The planted bugs are caught on the new core | All | 147 of 147 in the cores, and 48 of 48 outside them. Four more are for the model checker's hunt, which CI does not run | Every run of CI | Met |
-| [15](tables-of-many-machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 151 s against 30, 48 and 218. Dask's runs were on earlier machines, and it finished two of three at 200 GB. Its one new run, of 25 GB, took 31 s | 810ebea | Met |
-| 15 | ... 25 GB again, since thefts were priced anew | No slower | 19.7, 18.8 and 19.2 s, against 20.3, 20.8 and 20.0 for 2990a36 | df6f7c7 | Met |
-| 15 | A skewed join of 50 GB | Faster than Dask | 32 s against 94. Dask's runs were on earlier machines | 810ebea | Met |
-| 15 | Bytes sent, over the data's | 1.3 | 0.99 to 1.04; 0.41 to 0.44 in the join | 810ebea | Met |
-| 15 | Seconds a GB, from 25 to 100 GB | Grows 1.3x at most | 0.78, then 0.67 | 810ebea | Met |
-| 15 | A tenth killed at three quarters | 1.3x the calm run | 1.15x: 40.6, 40.5 and 40.4 s against 35.0 and 35.4 | 810ebea | Met |
-| 15 | A death every 10 s, through one rechunk and through five | Finishes | All six runs finished: 1.5 to 1.7x, and 1.6 to 1.9x | 810ebea | Met |
-| 15 | Peak memory | Dask's | Rechunks: 0.63 to 0.94 of it. The join: 63 to 68 GB against 68 to 71, which is scaled up from 46 or 47 earlier machines of 49, and is 64 to 68 unscaled | 810ebea | Met, the join with no margin |
-| 15 | 20,000 chunks in and out | First task in 10 s; 100 MB; right | 1.7 to 2.0 s; 33 MB; right | 810ebea | Met |
-| [16](tables-of-one-machine.md#two-million-xarray-tasks) | 2 million xarray tasks, to the first task | 20 s | 4.1 s | df6f7c7 | Met |
-| 16 | ... to the answer, over the floor | 4x | 1.53x, with the answer and the floor of a whole serial run | df6f7c7 | Met |
-| 16 | ... the client's memory | 1 GB | 0.43 GB | df6f7c7 | Met |
-| 16 | [Large chunks](yardstick.md#on-a-quiet-machine-at-two-sizes) over the floor, median | 1.4x | 1.53x with 800 MB; 1.22x with 3.2 GB | df6f7c7 | **Missed** at the smaller size |
-| 16 | Small chunks over the floor | 1.8x | Median 1.07x. Three analyses of twelve are over, at 2.0 to 2.1x | df6f7c7 | Met by the median, **missed** by those three |
-| 16 | Speed against the fastest peer, worst | 0.95x | 1.51x with 1 MB chunks. With 50 MB, 0.71x at 800 MB and 0.74x at 3.2 GB, where two analyses are under | df6f7c7 | **Missed** with 50 MB |
-| 16 | Peak memory against Dask distributed, worst | 1x | 1.44x with 1 MB chunks. With 50 MB, 1.42x at 800 MB and 1.71x at 3.2 GB | df6f7c7 | **Missed** |
-| 16 | [The real night](real-night.md#results), against 577b56e and Dask | 1.5x each | One machine: 2.6x and over 3.3x. 100 machines: 1.55x and over 1.96x | c6d81b6, 5066f79 | Met. The peers ran twice, and once |
-| 16 | ... against its own calm run | 1.3x | One machine: 1.05, 0.84 and 1.07x, in nights too short to meet every fault; 1.37x before. 100 machines: 0.96x | e86efc0, 5066f79 | Met |
-| [17](restart.md) | The simulator crashes the scheduler at any step, and loses unsynced writes | No wrong answer or lost graph | None, in the soak's negative seeds | Every run of CI | Met |
-| 17 | `make chaos` kills the scheduler 20 times | No graph lost | 26 times, and none lost | 2990a36 | Met |
-| 17 | [800 workers and 20 million tasks](restart.md#at-scale) resident | Right; 2% rerun; no storm | Every answer right; 0.01%; 6 to 10 messages a worker | df6f7c7 | Met |
-| 17 | ... work resumes | In 30 s | 31.3 and 27.6 s after power cuts, on 16 machines. 9.8 s after a kill, on one | df6f7c7, e86efc0 | **Missed** in one of the two |
-| 17 | A detached job is confirmed only once it is on disk | Never lost afterwards | It now [outlives a disk that fails for a while](restart.md#when-the-disk-fails). It is lost, loudly, if the scheduler also ends before that disk works again | Every run of CI | Met, but for those two faults together |
-| 17 | A detached result is confirmed only once it would survive any worker | Never lost afterwards | [It waits for a second copy](landing.md#a-detached-jobs-results), if any worker can take one | Every run of CI | Met |
-| 17 | A real power loss | Among the runs | Both restarts under 20 million tasks | df6f7c7 | Met |
-| 17 | The main job without faults | 3% slower | [The calm real night](restart.md#what-it-costs): 2.3% by the medians of eight runs each, which vary by a tenth. A round trip goes from 3.2 to 5.3 ms | c4eb458 | Met by the medians |
-| 17 | [Model checking](model-checking.md) | Exhaustive; finds planted bugs | No model breaks a promise. It finds 29 of 34 planted bugs, and the simulator the rest | 12a8b4f, e72e57c | Met |
-| [23](crews.md#on-48-machines) | Sixty users over one: bytes | 1.25x, or 5% of the data more | 0.32 to 1.12x for overlaps and anomalies. 1.3x for reductions, which is 0.4% of the data | df6f7c7 | Met |
-| 23 | ... and seconds | 1.2x, or 2 s more | 0.62 to 0.98x. 1.4 to 1.5x for reductions, which is under 1 s | df6f7c7 | Met |
-| 23 | Shares over any 30 s | Within a machine; nobody under half | Asserted in the large simulator, with more users than machines, and machines of 1 and 16 slots. Three users on one real machine get theirs to within 1% | Every run of CI | Met. Not measured on many real machines |
-| 23 | [The calm night](shared-night.md#the-gates): bytes over the data's | 0.6 | 0.31 to 0.36 | df6f7c7 | Met |
-| 23 | ... speed beside Dask | 2x | 3.4x: 47 to 64 s against 173 to 176 | df6f7c7 | Met |
-| 23 | ... over the floor | Report it | 6 to 9x | df6f7c7 | |
-| 23 | ... small graphs' waits, and the median user's | No worse than 577b56e | 0.13 s and at worst 1.0, against 0.17 and 1.2; 9 s against 29 | df6f7c7 | Met |
-| 23 | The night with a kill or a freeze every 10 s | 1.3x, or 20 s more | 60, 65 and 73 s: 1.25x at the median, and 1.40x at worst | df6f7c7 | Met by the median |
+| What | Target | Figure | Verdict | Entry |
+|---|---|---|---|---|
+| Known ways to a wrong answer or a lost file, with no error | None | One, T88, on folders that take no extended attributes or are sticky | **Missed** | [Fences in sight](bug-t44-task-sees-the-fence.md) |
+| The promises, checked by an independent tester under faults | All kept | No wrong answer in 1,089 operations and 231 faults. Crowded runs miss promise 4 (K15) | **Missed** for promise 4 | [The closing check](closing-check.md) |
+| What e273d4d stored | Opens whole, or is refused untouched | Whole in seven cases, and refused untouched in four | Met | [The closing check](closing-check.md#what-e273d4d-stored) |
+| The soak | 300 million transitions | It stopped at 80 million, for a flaw in a check that is since mended | Not shown | [The simulator](simulator.md) |
+| What the rules against wrong answers cost the night | Measure it | 9% when calm, by medians whose ranges overlap | Measured | [Cost of the rules](cost-of-the-rules.md) |
+
+## The night, and many machines
+
+| What | Target | Figure | Verdict | Entry |
+|---|---|---|---|---|
+| 80 GB on 24 slots, over e273d4d's time | 0.65 with units; 0.4 in all | 0.85 | **Missed** | [The night](night-on-units.md#on-one-machine) |
+| ... speed beside Dask distributed | 4.5x | 4.2x and 4.6x, at a third of the size | Not shown | [The data path](limits-of-the-data-path.md#the-night) |
+| 750 GB on 30 machines | 35 s | 35.4 and 38.4 s | **Missed** | [Even splits](even-splits.md) |
+| ... the scheduler's core | 25% used | 56% | **Missed** | [The night](night-on-units.md#the-second-question-for-30-machines) |
+| ... with a slow link, a pausing worker and a kill every 5 s | 1.3x the calm time | 44 s against 35 to 42 | Met | The same |
+| 2.5 TB on 100 machines | 50 s | 64 to 76 s | **Missed** | [The night](night-on-units.md#the-second-question-for-100-machines) |
+| ... small graphs meanwhile | p99 of 1 s | The slowest took 4 to 10 s | **Missed** | The same |
+| ... with a fifth destroyed, a slow link and the scheduler killed | Right; 1.4x | Right; 1.7x | **Missed** for time | The same |
+| 1,000 small machines | A graph finishes | Clusters of over 500 were refused | Not shown | [A thousand machines](a-thousand-machines.md) |
+| A stencil of 2 million tasks, with a tenth destroyed and a tenth cut off | 1.3x; 5% rerun; no healthy worker given up | 1.23x; 0.31%; none | Met, by 996 workers on 498 machines | The same |
+| A rechunk of 250 GB | Right; no healthy worker given up | Right in 103 s, with 159 isolations | **Missed** (K14) | The same |
+| A holder of 40,000 values dies under 300 peers | Nothing stuck after 60 s | Done after 6.8 s | Met | The same |
+
+## The scheduler
+
+| What | Target | Figure | Verdict | Entry |
+|---|---|---|---|---|
+| 60 graphs on 10,000 scripted slots | 100,000 tasks a second on half a core; 1.25x the ideal | 36,300 on a whole core; 2.76x | **Missed** | [The night](night-on-units.md#the-scheduler-under-10000-slots) |
+| ... a small graph meanwhile; the longest stall | p99 of 250 ms; 100 ms | 2.7 s; no figure | **Missed** | The same |
+| ... with 2 million tasks each, and deaths | 1.3x; 4 GB | Not run | Not shown | The same |
+| The stencil on 800 workers | 25 µs a task | 237 µs, against 176 on e273d4d | **Missed** | The same |
+| One task's round trip | No slower than e273d4d | 4.9, 6.8 and 4.4 ms against 3.2, 5.0 and 3.3 | **Missed** | [Beside e273d4d](beside-e273d4d.md) |
+| 2 million xarray tasks, to the first | 3 s | 1.8 to 2.7 s for two graphs, and 7.4 s for an anomaly | **Missed** by one of three | [Starting at once](starting-at-once.md) |
+| ... to the answer, over e273d4d's time | 0.4 | 0.8, on four cores | **Missed** | The same |
+| 10 million tasks | Right, and in proportion | Right, in 5.1 times the time and 3.7 times the client's memory of 2 million | Met | The same |
+
+## The data path
+
+[One entry](limits-of-the-data-path.md) has these, and how far each limit is.
+
+| What | Target | Figure | Verdict |
+|---|---|---|---|
+| Storing 4 MB values, processor seconds a GB | 0.3 | 0.05 in recycled memory, and about 1 in new pages | Met unless the store is growing |
+| Moving them encrypted | 1.0 | 0.75 | Met |
+| Streaming: spilled, over the input | 0.05, or 1.1 for two passes | Three cases of seven are within it | **Missed** |
+| ... time, over e273d4d's | 0.5 at the median; none slower | 0.83; none slower | **Missed** at the median |
+| The night from storage, beside Dask | 2x, in no more memory | 2.2x on disk and 1.5x on S3, in 1.2 and 1.1 times the memory | **Missed**, but for the disk's time |
+| Twelve analyses with large chunks | 2x the fastest peer, or 1.2x the floor | None of the twelve | **Missed** |
+| Tasks that wait for I/O, once warm | Dask's 6.7 s | 7.2 s | **Missed** |
+| A second script's first `compute()` | Dask's 2.5 s | 4.1 s | **Missed** |
+| An idle worker after a night, for each slot | 0.15 GB | 0.06 GB | Met |
+
+## Full clusters, sick machines and flaky storage
+
+[Sick machines](sick-machines.md) has the figures. The other entries have the designs.
+
+| What | Target | Figure | Verdict | Entry |
+|---|---|---|---|---|
+| Twenty jobs that overfill the cluster, over five at a time | All answered; 1.3x | All; 0.49x and 0.58x | Met | [Room](room.md) |
+| One link of eight at 3 MB/s | 1.3x | 1.22 to 1.30x for a rechunk, and up to 1.83x for the first short job of other kinds | **Missed** by short jobs | [Ballast](sick-machines.md#ballast-held-up-the-values) |
+| One worker of eight keeps pausing | 1.2x | 0.95 to 1.35x | **Missed** by one job of five | The same |
+| A death at the end of two passes | 25% redone | 12% at worst | Met | [Deaths at the end](deaths-at-the-end.md) |
+| S3 throttles for 30 s | Waited out | For Zarr and Parquet | Met | [Passing errors](passing-errors-of-storage.md) |
+| A worker lacks the data's mount | Reads go elsewhere | For Zarr, netCDF, Parquet and CSV. A user's own reader needs a retry | Met for known readers | [Blind workers](blind-workers.md) |
+| A subprocess exhausts memory | Its task is named | It is | Met | [Subprocesses](memory-outside-the-executor.md) |
+| Maps stored into shards that span the record | Through an exchange | They are | Met | [Shards](stores-into-shards.md) |
+| A client is cut off or asleep | Its calls carry on | Answered after 120 and 180 s | Met | [Absent clients](absent-clients.md) |
+| A restart while one worker is dead | Work resumes in 3 s | 2.5 and 2.6 s | Met | [Resuming](restart-cores.md#not-waiting-for-the-dead) |
+
+## Analysts, administrators and maintainers
+
+| What | Target | Figure | Verdict | Entry |
+|---|---|---|---|---|
+| A retry of a job that failed at 95% | A tenth redone | 5 loads of 100 | Met | [Going on](going-on-after-a-failure.md) |
+| A graph pinned with `resources=` | No slower | 4.5 to 6.1 s against 5.4 to 6.6 | Met | [Pinned graphs](pinned-graphs.md) |
+| All of CI on 32 cores | 15 minutes; the same verdict three times running | About 15 minutes. Some runs have failed by one test | Not shown | [The queue](test-queue.md) |
+| The code of confinement | About half | 1,457 lines, from 1,367 | **Missed** | [Confinement](confine-by-what-is-allowed.md) |
+| Lines of code | 58,300 | 70,100 | **Missed** | [One of each](one-of-each.md#a-third-search) |
+| The manual | About 15,000 words | 14,900 with the README, or 16,200 if tables' bars and other marks count as words | Met | [A short manual](short-manual.md) |
