@@ -217,7 +217,7 @@ SUMMARY_RATIO: Final = 50
 """Nor is one that takes less than so many times as long to remake as to move."""
 SUMMARY_MEMORY_SHARE: Final = 1 / 32
 """Of the workers' memory, for those that are."""
-WIDESPREAD: Final = 8
+WIDESPREAD: Final = 2
 """A value that so many workers have copied to read it is as good as safe."""
 LINEAGE_DEPTH: Final = 16
 """A value that lies further than this from any that is safe is not cheap to remake."""
