@@ -139,14 +139,22 @@ class Block:
     def _pop_ready(self, heap: list[int]) -> Iterator[int]:
         s, g, tasks, careful = self.s, self.g, self.tasks, self._careful
         state, flags, queues, spooled = g.state, g.flags, g.queues, g.spooled
+        at_hand: set[int] = set()  # inputs that have been looked at, for a neighbour
         while heap and (task := heap[0]) < spooled:
             usable = state[task] == READY and task not in tasks
             if usable and (careful or flags[task]):
-                if s.budget <= 0 or self._must_wait(task) or self._is_over_cap(task):
+                inputs = g.inputs_of(task)
+                is_new = g.lending.imports or not at_hand.issuperset(inputs)
+                if s.budget <= 0 or (is_new and self._must_wait(task)):
                     return
-                if careful and not (usable := commands.has_sources(s, g, task)):
+                if flags[task] and self._is_over_cap(task):
+                    return
+                if careful and is_new and not (usable := commands.has_sources(s, g, task)):
                     commands.recheck(s, g, task)
                     s.budget -= 1
+                    at_hand.clear()
+                else:
+                    at_hand.update(inputs)
             heappop(heap)
             queues.count -= 1
             if usable:
