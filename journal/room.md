@@ -50,3 +50,8 @@ In the tester's run all 19 large jobs were then answered, within 22 s of the las
 To forgive hand-backs while other graphs advance was not built: by the log it would only have put the failures off.
 
 The new timing made seed 13 of the soak find an older bug. A result that was made again inherited the refusals of its lost value's copies, and so was announced with one copy though a worker could take another. Those are now forgotten when its task finishes.
+
+## A new worker switched admission off
+
+The real test of ten jobs failed once. One worker's first answer to a ping came before it had measured its disk, and while any disk was unknown the room was taken to be endless. So for a second all ten jobs loaded together.
+The same second followed every join, as when a dead worker was replaced. An unknown disk now counts as full, unless no worker knows its own and none is new.

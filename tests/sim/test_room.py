@@ -55,6 +55,18 @@ def test_twenty_jobs_take_little_longer_than_three_at_a_time(kind):
     assert seconds < 1.3 * 7 * finish(cluster(), [kind(f"u{n}") for n in range(3)])[1]
 
 
+@pytest.mark.parametrize("veterans", [0, 3])
+def test_jobs_take_turns_though_a_new_workers_disk_is_not_yet_known(veterans):
+    world = World(Conditions(audit_stride=200))
+    for n in range(4):
+        if n == veterans:
+            world.run_for(2.1)
+        world.add_worker(Machine(f"w{n}", f"host{n}", memory_limit=1000 * MB, disk=400 * MB))
+    plans = [two_passes(f"u{n}", harmless=False) for n in range(21)]
+    jobs, _ = finish(world, [replace(x, seconds=[0.002] * len(x.seconds)) for x in plans])
+    assert {job.outcome for job in jobs} == {"answered"}
+
+
 def slow_at_its_peak(name, seconds, chunks=40):
     plan = exchange(name, chunks, harmless=False)
     return replace(plan, seconds=[seconds if group == 2 else 0.05 for group in plan.groups])

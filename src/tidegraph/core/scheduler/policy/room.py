@@ -67,11 +67,11 @@ def make_way(s: Cluster, graphs: list[Graph]) -> bool:
 
 
 def _capacity(s: Cluster) -> float:
-    """The workers of one machine are taken to share a disk."""
+    """A machine's workers are taken to share a disk. One not yet measured counts as full."""
     staying = [w for w in s.workers.values() if not s.leaving[w.id]]
-    if not staying or any(w.disk < 0 for w in staying):
+    if all(w.disk < 0 and s.now > w.joined_at + 2 * s.tick_seconds for w in staying):
         return NEVER
-    free = {w.peer.host: w.disk for w in staying}
+    free = {w.peer.host: w.disk for w in staying if w.disk >= 0}
     disk = sum(free.values()) + sum([w.spilled for w in staying])
     memory = sum([w.memory_limit for w in staying])
     return tuning.ROOM_MEMORY_SHARE * memory + tuning.ROOM_DISK_SHARE * disk
