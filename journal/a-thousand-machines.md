@@ -25,4 +25,16 @@ In that rechunk, trickles were put down to between 30 and 170 machines at most l
 Such a *jam* now lengthens a verdict, and stops ballast. We take the second run's isolations for failed tries of links, while 800,000 connections were opened: almost no merge ended for 50 s.
 So failed tries no longer count in a jam either. That last step has only a simulated test. Its price is that a worker which turns walled or unsteady during a jam is found only afterwards.
 
-So an all-to-all of this width does seem to need routing through groups: each bundle is 55 kB, and costs a handshake. That was neither built nor settled in the simulator, whose handshakes take no processor time.
+## Does an all-to-all need routing through groups?
+
+In the large simulator, `--meeting` makes each first fetch from a peer take time on both links. These are `thousand-rechunk` with sound links of 60 MB/s, and 250 MB for each worker.
+Routing 900 workers through 30 groups would be two exchanges among 30, one after the other. We simulated one, and added the 4 s in which a link carries its 240 MB again.
+
+| A meeting costs | 30 workers | 100 | 900, directly | 900, through groups |
+|---|---|---|---|---|
+| Nothing | 7.3 s | 7.5 | 8.1 | About 11 |
+| 2 ms, about a handshake's arithmetic | 7.4 | 7.7 | 9.8 | About 11 |
+| 28 ms | 8.1 | 10.2 | 32.5 | About 13 |
+
+**So it does not, on a network where two machines meet in under about 4 ms,** nor on 100 machines even at 28. Groups double the bytes, and links are what the night waits for.
+The 28 ms is the real run's 50 s, over each worker's 1,800 meetings. Those machines were joined by tunnels that delay the first packet to each peer. There groups would pay, for the first exchange. They were not built.
