@@ -94,13 +94,14 @@ The client swaps each for a *permit* in the folder's attributes, beside the clai
 | Which graphs? | Those whose pickles have unknown code, and those too large to tell before they are sent. Finding the tasks that precede every write would take a walk for each fence, and compiled code cannot be seen coming |
 | When does it go again? | After each write, if one of the graph's writes comes after another. Otherwise any task that could see it is beside a write or follows them all. So it *settles*: it takes its claim, uses up its permit, and is as it always was |
 | How does another cluster tell that the client lives? | It makes a number odd, and the client makes it even within a second. Touching the attribute every second would make `tar` of that folder fail, with "file changed as we read it" |
-| A claim of thousands of names, in ext4's 4 KiB? | It becomes their range and common ending. A rival inside that range waits, though its own name may not be claimed |
+| A claim of thousands of names, in ext4's 4 KiB? | It becomes their range and common form. Another cluster's graph takes all such names for claimed. One of the same cluster trusts the scheduler, which has the exact names |
 | A worker on NFS 3, and a client on the file server? | The worker asks the scheduler whether its run is current, in place of reading the permit |
 
 Filtering `getdents64` was weighed again, since it would leave the fence alone. But a signal interrupts a call that waits for a seccomp supervisor, and `glob` takes that error for the end of the folder: a new silent wrong answer.
 
 **What failed.** A task that works out a path for itself took a missing fence for a finished graph, and read the target early. Eleven tests caught that.
 And the first version kept the permit after the fence had settled, so a folder that was emptied midway would have been filled again in part, with no error.
+An independent tester found three more. Ranges made one cluster's unrelated graphs wait for each other. A worker that ran as root made a fence that its client could not remove. And a copied folder's attributes held up its next writer for 30 s.
 
 **What is weaker.** Each needs machines that disagree on whether one folder has attributes, and lasts until the fence settles.
 A client that cannot read them does not see the claim. Its own cluster still orders the turns, but it neither waits for another cluster's graph nor revokes a permit that an absent client has left. A worker that cannot read them does not learn of another cluster's revocation.
@@ -110,6 +111,6 @@ With uniform mounts, another cluster waits 30 s for a client that was killed wit
 
 - A folder with no attributes, or no room for more, keeps its fence in sight. So does a sticky one, where only its owner could revoke a permit. That is what T88 now means. There a claim that another cluster can see has to be a name.
 - A save of a single file keeps its draft and the previous file in hidden folders, and an append to Zarr keeps a record in the array. Both are writes that the serial run has under way too: its listing has the half-written file, which we promise never to show.
-- `cp -a` copies the attributes. The next writer of the same names removes them from the copy.
+- `cp -a` copies the attributes. The next writer of the same names removes them from the copy, after 30 s if it is of another cluster and machine.
 
 **Tests.** `tests/client/test_concealed_fences.py` compares what `find` and Arrow count with the serial run, for seven writers. `test_a_concealed_fence_never_comes_back_however_its_runs_are_paused` in `tests/graph/test_fences.py` tries 600 orders of three runs' and a revoker's system calls.

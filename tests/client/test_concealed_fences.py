@@ -22,6 +22,7 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.graph.recipes import permits
+from tidegraph.graph.writes import rivals
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:Consolidated", "ignore::tidegraph.UnsavedResultsWarning"
@@ -121,6 +122,29 @@ def test_another_clusters_writer_waits_for_a_client_and_ousts_a_job_without_one(
         second.job(job.id).cancel()
     assert failure is None if is_watched else "taken over" in str(failure)
     assert target[:].tolist() == [2, 2] and not leftovers(out)
+
+
+def test_graphs_whose_many_names_interleave_do_not_wait_for_each_other(client, tmp_path):
+    def write(first, before):
+        lines = db.range(40, 40).map(lambda n, _: str(n), dask.delayed(before)())
+        names = [f"{tmp_path}/station-{n}.txt" for n in range(first, 80, 2)]
+        return client.submit(lines.to_textfiles(names, compute=False))
+
+    even = write(0, waits_for(gate := tmp_path / "gate"))
+    odd = write(1, int)
+    gate.touch()
+    assert len(even.result(PATIENCE) + odd.result(PATIENCE)) == len([*tmp_path.glob("*.txt")]) == 80
+
+
+def test_a_copy_of_a_folder_is_not_claimed(client, tmp_path):
+    number = dask.delayed(waits_for(gate := tmp_path / "gate"))()
+    store = da.store(array(dask.delayed(bool)(number)), opened(tmp_path / "a"), compute=False)
+    job = client.submit(store)
+    subprocess.run(["cp", "-a", tmp_path / "a", tmp_path / "b"], check=True)
+    (name,), watch = permits.names_in(tmp_path / "b"), rivals.Watch(rivals.Owner("", 0), bool, None)
+    assert [watch._is_live(f"{tmp_path}/{folder}/{name}") for folder in "ab"] == [True, False]
+    gate.touch()
+    job.result(PATIENCE)
 
 
 def test_a_detached_job_that_failed_before_its_first_write_is_retried(client, tmp_path):

@@ -153,6 +153,7 @@ def test_a_concealed_fence_that_has_settled_is_not_made_again(tmp_path, monkeypa
 
 def test_a_brief_claim_covers_every_name_and_spares_other_kinds_of_file():
     claim = {f"2020-{day:03}-heat.csv": [] for day in range(366)}
-    ((span, box),) = rivals.brief(claim).items()
+    ((span, box),) = rivals.brief(claim, "/out/.tidegraph-0").items()
     assert all(rivals._is_wanted(span, box, {name: []}) for name in (*claim, rivals.ALL))
-    assert not rivals._is_wanted(span, box, {"2020-100-rain.csv": [], "2021-000-heat.csv": []})
+    others = "2020-100-rain.csv", "2021-000-heat.csv", "2020-100-mean-heat.csv"
+    assert not rivals._is_wanted(span, box, {name: [] for name in others})

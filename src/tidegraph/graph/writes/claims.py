@@ -201,7 +201,7 @@ class Claims:
         In a sticky folder, only the owner could revoke a permit, and only its maker a folder.
         """
         done = [x for x in fences if not _is_sticky(x) and self._lock.conceal(x)]
-        briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x))) for x in done}
+        briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in done}
         beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
         for folder in (x for x in others if os.path.dirname(x) in beside):
             done += [folder] * permits.grant(folder, {})
@@ -358,7 +358,7 @@ class Claims:
         while True:
             for folder, boxes in wanted.items():
                 self._declare(folder, boxes, owner)
-            found = rivals.find(watched, {x.name for x in (self, *outer)})
+            found = rivals.find(watched, {x.name for x in (self, *outer)}, is_held)
             for claims in outer if found else ():  # the rival may be waiting for one of those
                 claims._lock.insist()
             if older := [fence for fence in found if watch.must_yield(fence, self.name)]:

@@ -12,6 +12,7 @@ import errno
 import filecmp
 import os
 import shutil
+import stat
 import tempfile
 from collections.abc import Callable
 from typing import Final
@@ -56,8 +57,7 @@ def restore(folder: str) -> bool:
         return False
     try:
         staging.create(draft := permits.draft_of(folder))
-        with contextlib.suppress(OSError):  # so that the client, as another user, can empty it
-            os.chown(draft, -1, os.stat(os.path.dirname(folder)).st_gid)
+        staging.give_away(draft, os.stat(os.path.dirname(folder)))  # for the client to empty
         if is_permitted := fencing.is_permitted(folder):
             _moved(draft, folder)
         return is_permitted
@@ -86,7 +86,8 @@ def _settle(fence: str, claim: str) -> None:
     """Make it stay for the other writes, as if it had never been concealed."""
     with contextlib.suppress(OSError):
         own, parent = os.stat(rivals.show(fence)), os.stat(os.path.dirname(fence))
-        if own.st_gid == parent.st_gid or own.st_uid == parent.st_uid:  # the client can remove it
+        shared = stat.S_IWOTH | stat.S_IWGRP * (own.st_gid == parent.st_gid)
+        if own.st_uid == parent.st_uid or own.st_mode & shared:  # so the client can remove it
             with open(os.path.join(fence, rivals.CLAIM), "x") as file:
                 file.write(claim)
             rivals.show(file.name)

@@ -43,12 +43,21 @@ class Owner(NamedTuple):
     since: float
 
 
+class _Record(NamedTuple):
+    """What a concealed fence has in place of its files."""
+
+    owner: Owner
+    claim: dict[str, Box]
+    disk: str  # these two tell its folder from a copy, which may have the same attributes
+    inode: int
+
+
 class Lock:
     """One client's hold on the fences of one graph."""
 
     def __init__(self) -> None:
         self._descriptors: dict[str, int] = {}  # by path
-        self._concealed: dict[str, tuple[Owner, dict[str, Box]]] = {}  # by fence
+        self._concealed: dict[str, _Record] = {}  # by fence
         self._anchors: dict[str, int] = {}  # a folder with one of those, so as to follow its moves
         self._closed = threading.Lock()  # once released. Ctrl-C can leave an event's own lock held
 
@@ -74,7 +83,8 @@ class Lock:
         """Give it its attributes, so that the folder can go. False if there is no room for them."""
         if fence in self._concealed:
             return True
-        self._concealed[fence] = record = _owner_of(fence), brief(claim_in(fence))
+        record = _Record(_owner_of(fence), brief(claim_in(fence), fence), *_identity(fence))
+        self._concealed[fence] = record
         if not permits.grant(fence, {permits.CLAIM: json.dumps(record), permits.PULSE: 0}):
             del self._concealed[fence]
         elif not self._anchors:
@@ -94,8 +104,8 @@ class Lock:
 
     def insist(self) -> None:
         """Pass for the oldest, so that whoever waits for these fences withdraws meanwhile."""
-        for fence, (owner, claim) in self._concealed.items():
-            permits.write(fence, permits.CLAIM, json.dumps([owner._replace(since=0.0), claim]))
+        for fence, (owner, *rest) in self._concealed.items():
+            permits.write(fence, permits.CLAIM, json.dumps([owner._replace(since=0.0), *rest]))
         for descriptor in self._descriptors.values():
             text = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
             oldest = Owner(*json.loads(text))._replace(since=0.0)
@@ -170,7 +180,7 @@ class Watch:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
                 return self._is_recent(fence, os.fstat(file.fileno()).st_mtime_ns)
-        if (pulse := _pulse_of(fence)) is None:
+        if (pulse := _pulse_of(fence)) is None or _is_copy(fence):
             return False
         if not pulse % 2:
             permits.write(fence, permits.PULSE, pulse + 1)
@@ -202,7 +212,9 @@ def around(
     return {k: v for k, v in watched.items() if k in near or os.access(k, os.W_OK)}
 
 
-def find(wanted: Mapping[str, dict[str, Box]], own: set[str]) -> list[str]:
+def find(
+    wanted: Mapping[str, dict[str, Box]], own: set[str], is_held: IsHeld = lambda _: False
+) -> list[str]:
     """Others' fences that claim what is wanted in each folder."""
     found = []
     for folder, boxes in wanted.items():
@@ -210,7 +222,9 @@ def find(wanted: Mapping[str, dict[str, Box]], own: set[str]) -> list[str]:
             names = *os.listdir(folder), *permits.names_in(folder)  # in the order of its two forms
             for name in set(filter(_FENCE.fullmatch, names)) - own:
                 claim = claim_in(fence := os.path.join(folder, name)).items()
-                if any(_is_wanted(claimed, box, boxes) for claimed, box in claim):
+                met = [claimed for claimed, box in claim if _is_wanted(claimed, box, boxes)]
+                # The scheduler has compared the very names that a brief claim only covers.
+                if met and not (met[0].endswith(_place(fence)) and is_held(name)):
                     found.append(fence)
     return found
 
@@ -220,19 +234,28 @@ def _is_wanted(name: str, box: Box, boxes: dict[str, Box]) -> bool:
     if name == ALL or ALL in boxes or (name in boxes and meet(box, boxes[name])):
         return True
     if "\0" in name:  # from ``brief``
-        first, last, ending = name.split("\0")
-        return any(first <= x <= last and x.endswith(ending) for x in _entries(boxes))
+        first, last, ending, _ = name.split("\0")
+        return any(first <= x <= last and _form(x).endswith(ending) for x in _entries(boxes))
     return any(f"{folder}/" in boxes for folder in addresses.above(name))
 
 
-def brief(claim: dict[str, Box]) -> dict[str, Box]:
-    """One that covers it, and fits in an attribute. Many names become a range, and their ending."""
+def brief(claim: dict[str, Box], fence: str) -> dict[str, Box]:
+    """One that covers it, and fits in an attribute. Many names become a range, and their form."""
     if len(claim) == 1 or len(json.dumps(claim)) <= _LONGEST_BRIEF:
         return claim
     if "" in (names := _entries(claim)):
         return {ALL: []}
-    ending = os.path.commonprefix([name[::-1] for name in names])[::-1]  # noqa: RUF071
-    return {"\0".join([min(names), max(names), ending]): []}
+    ending = os.path.commonprefix([_form(name)[::-1] for name in names])[::-1]  # noqa: RUF071
+    return {"\0".join([min(names), max(names), ending]) + _place(fence): []}
+
+
+def _form(name: str) -> str:
+    return "/" + re.sub(r"\d+", "0", name)
+
+
+def _place(fence: str) -> str:
+    """Stands for the path by which a scheduler knows its folder. Another mount has another."""
+    return f"\0{addresses.hashed(os.path.realpath(os.path.dirname(fence))):x}"
 
 
 def _entries(names: Iterable[str]) -> set[str]:
@@ -261,9 +284,7 @@ def claim_in(fence: str) -> dict[str, Box]:
     """Empty if it has gone, or is yet to be made: then its owner is going to see ours."""
     with contextlib.suppress(OSError, ValueError), open(os.path.join(fence, CLAIM)) as file:
         return dict(json.load(file))
-    with contextlib.suppress(ValueError):
-        return dict(json.loads(permits.read(fence, permits.CLAIM) or "")[1])
-    return {}
+    return record.claim if (record := _record_of(fence)) else {}
 
 
 def show(path: str) -> str:
@@ -278,9 +299,26 @@ def _owner_of(fence: str) -> Owner:
     path = os.path.join(fence, _LOCK)
     with contextlib.suppress(OSError, ValueError, TypeError), open(path) as file:
         return Owner(*json.load(file))
+    return record.owner if (record := _record_of(fence)) else Owner("", 0.0)
+
+
+def _record_of(fence: str) -> _Record | None:
     with contextlib.suppress(ValueError, TypeError):
-        return Owner(*json.loads(permits.read(fence, permits.CLAIM) or "")[0])
-    return Owner("", 0.0)
+        owner, claim, disk, inode = json.loads(permits.read(fence, permits.CLAIM) or "")
+        return _Record(Owner(*owner), dict(claim), disk, inode)
+    return None
+
+
+def _identity(fence: str) -> tuple[str, int]:
+    with contextlib.suppress(OSError):
+        folder = os.stat(os.path.dirname(fence))
+        return f"{os.uname().nodename}:{folder.st_dev}", folder.st_ino
+    return "", 0
+
+
+def _is_copy(fence: str) -> bool:
+    (disk, inode), record = _identity(fence), _record_of(fence)
+    return record is not None and record.disk == disk and record.inode != inode
 
 
 def _pulse_of(fence: str) -> int | None:

@@ -114,9 +114,7 @@ def copy_access(original: str, path: str) -> None:
     """Its owner, mode, access list and other extended attributes. Nobody else gains access."""
     with contextlib.suppress(FileNotFoundError):
         status = os.stat(original)
-        for owner in ((-1, status.st_gid), (status.st_uid, -1)):
-            with contextlib.suppress(OSError):  # few users may give a file away
-                os.chown(path, *owner)
+        give_away(path, status)
         mode = stat.S_IMODE(status.st_mode)
         theirs = _attributes(original)
         if os.stat(path).st_gid != status.st_gid:
@@ -136,6 +134,12 @@ def copy_access(original: str, path: str) -> None:
         with contextlib.suppress(OSError):
             if stat.S_IMODE(os.stat(path).st_mode) != mode:
                 os.chmod(path, mode)
+
+
+def give_away(path: str, like: os.stat_result) -> None:
+    for owner in ((-1, like.st_gid), (like.st_uid, -1)):
+        with contextlib.suppress(OSError):  # few users may
+            os.chown(path, *owner)
 
 
 def _attributes(path: str) -> dict[str, bytes]:
