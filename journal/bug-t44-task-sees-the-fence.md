@@ -101,7 +101,7 @@ Filtering `getdents64` was weighed again, since it would leave the fence alone. 
 
 **What failed.** A task that works out a path for itself took a missing fence for a finished graph, and read the target early. Eleven tests caught that.
 And the first version kept the permit after the fence had settled, so a folder that was emptied midway would have been filled again in part, with no error.
-An independent tester found three more. Ranges made one cluster's unrelated graphs wait for each other. A worker that ran as root made a fence that its client could not remove. And a copied folder's attributes held up its next writer for 30 s.
+An independent tester found three more. Ranges made one cluster's unrelated graphs wait for each other. A worker of another account made folders that its client could not empty: it now gives them away if it may, and otherwise the client sends a task to remove them. And a copied folder's attributes held up its next writer for 30 s.
 
 **What is weaker.** Each needs machines that disagree on whether one folder has attributes, and lasts until the fence settles.
 A client that cannot read them does not see the claim. Its own cluster still orders the turns, but it neither waits for another cluster's graph nor revokes a permit that an absent client has left. A worker that cannot read them does not learn of another cluster's revocation.

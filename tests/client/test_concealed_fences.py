@@ -22,7 +22,7 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.graph.recipes import permits
-from tidegraph.graph.writes import rivals
+from tidegraph.graph.writes import rivals, staging
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:Consolidated", "ignore::tidegraph.UnsavedResultsWarning"
@@ -147,6 +147,15 @@ def test_a_copy_of_a_folder_is_not_claimed(client, tmp_path):
     job.result(PATIENCE)
 
 
+def test_a_worker_removes_what_the_client_may_not(client, tmp_path, monkeypatch):
+    never = dask.delayed(waits_for(tmp_path / "gate"))()
+    job = client.submit(WRITERS["one csv"](tmp_path / "a", never, compute=False))
+    os.makedirs(tmp_path / max(permits.names_in(tmp_path)) / "another user's")
+    monkeypatch.setattr(staging, "_REMOVALS", 0)
+    job.cancel()
+    eventually(lambda: not os.listdir(tmp_path), PATIENCE)
+
+
 def test_a_detached_job_that_failed_before_its_first_write_is_retried(client, tmp_path):
     count = counter(out := tmp_path / "out", log := tmp_path / "missing" / "log")
     job = client.submit(da.store(array(count()), opened(out), compute=False), detach=True)
@@ -168,7 +177,7 @@ def test_a_killed_client_leaves_no_attribute(cluster, tmp_path):
         os._exit(len(permits.names_in({str(tmp_path)!r})))
     """
     assert subprocess.run([sys.executable, "-c", script]).returncode == 2
-    eventually(lambda: not leftovers(tmp_path), PATIENCE)
+    eventually(lambda: not (permits.names_in(tmp_path) or os.listdir(tmp_path)), PATIENCE)
 
 
 @pytest.mark.slow

@@ -2,11 +2,14 @@
 
 import contextlib
 import copy
+import functools
+import os
+import shutil
 import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, Final
 
 from tidegraph.client.connection import TICK
 from tidegraph.client.job import Job
@@ -15,6 +18,8 @@ from tidegraph.errors import CannotRetry, ClusterError, GraphLost, JobCancelled
 from tidegraph.graph.writes import interrupts, marks
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.jobs import Attach, Ending, GraphFailed, Marks
+
+_TIDYING_SECONDS: Final = 2.0
 
 
 class WritingJob(Job):
@@ -137,6 +142,7 @@ class WritingJob(Job):
                 # A detached graph runs on when this client loses sight of it.
                 if not (remote.detached and isinstance(remote.failure, ClusterError)):
                     self._end()
+                    self._have_leftovers_removed()
         except Exception as error:
             self._error = self._error or error
         finally:
@@ -159,6 +165,14 @@ class WritingJob(Job):
             own = {x: (min(at, uses[x]), names) for x, (at, names) in now if x in uses}
             left = Marks(remote.graph, failed.suspension, own)
             self._connection.post(remote.session.send, Attach(remote.graph), left)
+
+    def _have_leftovers_removed(self) -> None:
+        """A worker makes a concealed folder, and if it is another user, only it may empty that."""
+        discarded = (f"{folder}-discarded" for folder in self._files.claims.concealed)
+        left = [functools.partial(shutil.rmtree, x) for x in discarded if os.path.lexists(x)]
+        if tasks := {("tidy", number): (remove,) for number, remove in enumerate(left)}:
+            with contextlib.suppress(Exception):
+                self._client._start_unnoticed(tasks, list(tasks)).wait(_TIDYING_SECONDS)
 
     def _explain_cancellation(self) -> None:
         """The scheduler cancels a graph whose client loses its turn before it has sent it all."""

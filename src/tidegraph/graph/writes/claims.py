@@ -201,12 +201,13 @@ class Claims:
         In a sticky folder, only the owner could revoke a permit, and only its maker a folder.
         """
         done = [x for x in fences if not _is_sticky(x) and self._lock.conceal(x)]
-        briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in done}
+        settling = [] if self.is_chained else [x for x in done if not _has_another_group(x)]
+        briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in settling}
         beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
         for folder in (x for x in others if os.path.dirname(x) in beside):
             done += [folder] * permits.grant(folder, {})
         staging.sync(*set(map(os.path.dirname, done)))
-        self.concealed = {x: "" if self.is_chained else briefs.get(x, "") for x in done}
+        self.concealed = {x: briefs.get(x, "") for x in done}
         lasting = {*self.fences, os.path.join(self._temporary, self.name)}.difference(done)
         self._lock.retreat(sorted(lasting))
         for folder in reversed(done):
@@ -438,6 +439,14 @@ def _is_writable(folder: str) -> bool:
 def _is_sticky(fence: str) -> bool:
     with contextlib.suppress(OSError):
         return bool(os.stat(os.path.dirname(fence)).st_mode & stat.S_ISVTX)
+    return False
+
+
+def _has_another_group(fence: str) -> bool:
+    """Whether a worker may write beside it by a group that this user is not in."""
+    with contextlib.suppress(OSError):
+        folder, own = os.stat(os.path.dirname(fence)), (os.getegid(), *os.getgroups())
+        return bool(folder.st_mode & stat.S_IWGRP) and folder.st_gid not in own
     return False
 
 
