@@ -100,6 +100,7 @@ The client swaps each for a *permit* in the folder's attributes, beside the clai
 Filtering `getdents64` was weighed again, since it would leave the fence alone. But a signal interrupts a call that waits for a seccomp supervisor, and `glob` takes that error for the end of the folder: a new silent wrong answer.
 
 **What failed.** A task that works out a path for itself took a missing fence for a finished graph, and read the target early. Eleven tests caught that.
+Only timing 500 chunks showed that the hook on `os.rmdir`, which empties a folder that has just a fence, could empty the fence itself under another writer.
 And the first version kept the permit after the fence had settled, so a folder that was emptied midway would have been filled again in part, with no error.
 An independent tester found three more. Ranges made one cluster's unrelated graphs wait for each other. A worker of another account made folders that its client could not empty: it now gives them away if it may, and otherwise the client sends a task to remove them. And a copied folder's attributes held up its next writer for 30 s.
 

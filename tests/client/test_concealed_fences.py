@@ -124,6 +124,14 @@ def test_another_clusters_writer_waits_for_a_client_and_ousts_a_job_without_one(
     assert target[:].tolist() == [2, 2] and not leftovers(out)
 
 
+def test_many_writers_share_a_fence_that_comes_and_goes(client, tmp_path):
+    first = da.store(array(1), opened(tmp_path / "a"), compute=False)
+    seven = da.from_delayed(dask.delayed(lambda _: np.int64(7))(first), (), int)
+    target = zarr.create_array(tmp_path / "b", shape=600, chunks=1, dtype=int)
+    da.store(da.zeros(600, dtype=int, chunks=2) + seven, target)
+    assert set(target[:]) == {7} and not leftovers(tmp_path)
+
+
 def test_graphs_whose_many_names_interleave_do_not_wait_for_each_other(client, tmp_path):
     def write(first, before):
         lines = db.range(40, 40).map(lambda n, _: str(n), dask.delayed(before)())

@@ -40,7 +40,7 @@ def install() -> None:
     def remove(path: Any, *, dir_fd: int | None = None) -> None:
         with contextlib.suppress(OSError):
             return rmdir(path, dir_fd=dir_fd)
-        if dir_fd is None and _fence_in(path) and not os.path.islink(path) and not names(path):
+        if dir_fd is None and _has_fence(path) and not os.path.islink(path) and not names(path):
             for name in listdir(folder := os.fsdecode(path)):
                 if name.startswith(".tidegraph-"):  # and nothing that has come meanwhile
                     shutil.rmtree(os.path.join(folder, name), ignore_errors=True)
@@ -85,6 +85,11 @@ def _fence_in(folder: Any) -> str | None:
     """Its name, with which those of its staging folders begin."""
     fence = next(iter(fencing.current().by_folder.values()), None)
     return None if fence is None or isinstance(folder, int) else os.path.basename(fence)
+
+
+def _has_fence(folder: Any) -> bool:
+    name = _fence_in(folder)
+    return name is not None and os.path.lexists(os.path.join(os.fsdecode(folder), name))
 
 
 class _Entries:
