@@ -115,3 +115,11 @@ With uniform mounts, another cluster waits 30 s for a client that was killed wit
 - `cp -a` copies the attributes. The next writer of the same names removes them from the copy, after 30 s if it is of another cluster and machine.
 
 **Tests.** `tests/client/test_concealed_fences.py` compares what `find` and Arrow count with the serial run, for seven writers. `test_a_concealed_fence_never_comes_back_however_its_runs_are_paused` in `tests/graph/test_fences.py` tries 600 orders of three runs' and a revoker's system calls.
+
+**Cost.** One more sync for each folder, and five more calls for each write while a fence comes and goes. These are three alternate runs on six cores of a busy machine, with a function of the user's, on ext4. Shared storage has not been timed.
+
+| | Before | After |
+|---|---|---|
+| One small CSV file, ms | 35, 33, 32 | 38, 42, 44 |
+| 500 Zarr chunks of 8 kB, s | 0.99, 1.33, 0.67 | 0.86, 0.92, 0.78 |
+| The same, after another write, s | 1.09, 1.35, 0.84 | 1.02, 1.63, 0.93 |
