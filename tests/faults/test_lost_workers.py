@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 import zlib
 
 import dask
@@ -165,3 +166,41 @@ def test_a_task_is_not_blamed_however_often_its_machine_is_preempted(rig, diary,
         worker.process.wait(PATIENCE)
     diary.open("go")
     assert job.result(PATIENCE) == 7
+
+
+@slow
+def test_a_death_at_the_end_of_two_passes_repeats_at_most_twice_its_share(rig):
+    """The victim has the only total of everybody's work. Resources settle what runs where."""
+
+    def work(label, *inputs):
+        time.sleep(0.0 if inputs else 0.3)
+        return blend(label, 64_000, *inputs)
+
+    def two_passes(step):
+        loads = {(x, n): step(x, f"load-{x}{n}") for x in "abcd" for n in range(3)}
+        mean = step("b", "mean", *(step(x, f"first-{x}{n}", v) for (x, n), v in loads.items()))
+        seconds = (step(x, f"second-{x}{n}", v, mean) for (x, n), v in loads.items())
+        return step("a", "total", *seconds)
+
+    def placed(where, label, *inputs):
+        with dask.annotate(resources={where: 1}):
+            return noted(label, *inputs, dask_key_name=(label, where))
+
+    diary = rig.diary
+    noted = dask.delayed(lambda *arguments: diary.note(work(*arguments)))
+    rig.start(0, AMPLE, "--checkpoint-seconds=1000")
+    victim, *_ = workers = [rig.launch_worker(f"--resources={x}=1") for x in "abcd"]
+    for worker in workers:
+        rig.await_state(worker, "active")
+    total = two_passes(placed)
+    with dask.annotate(resources={"a": 1}):  # two, so that neither is fused with the total
+        ends = [dask.delayed(diary.wait)("open", total, dask_key_name=("end", n)) for n in (0, 1)]
+    job = rig.client.submit(dask.delayed(set)(ends), speculate=False)
+    rig.started("end")
+    share = sum(run.worker == victim.pid for run in diary.runs())
+    victim.kill()
+    rig.await_state(victim, "gone")
+    rig.add_worker("--resources=a=1")
+    diary.open("open")
+    assert job.result(PATIENCE) == {two_passes(lambda _, name, *xs: blend(name, 64_000, *xs))}
+    assert 0 < sum(n - 1 for n in diary.repeats().values()) <= 2 * share
