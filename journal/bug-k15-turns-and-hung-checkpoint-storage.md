@@ -20,15 +20,19 @@ python -m chaos run --seconds 170 --faults 25 --restarts 8 --seed 104 --clients 
 
 Such a worker also kept the tasks that it had been given, for as long as the storage hung, though others stood idle. Now one whose executor has not started 10 s after it was forked ends it, pauses, and hands its tasks back. It goes on once the next has started. It pauses only briefly if another client's executor works there ([H54](bug-h54-one-hung-start-pauses-everyone.md)). Draining it instead could lose the only copies of its values. Libraries are not preloaded during any such hang, since that would hold up the fork server.
 
-A worker that joins while the storage hangs has no such namespace, and nor has one with only Landlock. Its executors withhold all of `--checkpoint-dir`, which tasks may not use anyway. Where that is a mount point, this needs no answer from the storage. It is not done if another mount shows the folder, since that name might hold a folder for data and be left open.
+With only Landlock, the helper leaves a set of rules instead, and executors take the last one during a hang. They then see what an executor that had started before it would. Rules are not kept while a secret in a folder for data has yet to be made, and not used once the policy or its paths' other names have changed, since they might leave one open.
+
+A worker that joins while the storage hangs has neither. Its executors withhold all of `--checkpoint-dir`, which tasks may not use anyway. Where that is a mount point, this needs no answer from the storage. It is not done if another mount shows the folder, since that name might hold a folder for data and be left open.
 
 **Still open** for such a worker, if `--checkpoint-dir` lies deeper in the hung mount, or has another name, and is inside a folder that tasks may use. A folder cannot be hidden without being looked up, so the choices are all bad:
 
 - Starting the executor without hiding the folder would show its tasks everyone's checkpoints once the storage answers.
 - Hiding the storage's whole mount point needs no answer from it. But a task that reads its own data there would then find none, which turns a wait into an error or a wrong answer.
+- Leaving that mount out of Landlock's rules would let its lookups wait, and stay truthful. But each open would be refused once the storage answered, and a task that passes over unreadable files would be silently wrong.
+- Covering it with a FUSE mount that nobody serves would make only its users wait. They would have to be killed afterwards, and it needs `/dev/fuse` and a mount namespace. It was not built.
 
 So they wait, and if every worker is such a one, so does all work. Restarting the scheduler with another `--checkpoint-dir`, or none, frees new workers. The wait for a turn is not fixed either.
 
-**Test.** In `tests/bugs/test_admitted_waits.py`: `test_a_new_client_is_served_while_checkpoint_storage_hangs`, `test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others`, and `test_a_worker_may_join_while_checkpoint_storage_hangs`, which is expected to fail for a deeper folder. `test_its_tasks_reach_no_checkpoint_when_the_storage_returns` failed with mount namespaces when the folder was left open on purpose. With only Landlock it passed even so, since the test's storage returns as another file system, which no rule allows. They need root and FUSE.
+**Test.** In `tests/bugs/test_admitted_waits.py`: `test_a_new_client_is_served_while_checkpoint_storage_hangs`, `test_a_worker_with_only_landlock_serves_new_clients_while_storage_hangs`, `test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others`, and `test_a_worker_may_join_while_checkpoint_storage_hangs`, which is expected to fail for a deeper folder. `test_its_tasks_reach_no_checkpoint_when_the_storage_returns` failed with mount namespaces when the folder was left open on purpose. With only Landlock it passed even so, since the test's storage returns as another file system, which no rule allows. They need root and FUSE.
 
-**Cost.** With `--checkpoint-dir`, each executor's start takes one more fork and mount namespace. Workers' event logs have one more field.
+**Cost.** With `--checkpoint-dir`, each executor's start takes one more fork and mount namespace, or a second set of rules. Workers' event logs have one more field.

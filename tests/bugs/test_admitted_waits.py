@@ -228,6 +228,54 @@ def after(command):
     return ["sh", "-c", f'{command} && exec "$@"', "-"]
 
 
+def with_only_landlock(folder):
+    """That hides nothing in the working and temporary folders."""
+    (work := folder / "work").mkdir()
+    apart = ["env", f"--chdir={work}", f"TMPDIR={work}", f"TIDEGRAPH_DATA={folder}"]
+    return [*apart, "unshare", "-r", *after("echo 0 > /proc/sys/user/max_mnt_namespaces")]
+
+
+def test_a_worker_with_only_landlock_serves_new_clients_while_storage_hangs(rig, store):
+    def holds_rules(pid):
+        with contextlib.suppress(OSError):
+            links = [f"/proc/{pid}/fd/{n}" for n in os.listdir(f"/proc/{pid}/fd")]
+            return any(os.path.realpath(x).endswith("[landlock-ruleset]") for x in links)
+
+    def children():
+        return [child.pid for child in psutil.Process(worker.pid).children()]
+
+    def new_executor():
+        with rig.connect() as client:
+            return client.submit(os.getpid).result(65)
+
+    def reach(diary, own, *secrets):
+        diary.wait("returned")
+        for secret in secrets:
+            with pytest.raises(PermissionError):
+                secret.read_text()
+        assert holds_rules("self") is False
+        return own.read_text()
+
+    (packs := store / "checkpoints").mkdir()
+    (own := store / "data").write_text("read")
+    rig.start(0, AMPLE, f"--checkpoint-dir={packs}")
+    secrets = [rig.cluster_file, *(folder / "secret" for folder in packs.iterdir())]
+    for secret in secrets[1:]:
+        secret.touch()
+    within = ["unshare", "--mount", *after("mount --make-rshared /")]
+    worker = rig.add_worker(within=within + with_only_landlock(rig.folder))
+    eventually(lambda: new_executor() and any(map(holds_rules, children())), PATIENCE)
+    with hung(worker, store):
+        earlier = children()
+        eventually(lambda: new_executor() not in earlier, PATIENCE)
+        job = rig.connect().submit({"x": (reach, rig.diary, own, *secrets)}, "x")
+        rig.started("x")
+        unmount = ["nsenter", f"--target={worker.pid}", "--mount", "umount", "-cil", store]
+        subprocess.run(unmount, check=True)
+    rig.diary.open("returned")
+    assert job.result(PATIENCE) == "read"
+
+
 @pytest.mark.parametrize("namespaces", [True, False])
 def test_its_tasks_reach_no_checkpoint_when_the_storage_returns(rig, store, namespaces):
     diary, folder = rig.diary, rig.folder
@@ -244,10 +292,8 @@ def test_its_tasks_reach_no_checkpoint_when_the_storage_returns(rig, store, name
                 return "refused"
 
     within = after("mount --make-rshared /")  # so that executors see it unmounted
-    if not namespaces:  # Landlock alone hides nothing in the working and temporary folders
-        (work := folder / "work").mkdir()
-        within += ["env", f"--chdir={work}", f"TMPDIR={work}", f"TIDEGRAPH_DATA={folder}"]
-        within += ["unshare", "-r", *after("echo 0 > /proc/sys/user/max_mnt_namespaces")]
+    if not namespaces:
+        within += with_only_landlock(folder)
     with join_while_it_hangs(rig, store, within=within) as job:
         assert job.result(PATIENCE) == 1
         (secret := next(store.iterdir()) / "secret").write_text("reached")

@@ -110,30 +110,42 @@ class Policy(msgspec.Struct, frozen=True):
         return {path: path in self.withheld for path in paths}
 
 
-def confine(policy: Policy) -> Policy:
-    """Apply the policy to this process, or raise ``OSError``."""
+def confine(policy: Policy, ruleset: int | None = None) -> Policy:
+    """Apply the policy to this process, or raise ``OSError``. A ruleset is from ``sole_rules``."""
     if not (policy.mounts or policy.landlock or policy.filter_calls):
         return policy
     if len(os.listdir("/proc/self/task")) > 1:
         raise OSError("a process that already has threads cannot be confined")
     policy = policy.with_storage(policy.storage)
-    aliases = other_names(policy.read_only, lambda name: is_within(name, policy.data))
-    frozen, hidden = [*policy.read_only, *aliases], []
     if policy.mounts:
-        mounts.enter([*policy.data, "/proc"], frozen, policy.covers(), policy.links)
-        frozen = []
+        mounts.enter([*policy.data, "/proc"], _frozen(policy), policy.covers(), policy.links)
     else:
-        hidden = policy.in_sight(policy.hidden)
         privileges.brand()  # with no namespace to tell whose a process is
+        if ruleset is None and policy.protects_paths:
+            ruleset = sole_rules(policy)
     privileges.drop()
-    if policy.landlock and policy.protects_paths:
-        landlock.enter(policy.landlock, [*policy.data, *_KERNELS], policy.read_only, hidden, frozen)
+    if ruleset is not None:
+        landlock.enter(ruleset)
+    elif policy.landlock and policy.mounts:
+        landlock.enter(landlock.rules(policy.landlock, [*policy.data, *_KERNELS], policy.read_only))
     elif policy.landlock:
-        landlock.enter(policy.landlock, ["/"])
+        landlock.enter(landlock.rules(policy.landlock, ["/"]))
     if policy.filter_calls:
         privileges.filter_calls()
     _name_cache(policy)
     return policy
+
+
+def sole_rules(policy: Policy) -> int:
+    """Landlock's, where there is no mount namespace. This process drops its privileges for them."""
+    left_out = policy.in_sight(policy.hidden), _frozen(policy)
+    privileges.drop()
+    return landlock.rules(policy.landlock, [*policy.data, *_KERNELS], policy.read_only, *left_out)
+
+
+def _frozen(policy: Policy) -> list[str]:
+    aliases = other_names(policy.read_only, lambda name: is_within(name, policy.data))
+    return [*policy.read_only, *aliases]
 
 
 def _name_cache(policy: Policy) -> None:
@@ -157,7 +169,7 @@ def apart(policy: Policy, work: Callable[[], None]) -> None:
         privileges.drop()
         software = replace(policy, data=())
         hidden = [*software.in_sight(policy.hidden), *policy.storage]
-        landlock.enter(policy.landlock, _KERNELS, policy.read_only, hidden)
+        landlock.enter(landlock.rules(policy.landlock, _KERNELS, policy.read_only, hidden))
         work()
         done.set()
 

@@ -46,14 +46,22 @@ def version() -> int:
     return found if found >= _RENAMES_FROM else 0
 
 
-def enter(
+def enter(ruleset: int) -> None:
+    """Closes it."""
+    try:
+        call("syscall", _RESTRICT_SELF, ruleset, 0)
+    finally:
+        os.close(ruleset)
+
+
+def rules(
     version: int,
     writable: Sequence[str],
     readable: Sequence[str] = (),
     hidden: Sequence[str] = (),
     frozen: Sequence[str] = (),
-) -> None:
-    """The last two are left out of the first two. No path may have a symbolic link in it."""
+) -> int:
+    """A descriptor. The last two are left out of the first two. No path may have a link in it."""
     rights = _MOVE | _LIST | _OVER_A_FILE | _ADD_AND_REMOVE
     if version < PATHS_FROM:
         rights &= ~_TRUNCATE
@@ -67,9 +75,10 @@ def enter(
                 _allow(ruleset, path, _READ)
             for path in all_but(top, [*hidden, *frozen]) if top in writable else ():
                 _allow(ruleset, path, rights)
-        call("syscall", _RESTRICT_SELF, ruleset, 0)
-    finally:
+    except BaseException:
         os.close(ruleset)
+        raise
+    return ruleset
 
 
 def _allow(ruleset: int, path: str, rights: int, kind: int = os.O_DIRECTORY) -> None:

@@ -4,6 +4,7 @@ To hide a folder one must look it up, which waits for its storage. So before eac
 tries that first, and leaves a mount namespace in which the folder is hidden. While helpers get no
 answer, executors start from the last such namespace, and never touch the storage. If there is
 none, they withhold all of ``--checkpoint-dir``, which needs no answer if it is a mount point.
+Without mount namespaces, the helper leaves Landlock's rules, which are kept in the same way.
 
 Former storage, and the state's mirror, are not waited for at all. One that does not answer is left
 out, and the worker hides it once it does.
@@ -20,9 +21,9 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.runtime.confinement import Policy, mounts
+from tidegraph.runtime.confinement import Policy, mounts, sole_rules
 from tidegraph.runtime.confinement.kernel import call
-from tidegraph.runtime.confinement.paths import seeming_names
+from tidegraph.runtime.confinement.paths import is_real, seeming_names
 
 FORMER_SECONDS: Final = 5.0
 
@@ -37,6 +38,8 @@ class Shelter:
         self.is_hung = False
         self._is_sheltered = False  # the next executor starts from the kept namespace
         self._kept: tuple[str, list[int]] = "", []  # a folder, and a namespace that hides it
+        self._rules: tuple[object, set[str], list[int]] = None, set(), []  # see ``_ask_for_rules``
+        self._has_rules = False  # for the next executor
         self._waiting: dict[str, socket.socket] = {}  # by folder, for a helper's answer
 
     def prepare(self, policy: Policy) -> Policy:
@@ -44,31 +47,54 @@ class Shelter:
         shown = set(filter(policy.may_show, policy.storage))
         former = shown - {policy.checkpoints}
         silent = {x for x in former if self._ask(x, _look, FORMER_SECONDS) is None}
-        self.is_hung = self._is_sheltered = False
+        self.is_hung = self._is_sheltered = self._has_rules = False
         if (folder := policy.checkpoints) in shown:
-            work = partial(_hide, policy) if policy.mounts else _look
-            namespace = self._ask(folder, work, _ACTIVE_SECONDS)
-            self.is_hung = namespace is None
-            if namespace is not None:
-                _close(self._kept[1])
-                self._kept = folder, namespace
-            elif self._kept[0] == folder and self._kept[1]:
-                self._is_sheltered = True
+            if policy.mounts:
+                self._ask_for_namespace(policy)
+            else:
+                self._ask_for_rules(policy, shown - silent)
+            if self._is_sheltered:
                 silent.add(folder)
-            elif (above := policy.around_checkpoints()) and not any(seeming_names([above])):
+            elif self.is_hung and not self._has_rules:
+                above = policy.around_checkpoints()
                 # Under another name it might hold a folder for data, and so be left open.
-                hidden, withheld = (*policy.hidden, above), (*policy.withheld, above)
-                policy = replace(policy, hidden=hidden, withheld=withheld)
-                silent.add(folder)
+                if above and not any(seeming_names([above])):
+                    hidden, withheld = (*policy.hidden, above), (*policy.withheld, above)
+                    policy = replace(policy, hidden=hidden, withheld=withheld)
+                    silent.add(folder)
         return replace(policy, storage=tuple(shown - silent))
 
-    def enter(self) -> None:
-        """In a new executor, which must keep none of these descriptors."""
+    def enter(self) -> int | None:
+        """In a new executor, which must keep none of these descriptors. Gives its rules, if any."""
         if self._is_sheltered:
             mounts.join(*self._kept[1])
+        ruleset = self._rules[2].pop() if self._has_rules else None
         _close(self._kept[1])
+        _close(self._rules[2])
         for answer in self._waiting.values():
             answer.close()
+        return ruleset
+
+    def _ask_for_namespace(self, policy: Policy) -> None:
+        folder = policy.checkpoints
+        if (namespace := self._ask(folder, partial(_hide, policy), _ACTIVE_SECONDS)) is None:
+            self.is_hung = True
+            self._is_sheltered = self._kept[0] == folder and bool(self._kept[1])
+        else:
+            _close(self._kept[1])
+            self._kept = folder, namespace
+
+    def _ask_for_rules(self, policy: Policy, storage: set[str]) -> None:
+        """Old ones serve only for the same policy and names, and if they left out this storage."""
+        basis = policy, set(seeming_names([*policy.hidden, *policy.storage, *policy.read_only]))
+        work = partial(_make_rules, policy.with_storage(storage))
+        old_basis, left_out, old = self._rules
+        if (rules := self._ask(policy.checkpoints, work, _ACTIVE_SECONDS)) is None:
+            self.is_hung = True
+            self._has_rules = bool(old) and old_basis == basis and storage <= left_out
+        else:
+            _close(old)
+            self._rules = basis, storage, rules
 
     def _ask(
         self, folder: str, work: Callable[[str], list[int]], seconds: float
@@ -93,6 +119,12 @@ def _hide(policy: Policy, folder: str) -> list[int]:
     os.chdir("/")
     mounts.enter(["/"], [], replace(policy, hidden=()).with_storage([folder]).covers(), [])
     return [os.open(Path("/proc/self", name), os.O_RDONLY) for name in mounts.PARTS]
+
+
+def _make_rules(policy: Policy, folder: str) -> list[int]:
+    """None while a secret is yet to be made, since they would not hide it."""
+    _look(folder)
+    return [sole_rules(policy)] if all(map(is_real, filter(policy.may_show, policy.hidden))) else []
 
 
 def _start(work: Callable[[], list[int]]) -> socket.socket:

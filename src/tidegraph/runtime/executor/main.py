@@ -50,10 +50,10 @@ def outlive_workers_signals() -> None:
 def run(start: Start, descriptors: Descriptors, shelter: Shelter) -> NoReturn:
     try:
         _set_apart(descriptors)
-        shelter.enter()
+        ruleset = shelter.enter()
         _enter_folder(start.folder)
         # Here it has one thread, only its own descriptors, and nothing of any client's.
-        refusals.install(policy := confine(start.policy))
+        refusals.install(policy := confine(start.policy, ruleset))
         if start.variant != USUAL:
             variants.become(replace(start, policy=policy), descriptors)
         _serve(start, descriptors)
