@@ -107,8 +107,44 @@ Single runs of real processes on four cores of a busy machine. Every answer was 
 Sixty users' mixed jobs of 10 GB took 31.5 s on 14 workers. With a slow and a pausing one added and a kill every 5 s they took 41.4 s, or 1.31 times as long.
 The eight replacements started on the same four cores, and what that cost was not measured apart. [On 30 machines](night-on-units.md#the-second-question-for-30-machines) it was 44 s against 35 to 42.
 
+## Slow processors and disks
+
+Each figure is the time with the sick worker, over that without it. The simulator has eight workers, and jobs of 27 s; of 104 s (`first_slowness`, `first_disk_rate`).
+For the disk, memory is cut to 300 MB; 1.2 GB a worker.
+
+| Simulated | Processor five times slower | Spill disk of 5 MB/s, before | After |
+|---|---|---|---|
+| Rechunk | 1.05; 1.02 | 2.85; 2.70 | 1.00; 1.00 |
+| Five rechunks | 1.25; 1.03 | 6.04; 6.24 | 1.02; 1.00 |
+| Anomaly | 1.00; 1.01 | 0.95; no spills | 0.96 |
+| Reduction | 1.13; 1.00 | No spills | |
+| Overlap | 1.05; 1.01 | No spills | |
+| Stencil | 1.08; 1.20 | 1.07; no spills | **1.35** |
+| Eight users' mixed jobs | 1.05; 0.98 | 1.35; 0.91 | 0.96; 0.97 |
+
+The real runs are single ones on a shared machine, where two passes without the worker were probably disturbed. The slow processor is one core of four that four busy loops share.
+The slow disk is one worker's of eight, whose reads and writes of spill files sleep, so no page cache helps it.
+
+| Real processes | Processor | Disk, before | After |
+|---|---|---|---|
+| Rechunk | 1.13 | 2.42 | 1.02, 1.01 |
+| Two passes | 0.72 | 0.90 | 0.85 |
+| One pass | 1.15 | | |
+
+So nothing was built for processors: such a worker asks for less, and its queue is taken back. But one with a slow disk takes its whole share of splits, and every merge then waits for that disk.
+Now a worker says how far its spills are behind 15 MB/s. At 2 s it is isolated like an unsteady one, for eight leases, and shown as `slow`.
+
+| Tried | Result |
+|---|---|
+| Slow, if at most a third of those who have spilled are behind | Where all disks were slow, the first to fall behind were isolated in 9 runs of 15, which cost up to 1.45x |
+| Slow, only beside twice as many machines whose last spill passed 60 MB/s | None of the 15 changed. Taken |
+| Allow time for every spill in the queue | The queue grew almost as fast as time passed. A simulated rechunk took 1.28, and a real one 1.77 |
+| Allow time only for the spill under way | 1.00 and 1.02. Taken |
+
+**The cost:** a short stencil that spills now misses 1.3. It could have borne the disk, but a fifth of its tasks are repeated to make that worker's values again.
+
 ## Left
 
-- A link above 15 MB/s is never called slow, however quick the others are. Nothing is learnt of processors or disks.
+- A link above 15 MB/s is never called slow, however quick the others are. Nor is a disk, or one that is slow only to read. Nothing is learnt of processors.
 - The values of a persisted graph, or of one that reads persisted data, are never given up. They cross the slow link, unless they have a copy elsewhere.
 - Two machines cannot tell which of them is slow.

@@ -44,6 +44,17 @@ def test_a_slow_processor_costs_little_more_than_its_absence(shape):
     assert run(scenario, first_slowness=5.0).seconds < 1.3 * run(scenario, workers=7).seconds
 
 
+@pytest.mark.parametrize("shape", ["rechunk", "rechunks", "anomaly"])
+def test_a_slow_spill_disk_costs_little_more_than_its_workers_absence(shape):
+    scenario = replace(EIGHT, shape=shape, memory=300 * MB)
+    assert run(scenario, first_disk_rate=5e6).seconds < 1.3 * run(scenario, workers=7).seconds
+
+
+def test_disks_that_are_all_slow_set_nobody_aside():
+    report = run(EIGHT, shape="rechunk", memory=300 * MB, disk_rate=8e6)
+    assert not report.counters.get("workers isolated")
+
+
 def test_ballast_leaves_a_slow_link_to_the_values_that_must_cross_it():
     short = replace(EIGHT, shape="overlap", tasks=300)
     assert run(short, slow_links=1).seconds < 1.15 * run(short, workers=7).seconds

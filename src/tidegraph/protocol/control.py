@@ -213,6 +213,8 @@ class Pong(Record):
     gathering: list[int] = []  # graphs with a run whose inputs are arriving, or have just arrived
     notice: float = 0.0  # seconds until it must have gone, if it is putting off a drain
     disk: int = -1  # as in ``MemorySampled``
+    disk_lag: float = 0.0  # seconds by which its spills are behind those of a barely usable disk
+    quick_disk: bool = False  # its last spill was far ahead of them
 
 
 class Flow(Record):

@@ -168,6 +168,10 @@ ISOLATED_SHARE: Final = 1 / 3
 """The most workers to do without."""
 SLOW_LINK_RATIO: Final = 4
 """A link is not slow unless the cluster's fetches are so many times quicker."""
+SLOW_DISK_LAG: Final = 2.0
+"""A spill disk that is so many seconds behind is slow."""
+SLOW_DISK_LEASES: Final = 8
+"""Its worker is tried again after so many."""
 FLOW_SECONDS: Final = 0.1
 """Between looks at what workers have been carrying."""
 FLOW_LIFE: Final = 1.3

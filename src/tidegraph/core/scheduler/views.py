@@ -368,7 +368,7 @@ def _worker_view(s: Cluster, w: Worker) -> WorkerView:
 def _condition(s: Cluster, w: Worker) -> str:
     if not s.responsive[w.id]:
         return "silent"
-    if w.status == Status.ACTIVE and w.peer.host in s.pool.slow:
+    if w.status == Status.ACTIVE and (w.peer.host in s.pool.slow or w.id in s.pool.slow_disks):
         return "slow"
     if w.status == Status.ACTIVE and w.id in s.pool.unsteady and w.isolated:
         return "unsteady"

@@ -167,6 +167,7 @@ def _on_ping(w: WorkerState, ping: control.Ping) -> None:
     w.reports.append(pong)
     until = ping.heard + w.settings.lease
     if until > w.lease_until:
+        pong.disk_lag, pong.quick_disk = memory.time_disk(w, until - w.lease_until), w.quick_disk
         w.lease_until, w.needed = until, ping.needed
         if w.drain_at != NEVER:
             pong.notice = w.exit_at - w.now

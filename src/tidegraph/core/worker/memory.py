@@ -56,6 +56,8 @@ SPLITS_WRITTEN_ABOVE: Final = 0.4
 UNWRITTEN_SPLITS: Final = 1 / 32  # of one graph
 
 MAX_SPILLS: Final = 2
+SLOW_DISK_RATE: Final = 15e6
+QUICK_DISK_RATE: Final = 60e6
 PAUSE_AFTER: Final = 1.0
 PLEA_SECONDS: Final = 0.5  # for the scheduler to take second copies off, before a task is killed
 SPILL_RETRY: Final = 2.0
@@ -221,8 +223,16 @@ def _spill(w: WorkerState, chosen: list[Value]) -> None:
         for value in unwritten:
             value.spilling = True
         spill = w.next_operation()
+        w.spill_began = w.spill_began if w.spills else w.now  # they are written in turn
         w.spills[spill] = unwritten
         w.instructions.append(Spill(spill, [value.name for value in unwritten]))
+
+
+def time_disk(w: WorkerState, elapsed: float) -> float:
+    """At each ping. A long gap between two is this worker's own stall, and not its disk's."""
+    w.disk_lag = w.disk_lag + min(elapsed, 1.0) if w.spills else 0.0
+    under_way = sum([value.size for value in next(iter(w.spills.values()), [])])
+    return max(0.0, w.disk_lag - under_way / SLOW_DISK_RATE)
 
 
 def _evict(w: WorkerState, values: list[Value]) -> None:
@@ -235,6 +245,9 @@ def _evict(w: WorkerState, values: list[Value]) -> None:
 
 
 def on_spilled(w: WorkerState, spilled: Spilled) -> None:
+    size = sum([value.size for value in w.spills[spilled.spill]])
+    w.disk_lag = max(0.0, w.disk_lag - size / SLOW_DISK_RATE)
+    w.quick_disk, w.spill_began = size > QUICK_DISK_RATE * (w.now - w.spill_began), w.now
     values = [value for value in w.spills.pop(spilled.spill) if value.state != GONE]
     for value in values:
         value.spilling = False

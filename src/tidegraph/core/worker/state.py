@@ -342,6 +342,8 @@ class WorkerState:
         self.to_load: list[Value] = []
         self.spills: dict[int, list[Value]] = {}
         self.loads: dict[int, list[Value]] = {}
+        self.disk_lag = self.spill_began = 0.0  # see ``Pong``
+        self.quick_disk = False
         self.spill_retry_at = NEVER  # set while the disk is failing
         self.throttled_since = NEVER
         self.stalled = False  # new executors hang as they start

@@ -72,7 +72,7 @@ class Witness:
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
         self._pings: Counter[int] = Counter()
         self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
-        self.trickling: set[int] = set()  # workers at either end of a fetch that was slow
+        self.trickling: set[int] = set()  # workers that took part in a slow fetch or spill
         self._tries: defaultdict[tuple[int, str], list[bool]] = defaultdict(list)  # of links
         self._admitted: list[History] = []  # in this step
         self._scheduler = scheduler
@@ -211,6 +211,7 @@ class Witness:
                 self.heard[worker] = sent
                 self.pongs[worker] += 1
                 self._unanswered[worker] = 0
+                self.trickling.update([worker] * (report.disk_lag > 0))
                 for peer, reached in report.links_tried.items():
                     self._tries[worker, "from"].append(reached)
                     self._tries[peer, "to"].append(reached)

@@ -58,6 +58,8 @@ class Worker:
     memory: int = 0
     spilled: int = 0
     disk: int = -1
+    disk_lag: float = 0.0
+    quick_disk: bool = False
     running: list[Running] = field(default_factory=list)
     gathering: list[int] = field(default_factory=list)  # graphs; see ``Pong``
 

@@ -23,6 +23,7 @@ def reconsider(s: Cluster) -> None:
     """Once a tick, and when a slow link has been found."""
     pool = s.pool
     active = [w for w in s.workers.values() if w.status == Status.ACTIVE]
+    active += [w for w in map(s.workers.get, pool.slow_disks) if w and w.status == Status.PAUSED]
     able = [w for w in active if s.responsive[w.id] or w.id in pool.unsteady]
     unwanted, fresh = _choose(s, able), []
     for w in able:
@@ -38,7 +39,7 @@ def reconsider(s: Cluster) -> None:
 
 
 def _is_sick(s: Cluster, w: Worker) -> bool:
-    return w.peer.host in s.pool.slow or w.id in s.pool.unsteady
+    return w.peer.host in s.pool.slow or w.id in s.pool.unsteady or w.id in s.pool.slow_disks
 
 
 def _choose(s: Cluster, able: list[Worker]) -> set[int]:
@@ -54,7 +55,8 @@ def _choose(s: Cluster, able: list[Worker]) -> set[int]:
             slots = sum([w.slots for w in slow]) / max(1, len({w.peer.host for w in slow}))
             slow = [w for w in slow if 2 * heaviest * slots > pool.slow[w.peer.host].rate]
     failing: dict[int, Worker] = {}
-    for group in walled, slow, [w for w in able if w.id in pool.unsteady]:
+    others = [[w for w in able if w.id in names] for names in (pool.unsteady, pool.slow_disks)]
+    for group in walled, slow, *others:
         # If many fail, the fault is the network's, and the rest are no better off.
         if len(more := failing | {w.id: w for w in group}) <= tuning.ISOLATED_SHARE * len(able):
             failing = more

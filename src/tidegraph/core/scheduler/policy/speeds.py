@@ -96,6 +96,18 @@ def tick(s: Cluster) -> None:
     pool.ballast_at = {host: at for host, at in pool.ballast_at.items() if at > since}
 
 
+def note_disks(s: Cluster) -> None:
+    """Once a tick. A disk is slow only beside twice as many machines with quick ones."""
+    pool, workers = s.pool, s.workers.values()
+    pool.slow_disks = {x: until for x, until in pool.slow_disks.items() if until > s.now}
+    if slow := [w.id for w in workers if w.disk_lag > tuning.SLOW_DISK_LAG]:
+        behind = {w.peer.host for w in workers if w.disk_lag}
+        spilling = behind | {w.peer.host for w in workers if w.quick_disk}
+        if len(behind) <= tuning.ISOLATED_SHARE * len(spilling):
+            until = s.now + tuning.SLOW_DISK_LEASES * s.settings.lease
+            pool.slow_disks |= dict.fromkeys(slow, until)
+
+
 def _send_ballast(s: Cluster, host: str) -> None:
     s.pool.ballast_at[host] = s.now
     for w in s.workers.values():

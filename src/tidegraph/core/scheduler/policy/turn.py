@@ -57,6 +57,7 @@ def choose(s: Cluster, ticking: bool) -> None:
     if ticking:
         links.tick(s)
         speeds.tick(s)
+        speeds.note_disks(s)
         lateness.note_pauses(s)
         isolating.reconsider(s)
         links.begin_rounds(s)

@@ -69,6 +69,7 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
     w.gathering, w.disk = pong.gathering, pong.disk
+    w.disk_lag, w.quick_disk = pong.disk_lag, pong.quick_disk
     if pong.notice > 0:
         w.noticed, w.grace = True, pong.notice
     age = s.now - pong.ping_sent
