@@ -1454,3 +1454,9 @@ An independent tester judged that change, and three files that had not been list
 | T88's test allowed an error, and its twin that counts was expected to fail | Both must give the serial answer. A twin in a sticky folder is expected to fail | Only that part is open |
 | `test_a_staged_write_does_not_make_its_folder_again` found two folders and discarded them | It does so with no attributes to be had, and otherwise finds and revokes two permits. The other assertions are the same | Those folders are now absent until the first write |
 | T90's test was expected to fail | It must pass, and checks the data | Fixed |
+
+## Users' own readers
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_reads_go_elsewhere_and_the_worker_is_named` gave a user's function one retry | It has none | [It no longer needs one](blind-workers.md#users-own-readers) |

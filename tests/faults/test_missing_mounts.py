@@ -1,16 +1,28 @@
 """One worker has an empty folder where the others have the data."""
 
+import contextlib
+import errno
+import os
+import time
+
 import dask
 import dask.array as da
 import dask.dataframe as dd
+import h5py
+import netCDF4
 import numpy as np
 import pandas as pd
+import pyarrow.parquet as pq
 import pytest
 import xarray as xr
 import zarr
 
 from tests.faults.network import require_namespaces
-from tests.faults.rig import PATIENCE
+from tests.faults.rig import AMPLE, PATIENCE
+from tests.support.waiting import eventually
+from tidegraph import at_most_once
+from tidegraph.protocol.control import Unseen
+from tidegraph.runtime.executor import mounts
 
 
 def from_zarr(data):
@@ -42,6 +54,13 @@ def by_a_function(data):
     )
 
 
+def start_without(rig, data):
+    require_namespaces()
+    rig.start()
+    hide = "unshare", "-rm", "sh", "-c", f'mount -t tmpfs none {data} && exec "$@"', "-"
+    return rig.add_worker(within=hide)
+
+
 @pytest.mark.parametrize(
     "read",
     [by_a_function]
@@ -51,15 +70,133 @@ def by_a_function(data):
     ],
 )
 def test_reads_go_elsewhere_and_the_worker_is_named(rig, read):
-    require_namespaces()
     (data := rig.folder / "data").mkdir()
     total = read(data)
-    rig.start()
-    hide = "unshare", "-rm", "sh", "-c", f'mount -t tmpfs none {data} && exec "$@"', "-"
-    sick, sound = rig.add_worker(within=hide), rig.add_worker()
-    assert rig.client.submit(total, retries=int(read is by_a_function)).result(PATIENCE) == 40
+    sick, sound = start_without(rig, data), rig.add_worker()
+    assert rig.client.submit(total).result(PATIENCE) == 40
     assert (rig.view(sick).state, rig.view(sound).state) == ("blind", "active")
     assert rig.count("workers found blind") == 1
+
+
+def start_on_a_blind_worker(rig, work, name="text", wrap=lambda x: x):
+    """Gives the job, and a file with a byte for each run, whose writing no executor sees."""
+
+    def task(source):
+        os.write(file := os.open(runs, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b".")
+        os.close(file)
+        while not os.access(gate, os.F_OK):
+            time.sleep(0.01)
+        return work(source)
+
+    runs, gate = rig.folder / "starts", rig.folder / "gate"
+    (data := rig.folder / "data").mkdir()
+    (data / "text").write_text("found")
+    start_without(rig, data)
+    job = rig.client.submit({"task": (wrap(task), data / name)}, "task", speculate=False)
+    eventually(runs.exists, PATIENCE)
+    rig.add_worker()
+    gate.touch()
+    return job, runs
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("name", "once", "times"), [("text", False, 2), ("text", True, 1), ("absent", False, 1)]
+)
+def test_own_code_is_repeated_only_if_it_may_be_and_another_has_its_file(rig, name, once, times):
+    wrap = at_most_once if once else lambda x: x
+    job, runs = start_on_a_blind_worker(rig, lambda path: path.read_text(), name, wrap)
+    with pytest.raises(FileNotFoundError) if times == 1 else contextlib.nullcontext():
+        assert job.result(PATIENCE) == "found"
+    assert len(runs.read_bytes()) == times
+    assert rig.count("workers found blind") == (name == "text")
+
+
+def write_within(source, out):
+    with open(out, "w") as file:
+        file.write("head")
+        file.write(source.read_text())
+
+
+def write_unclosed(source, out):
+    out.open("w").write(source.read_text())
+
+
+def write_in_two(source, out):
+    out.write_text("head")
+    out.write_text("head" + source.read_text())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [write_within, write_unclosed, write_in_two])
+def test_no_rerun_skips_the_file_that_a_blind_run_had_begun(rig, write):
+    out = rig.folder / "out"
+    job, runs = start_on_a_blind_worker(rig, lambda source: out.exists() or write(source, out))
+    with pytest.raises(FileNotFoundError):
+        job.result(PATIENCE)
+    assert (len(runs.read_bytes()), rig.count("workers found blind")) == (1, 1)
+
+
+def test_a_folder_may_mark_work_as_done(tmp_path):
+    def convert(out):
+        if not out.exists():
+            out.mkdir()
+            (tmp_path / "data" / "text").read_text()
+
+    with pytest.raises(FileNotFoundError) as raised:
+        convert(tmp_path / "out")
+    assert mounts.ask(raised.value, "", bool, False) == Unseen.ONLY_HERE_MIDWAY
+
+
+@pytest.mark.slow
+def test_what_nobody_has_fails_though_every_other_slot_is_taken(rig):
+    rig.start(2, AMPLE)
+    busy = rig.client.submit({"gate": (rig.diary.wait, "open", 7)}, "gate")
+    rig.started("gate")
+    with pytest.raises(FileNotFoundError):
+        rig.client.submit(lambda path: path.read_text(), rig.folder / "no/folder").result(PATIENCE)
+    rig.diary.open("open")
+    assert (busy.result(PATIENCE), rig.count("workers found blind")) == (7, 0)
+
+
+def wrapped(path):
+    try:
+        np.load(path)
+    except OSError as error:
+        raise ValueError("a bad day") from error
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        open,
+        np.loadtxt,
+        pd.read_csv,
+        pq.read_table,
+        pq.ParquetFile,
+        h5py.File,
+        netCDF4.Dataset,
+        xr.open_dataset,
+        xr.open_zarr,
+        wrapped,
+    ],
+)
+def test_others_are_asked_for_the_path_that_a_library_has_missed(tmp_path, read):
+    path = str(tmp_path / "data" / "a.nc")
+    with pytest.raises((OSError, ValueError)) as raised:
+        read(path)
+    assert mounts.ask(raised.value, "", path.encode().__eq__, False) == Unseen.ONLY_HERE
+    assert mounts.ask(raised.value, "", lambda _: False, False) == Unseen.NO
+
+
+def test_a_relative_path_starts_in_the_folder_that_the_worker_lacks(tmp_path):
+    error, cwd = FileNotFoundError(errno.ENOENT, "", "a.nc"), str(tmp_path / "data")
+    assert mounts.ask(error, cwd, f"{cwd}/a.nc".encode().__eq__, False) == Unseen.ONLY_HERE
+
+
+def test_a_file_that_has_come_meanwhile_is_no_sign_of_a_missing_mount(tmp_path):
+    error = FileNotFoundError(errno.ENOENT, "", str(path := tmp_path / "late"))
+    assert mounts.ask(error, "", lambda _: not path.touch(), False) == Unseen.NO
 
 
 @pytest.mark.parametrize(

@@ -256,6 +256,8 @@ class Unseen(enum.IntEnum):
     NO = 0
     BY_UNKNOWN_CODE = 1  # which it may have cut short in the middle of an effect
     BY_A_READER = 2  # of a library's
+    ONLY_HERE = 3  # another worker has seen the path, so this one is at fault
+    ONLY_HERE_MIDWAY = 4  # likewise, but a rerun might take what this run has left for a result
 
 
 class Failed(TaskReport):

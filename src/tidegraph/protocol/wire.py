@@ -216,6 +216,16 @@ class Draw(Record):
         return self == first or self.task == first.task < 0
 
 
+class Look(Record):
+    """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
+
+    path: bytes
+    request: int = 0  # the asking worker fills it in
+    asker: int = 0  # and the scheduler these two
+    witnesses: int = 0  # how many have been asked
+    seen: bool | None = None  # in an answer
+
+
 class CacheWrites(Record):
     """A client or its tasks wrote these files through fsspec's caches. See ``write_log``.
 
@@ -560,6 +570,7 @@ WorkerToScheduler = (
     | Profiled
     | FileNews
     | SetAside
+    | Look
     | Draw
     | CacheWrites
     | PullBlob
@@ -580,6 +591,7 @@ SchedulerToWorker = (
     | Heirs
     | FileNewsHeard
     | SetAside
+    | Look
     | Draw
     | CacheWrites
     | BlobPiece

@@ -38,7 +38,7 @@ class BegunFiles:
         self._lock = threading.RLock()
         self.is_in_batch = False  # at other times nobody can hear an answer
         self.run: Run | None = None  # once it has to be ended
-        self._is_heir = False
+        self._is_heir = self.has_written = False
         self._open: dict[str, BegunFile] = {}
         self._created: set[str] = set()
         self._added_to: set[str] = set()
@@ -77,7 +77,7 @@ class BegunFiles:
                 is_part = outer != path and self._open[outer].start is Start.PARTIAL
                 if not (is_part and use is Use.FILL):
                     return None
-            self.run = self.run or self._running()
+            self.run, self.has_written = self.run or self._running(), True
             if use is Use.ROOT:  # by a name that nothing is within
                 is_new = not (f"{path}/" in self._open or os.path.exists(path))
                 return self._begin(path, Start.PARTIAL, f"{path}/") if is_new else None
@@ -170,7 +170,7 @@ class BegunFiles:
     def _end(self, event: Event) -> None:
         if self._open or self._is_heir:
             self._tell(event)
-        self.run, self._misread, self._is_heir = None, None, False
+        self.run, self._misread, self._is_heir, self.has_written = None, None, False, False
         self._open, self.inherited, self._created, self._added_to = {}, {}, set(), set()
 
 

@@ -8,7 +8,7 @@ import msgspec
 
 from tidegraph.protocol.begun import FileNews, FileNewsHeard, SetAside
 from tidegraph.protocol.names import Record
-from tidegraph.protocol.wire import CacheWrites, Printed
+from tidegraph.protocol.wire import CacheWrites, Look, Printed
 from tidegraph.runtime.confinement import Policy
 
 LENGTH: Final = struct.Struct("<Q")
@@ -160,9 +160,9 @@ class WarmUp(Record):
     compiled: list[Compiled]
 
 
-_Order = OpenGraph | CloseGraph | Batch | Rest | SetAside | WarmUp
+_Order = OpenGraph | CloseGraph | Batch | Rest | SetAside | Look | WarmUp
 ToExecutor = _Order | Attached | Blob | Granted | FileNewsHeard
-Request = WantBlob | WantDraw | WantKernel | WantSegment | CacheWrites
+Request = WantBlob | WantDraw | WantKernel | WantSegment | CacheWrites | Look
 FromExecutor = Ready | Raised | Request | FileNews | Printed | Imported
 
 BLOB_STAMP: Final = 0

@@ -1,17 +1,28 @@
-"""Tell whether a task's error may only mean that this worker lacks a mount."""
+"""Tell whether a task's error may only mean that this worker lacks a mount.
 
+A task's own code may have had effects, so it is not run again merely to find out. Other workers
+look for the path instead, which takes none of their slots.
+"""
+
+import contextlib
 import errno
 import os
 import re
 import sys
 import traceback
+from collections.abc import Callable
 from typing import Final
 
+from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.executor.absent_arrays import is_absent
 
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
+_MOST_CAUSES: Final = 8
+_PATH: Final = re.compile(r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/\S*[^\s.,:;]""")
+_ASKING: Final = frozenset(["exists", "isdir", "isfile", "is_dir", "is_file", "FileExistsError"])
+_MAKING: Final = frozenset(["mkdir", "makedirs", "touch", "system", "subprocess", "a", "ab", "a+"])
 _READERS: Final = re.compile(
     r"dask\.array\.\w+\.get(ter|item).*|dask\.dataframe\.(.*\.)?io\..*\._?(read|load)\w*"
     r"|dask\.bytes\.core\.read_block_from_file|dask\.bag\.text\.file_to_blocks"
@@ -20,6 +31,27 @@ _LIBRARIES: Final = sys.stdlib_module_names.union(
     ["tidegraph", "dask", "numpy", "pandas", "pyarrow", "xarray", "zarr", "fsspec", "netCDF4"],
     ["h5py", "h5netcdf", "scipy", "rasterio", "rioxarray"],
 )
+
+
+def ask(
+    error: BaseException, lacking_cwd: str, is_seen: Callable[[bytes], bool], has_written: bool
+) -> Unseen:
+    """By what other workers see."""
+    path = b""
+    with contextlib.suppress(Exception):  # the error's class may be the task's own
+        path = os.fsencode(_lacking_path(error, lacking_cwd))
+    if not (0 < len(path) <= LONGEST_PATH and is_seen(path)) or os.path.exists(path):
+        return Unseen.NO
+    return Unseen.ONLY_HERE_MIDWAY if has_written or _may_mark(error) else Unseen.ONLY_HERE
+
+
+def _may_mark(error: BaseException) -> bool:
+    """Whether the task's own code both asks what exists, and makes things that we do not see."""
+    words = set[object]()
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        if str(frame.f_globals.get("__name__")).partition(".")[0] not in _LIBRARIES:
+            words.update(frame.f_code.co_names, frame.f_code.co_consts)
+    return bool(words & _ASKING and words & _MAKING)
 
 
 def judge(error: BaseException, seconds: float) -> Unseen:
@@ -42,8 +74,27 @@ def _may_be_lacking(error: BaseException, seconds: float) -> bool:
         return error.errno == errno.ENOENT or is_absent(error)
     if error.errno != errno.ENOENT or not (folder := os.path.dirname(os.fsdecode(error.filename))):
         return error.errno in _UNMOUNTED
+    return _is_bare(folder)
+
+
+def _lacking_path(error: BaseException | None, lacking_cwd: str) -> str:
+    """The path that it or one of its causes names, if nothing is to be seen there."""
+    for _ in range(_MOST_CAUSES):
+        if error is None:
+            break
+        if isinstance(error, OSError) and error.errno in (None, errno.ENOENT, *_UNMOUNTED):
+            names = [error.filename] if error.filename else _PATH.findall(str(error))
+            for name in names[:1]:
+                path = os.path.join(lacking_cwd or os.getcwd(), os.fsdecode(name)).rstrip("/")
+                if _is_bare(os.path.dirname(path)):
+                    return path
+        error = error.__cause__
+    return ""
+
+
+def _is_bare(folder: str) -> bool:
     try:
         with os.scandir(folder) as entries:
             return not any(entries)
     except (OSError, ValueError) as trouble:
-        return isinstance(trouble, FileNotFoundError)
+        return isinstance(trouble, OSError) and trouble.errno in (errno.ENOENT, *_UNMOUNTED)

@@ -18,7 +18,7 @@ from tidegraph.graph.recipes.frozen import SUBMITTED
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
-from tidegraph.protocol.wire import CacheWrites
+from tidegraph.protocol.wire import CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
@@ -186,6 +186,8 @@ class Runner:
                 for file in message.files:
                     half_files.set_aside(file)
                 channel.ring()
+            elif type(message) is Look:
+                channel.ring() if os.path.exists(message.path) else channel.send(Raised(b""))
             del message
 
     def describe(self) -> CurrentTask:
@@ -358,7 +360,13 @@ class Runner:
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
         trail = opened[0].take_trail() if opened else b""
         failure = encode_failure(error, stage, position, trail, refusals.advice_on(error))
-        return Raised(failure, mounts.judge(error, clock() - self._batch_at))
+        only_here = mounts.ask(error, self._switcher.unseen, self._is_seen, self._files.has_written)
+        return Raised(failure, only_here or mounts.judge(error, clock() - self._batch_at))
+
+    def _is_seen(self, path: bytes) -> bool:
+        """By another worker."""
+        answer, _ = self._channel.ask(Look(path))
+        return isinstance(answer, Blob) and answer.data is not None
 
     def _enter(self, graph: _Graph, follows_others: bool) -> Interpreter:
         if graph is not self._graph:

@@ -21,7 +21,7 @@ from tidegraph.errors import PythonMismatch
 from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
-from tidegraph.protocol.wire import CacheWrites, Draw, Preamble, Printed
+from tidegraph.protocol.wire import CacheWrites, Draw, Look, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import Journal, clock
 from tidegraph.runtime.executor.messages import (
@@ -244,6 +244,8 @@ class Executor:
             self._ask_to_draw(Draw(message.graph, message.name, message.task))
         elif isinstance(message, CacheWrites):
             self._ask_about_caches(message)
+        elif isinstance(message, Look):
+            self._ask_others(message.path)
         elif isinstance(message, WantKernel):
             if self._pool.server.libraries:
                 self.awaits_blob = True
@@ -263,6 +265,12 @@ class Executor:
         self._pool.blobs.draws.ask(
             draw, lambda first: self._give(b"" if draw.repeats(first) else "no")
         )
+
+    def _ask_others(self, path: bytes) -> None:
+        if len(path) > LONGEST_PATH:
+            raise ValueError("an impossible path")
+        self.awaits_blob = True
+        self._pool.blobs.looks.ask(path, lambda seen: self._give(b"" if seen else "no"))
 
     def _tell_of_file(self, news: FileNews, unanswered: bool) -> None:
         run, file = news.run, news.file

@@ -13,6 +13,7 @@ from tidegraph.protocol.wire import (
     BlobPiece,
     CacheWrites,
     Draw,
+    Look,
     Preamble,
     PullBlob,
 )
@@ -21,6 +22,7 @@ from tidegraph.runtime.executor.messages import BLOB_STAMP
 from tidegraph.runtime.worker.begun import FileReports
 from tidegraph.runtime.worker.cache_writes import CacheNews
 from tidegraph.runtime.worker.draws import Draws
+from tidegraph.runtime.worker.looks import Looks
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them
@@ -70,7 +72,7 @@ class Blobs:
 
     def __init__(
         self,
-        send: Callable[[PullBlob | Draw | CacheWrites | FileNews], None],
+        send: Callable[[PullBlob | Draw | CacheWrites | FileNews | Look], None],
         pool: SegmentPool,
         limit: int,
     ) -> None:
@@ -78,6 +80,7 @@ class Blobs:
         self.draws = Draws(send)  # which executors wait for in the same way
         self.cache_news = CacheNews(send)
         self.files = FileReports(send)
+        self.looks = Looks(send)
         self._send = send
         self._pool = pool
         self._limit = limit

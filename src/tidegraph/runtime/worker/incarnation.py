@@ -44,6 +44,7 @@ from tidegraph.runtime.worker.child import reap_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.executors import ExecutorPool
 from tidegraph.runtime.worker.graphs import Blobs, Graph
+from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
 from tidegraph.runtime.worker.profiler import profile
 from tidegraph.runtime.worker.slicing import Slicer, size_claimed
@@ -130,6 +131,7 @@ class Incarnation:
             config.spill_dir,
             config.slots,
         )
+        self._lookout = Lookout(self._executors, self._send)
         self._preloaded = self._executors.server.libraries
         self._workspace = workspace = limit // 4 // config.slots
         try:
@@ -274,6 +276,10 @@ class Incarnation:
                 self._blobs.files.heirs[message.graph].update(message.assignments)
             case begun.SetAside():
                 self._executors.set_aside(message, self._send)
+            case wire.Look(seen=None):
+                self._lookout.look(message)
+            case wire.Look():
+                self._blobs.looks.answered(message)
             case wire.CacheWrites():
                 self._blobs.cache_news.answered(message)
             case wire.BlobPiece():
@@ -676,6 +682,7 @@ _NOTED: Final = frozenset(
         wire.ActivityWanted,
         wire.ProfileWanted,
         wire.Draw,
+        wire.Look,
         wire.CacheWrites,
         begun.FileNewsHeard,
         begun.Heirs,

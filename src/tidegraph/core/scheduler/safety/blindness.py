@@ -2,7 +2,8 @@
 
 The data may just as well be missing everywhere, and only another try can tell. So the worker is
 *blind* for a while: it is given nothing, and the task goes elsewhere. Unknown code is presumed
-to have had effects, so that takes one of its retries.
+to have had effects, so that takes one of its retries, unless another worker has seen the data:
+then the run is repeated like one whose worker was lost, if it had not begun to write.
 If too many cannot see it, the fault is the task's, and they are all used again at once.
 """
 
@@ -17,6 +18,9 @@ from tidegraph.protocol.names import SIDE_EFFECTS
 
 def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: list[Worker]) -> bool:
     """Whether the task is to run elsewhere with its retries unspent."""
+    if unseen in (Unseen.ONLY_HERE, Unseen.ONLY_HERE_MIDWAY):
+        is_free = unseen == Unseen.ONLY_HERE or g.may_be_stopped(task)
+        return _blames(s, w, g, task, suited, True) and is_free and task not in g.attempts.granted
     if task in g.attempts.granted:
         return False
     is_read = unseen == Unseen.BY_A_READER and not g.flags[task] & SIDE_EFFECTS

@@ -40,6 +40,7 @@ from tidegraph.protocol.wire import (
     ClientEnded,
     Draw,
     IfKilled,
+    Look,
     Preloaded,
     Printed,
     Profiled,
@@ -55,6 +56,7 @@ from tidegraph.protocol.wire import (
     WorkerToScheduler,
 )
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
+from tidegraph.runtime.scheduler.sessions import looks
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.disk_wait import DiskWait
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Party
@@ -179,6 +181,8 @@ class WorkerSession(Party):
                 self._context.files.heard(self, message)
             case SetAside():
                 self._context.files.were_set_aside(message.ticket)
+            case Look():
+                looks.pass_on(self._context, self, message)
             case PullBlob():
                 self.pull(message)
             case RelayPull():
