@@ -56,3 +56,10 @@ def test_less_is_copied_of_what_is_made_from_a_value_that_many_workers_have(monk
     report = simulate(monthly := replace(monthly, workers=32, slots=2, memory=24_000 * MB))
     monkeypatch.setattr(tuning, "WIDESPREAD", 1000)
     assert report.outcome == "ok" and report.copied < 0.9 * simulate(monthly).copied
+
+
+def test_workers_that_are_all_slow_to_meet_cost_an_exchange_only_that_time():
+    rechunk = Scenario("rechunk", 800, workers=40, size=50 * MB, link_rate=6e7, give_up=100)
+    quick, slow = simulate(rechunk), simulate(replace(rechunk, meeting=0.1))
+    assert slow.outcome == "ok" and not slow.counters.get("workers isolated")
+    assert slow.seconds - quick.seconds == pytest.approx(39 * 0.1, rel=0.3)
