@@ -110,11 +110,13 @@ With uniform mounts, another cluster waits 30 s for a client that was killed wit
 
 **What is left.**
 
-- A folder with no attributes, or no room for more, keeps its fence in sight. So does a sticky one, where only its owner could revoke a permit. That is what T88 now means. There a claim that another cluster can see has to be a name.
-- A save of a single file keeps its draft and the previous file in hidden folders, and an append to Zarr keeps a record in the array. Both are writes that the serial run has under way too: its listing has the half-written file, which we promise never to show.
+- A folder with no attributes, or no room for more, keeps its fence in sight. So does a sticky one, where only its owner could revoke a permit. That is what T88 now means. We argued that a claim which another cluster can see has to be a name there. The tester kept it open, since a sticky or crowded folder does have attributes.
+- A save of a single file keeps its draft and the previous file in hidden folders, and an append to Zarr keeps a record in the array. Both are writes that the serial run has under way too: its listing has the half-written file, which we promise never to show. The tester accepted that.
 - `cp -a` copies the attributes. The next writer of the same names removes them from the copy, after 30 s if it is of another cluster and machine.
 
 **Tests.** `tests/client/test_concealed_fences.py` compares what `find` and Arrow count with the serial run, for seven writers. `test_a_concealed_fence_never_comes_back_however_its_runs_are_paused` in `tests/graph/test_fences.py` tries 600 orders of three runs' and a revoker's system calls.
+The tester froze 34 writers as their fences appeared, and woke them after a newer write. None changed anything.
+A chaos run with writers gave 206 right answers under 30 faults. It failed the check of idle slots, by 2.5 s for 2: the scheduler and a worker's own timer stood still together, on a machine that was running other tests.
 
 **Cost.** One more sync for each folder, and five more calls for each write while a fence comes and goes. These are three alternate runs on six cores of a busy machine, with a function of the user's, on ext4. Shared storage has not been timed.
 

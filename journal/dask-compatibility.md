@@ -14,6 +14,15 @@ local scheduler directly. The first run failed 69 tests that pass locally. None 
 A later run caught our own rechunk planner building a million tasks where Dask's test allows a
 hundred thousand. Its ceiling was halved, which leaves that case to Dask's planner.
 
+## Counts after the scheduler was rebuilt
+
+| Code | Suites | Pass locally | Pass on Tidegraph | Known failures | Others |
+|---|---|---|---|---|---|
+| c0f9acb7 | All: arrays, bags, and dataframes' shuffles, joins, groupbys and windows | 7,887 of 8,794 | 7,870 | 17 | 0 |
+| 12e09c93, with concealed fences | Those that write: `array_core`, `xarray` and bags | 851 of 871 | 836 | 15 | 0 |
+
+The same 17 fail at e273d4d, so it passed no more. Its other tests were not run again.
+
 ## Locks
 
 Refusing every locked store also refused the default `da.store`, while `lock=False` with unaligned
