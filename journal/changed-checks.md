@@ -1460,3 +1460,8 @@ An independent tester judged that change, and three files that had not been list
 | Old check | New check | Why |
 |---|---|---|
 | `test_reads_go_elsewhere_and_the_worker_is_named` gave a user's function one retry | It has none | [It no longer needs one](blind-workers.md#users-own-readers) |
+
+## A suspension in the step of a death, in the simulator
+
+At seed 40196, a worker's death lost a value whose source had failed, and so suspended its graph in the same step. The check judged suspensions before that step's deaths, and saw no loss.
+It now counts them first, as it always has for a final failure. The death itself is judged as before.

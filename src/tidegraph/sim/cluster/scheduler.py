@@ -285,6 +285,7 @@ class Scheduler(JudgedScheduler):
         for g in self._graphs.values():
             job, report = self.jobs[g.id], g.setback.report
             if report is not None and report.suspension > len(job.suspensions):
+                self.world.lossy |= any(type(x) is io.Dismiss for x in instructions)
                 check_suspension(self, job, report)
                 job.suspensions.append(report)
                 job.is_suspended, self.witness.irrevocable = True, "a suspension"
