@@ -20,6 +20,7 @@ class Job(NamedTuple):
     own_cores: int = 0
     needs_packages: bool = True
     fills_slack: bool = False
+    own_disk: bool = False
     tests: tuple[str, ...] = ()
 
 
@@ -27,7 +28,8 @@ def command_jobs(stages: list[str], record: dict[str, Cost]) -> Iterator[Job]:
     for name in stages:
         if isinstance(stage := STAGES[name], Command):
             cost = record.get(name, unrecorded(UNRECORDED_COMMAND_SECONDS))
-            yield Job(name, name, cost, stage.own_cores, stage.needs_packages, stage.fills_slack)
+            needs = stage.own_cores, stage.needs_packages, stage.fills_slack, stage.own_disk
+            yield Job(name, name, cost, *needs)
 
 
 def pytest_jobs(listed: Iterable[tuple[str, str, int]], record: dict[str, Cost]) -> Iterator[Job]:

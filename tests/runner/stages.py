@@ -20,6 +20,7 @@ class Command:
     own_cores: int = 0
     needs_packages: bool = False
     fills_slack: bool = False  # it reads no clock, so it runs only when nothing else wants to
+    own_disk: bool = False  # it runs last, and alone
 
 
 PACKAGES = "packages"
@@ -42,5 +43,6 @@ STAGES: dict[str, Tests | Command] = {
         "make chaos ARGS='--seconds 90 --faults 28 --restarts 3 --clients 3 --workers 6'",
         own_cores=6,
         needs_packages=True,
+        own_disk=True,  # slots idle while the scheduler waits for a sync, and may for only 2 s
     ),
 }

@@ -90,12 +90,14 @@ def test_every_job_runs_and_none_intrudes_on_cores_or_memory(cores):
     rng = random.Random(cores)
     costs = [Cost(rng.uniform(1, 99), rng.uniform(1, 99), rng.choice([1, 60])) for _ in range(99)]
     waiting = [Job("quick", "", cost, rng.choice([0] * 9 + [2, 4, 12])) for cost in costs]
+    waiting += [job._replace(own_disk=True) for job in waiting[:9]]
     machine, running = Machine(list(range(cores)), 100, waiting), []
     while waiting:
         while chosen := machine.choose(waiting, running, [rng.choice([0, 1])] * cores):
             waiting.remove(chosen.job)
             running.append(chosen)
         assert running and sum(each.job.cost.megabytes for each in running) <= 100
+        assert len(running) == 1 or not any(each.job.own_disk for each in running)
         used = [core for each in running for core in each.cores]
         for each in running:
             if each.job.own_cores:
