@@ -111,3 +111,26 @@ The first to be assigned ended their user's wait, so the others were queued ther
 | The same run, beside 18 cores of other work | H12's script took 68 s of its 65. On six cores without that work it took 27 and 29 s, and 36 s at 855c8d2f |
 
 `sixty-anomalies-32MB` is seeded, but any change of policy draws it again. Six seeds took 13.0 to 15.1 s with H41's handicaps, and 12.9 to 14.8 s without, against a limit of 14.5 s.
+
+## Looking for the next test that varies
+
+A run failed on [a folder that vanished](confine-by-what-is-allowed.md) after two had passed. These trials looked for more. The machine had other work.
+
+| Trial | Result |
+|---|---|
+| `make test` from a fresh clone outside the usual folders, on two cores, without root | 4,629 passed and none failed, in 31 min |
+| The slow tests and bugs, less the simulator's and drivers', on four cores, noting each comparison's values | 1,299 passed. Three failed because the noting called `locals()`, which kept a deleted collection alive |
+| The quick tests that use real processes, 16 at once on six cores | 2,568 passed and none failed |
+| The test files that are new since e273d4d, with two or three to a core | 568 passed and none failed |
+| 62 seeded driver tests, in two processes | The same steps at the same times |
+| The fuzzer's programs, under two hash seeds | The same |
+| 2,522 confinements while subfolders came and went | None failed |
+
+**Chaos shared the disk.** A run of CI's chaos command beside other work failed, because all slots idled for 2.23 s of the 2 allowed. The scheduler's orders were waiting for syncs.
+A probe beside similar work then saw 200 bytes take over 1 s to sync 15 times in five minutes, and up to 2.04 s. It has not failed so in CI, whose own syncs were not timed.
+
+| Option | Why, or why not |
+|---|---|
+| Keep its folder in memory, or excuse slow syncs | Either makes the test easier |
+| Start it shortly before the rest end | Its six cores would be set aside, idle, until then |
+| Run it last and alone (chosen) | No check changes. It should add about 160 s to CI: its own 205, less 42 that the others gain |
