@@ -56,7 +56,7 @@ Under faults so frequent, its excuse for a lost unseeded dataset, two deaths sin
 |---|---|---|
 | F1 | A detached job with nothing to run could not be collected | Mended, and checked |
 | F2 | **Wrong data.** A rerun skipped a half-written Zarr array at a store's root | Mended. All 27 ways of writing are now rewritten or raise |
-| F3 | The retry of a failed append was refused, as if another had written | Open, as T90. It came four times, once after its first fix |
+| F3 | The retry of a failed append was refused, as if another had written | Fixed since, as T90. It came four times, once after its first fix |
 | F4 | `recreate_error_locally` raised once a rechunk's output was lost | Mended in part. It still came twice behind two rechunks, probably at the documented limit of 2,000 tasks |
 | F5 | **Wrong data.** As F2, if the task made the folder first, added a variable at a time, or only set attributes in its rerun | Mended. Any write of a chunk still counts as finishing, as the guarantees say |
 | F6 | Crowded chaos runs miss promise 4 | Open, as K15. The worst case, reading 3,000 futures singly, is mended |
