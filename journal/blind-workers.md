@@ -13,7 +13,7 @@ fails to open its input would have appended up to four times. Allowing only harm
 usual job. So the executor looks at the traceback: a rerun is free if only a library's reader was under way. Anything else needs a retry of its own.
 
 Setting a worker aside for two such failures in a row, with no rerun to check them by, was thought through and dropped: two typing errors would idle half of a small cluster.
-So a worker that only users' own readers met, with no retries, went on failing their graphs, [until others were asked to look](#users-own-readers).
+So a worker that only users' own readers met, with no retries, was never found out, [until others were asked to look](#users-own-readers).
 
 The costs: a path whose folder exists nowhere is tried on up to four machines, or just over half of the workers, before it fails. A file on some workers' own disks
 can idle up to half of the cluster for a minute. If most workers lack the mount, graphs fail as before.
@@ -31,14 +31,17 @@ a function that skips outputs which exist, and even `from_zarr` to `to_zarr`, wh
 | Run it again on the suspicion | No: a typing error is no fault, and would repeat effects |
 | Watch whether the run has had an effect | [That cannot be seen](unknown-code-has-effects.md) |
 | Have its next run look for the path before it starts | Not built: on a busy cluster the error would wait for a slot on each machine |
-| Before the error is reported, have three other workers look for the path | Taken. If one sees it, this worker is at fault, and the run is repeated like a lost one. Otherwise it has run once |
+| Before the error is reported, have three other workers look for the path | Taken. If one sees it, this worker is at fault, and is set aside with no rerun to check it by |
 
 The first version made all five right, and trusted [the records of begun files](../docs/guarantees.md#files-that-your-own-functions-write) for what the run had written. An independent tester then got half files with no error, from tasks that skip what exists:
 they wrote a header and closed it, or left the closing to a finaliser. A kill seldom hits that moment, and this hit it every time.
-So a run that has opened any file for writing needs a retry, as before, and the function above fails if it opens its output first. So does one whose code names both a test for existence and something that leaves no record, such as `mkdir` or a subprocess.
-That is a guess from the frames under way: it misses a mark that a helper has made, or one in a database, which a rerun then finds as it would after a loss.
 
-The other four jobs are right, in 0.4 to 2.0 s. The worker is set aside and named in every case, an `at_most_once` task's too.
+The second version refused a run that had opened a file for writing, and code that named both a test for existence and something like `mkdir`. The tester got past that with an append, `subprocess` under another name, and a helper.
+A third, which was not merged, allowed only frames whose bytecode had named nothing but readers and paths. It made the tester's cases loud and kept two of the own readers right, but it too judges by names.
+
+**So a user's own function is still never rerun without a retry or `side_effects=False`, and four of the five jobs still fail.** Only a library's read is, now also where it is fused with a write: `from_zarr` to `to_zarr` is right.
+What the others gain is that later graphs keep off that worker, for four leases at a time.
+The worker is set aside and named in every case, an `at_most_once` task's too.
 A confined executor looks, since a task named the path. It takes no slot.
 
 | A folder that exists nowhere | Before | An executor for each look | One that stays for 0.5 s (taken) |

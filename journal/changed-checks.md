@@ -1458,12 +1458,6 @@ A tester who had not written the first three read them, and found them as strict
 | `test_a_staged_write_does_not_make_its_folder_again` found two folders and discarded them | It does so with no attributes to be had, and otherwise finds and revokes two permits. The other assertions are the same | Those folders are now absent until the first write |
 | T90's test was expected to fail | It must pass, and checks the data | Fixed |
 
-## Users' own readers
-
-| Old check | New check | Why |
-|---|---|---|
-| `test_reads_go_elsewhere_and_the_worker_is_named` gave a user's function one retry | It has none | [It no longer needs one](blind-workers.md#users-own-readers) |
-
 ## A suspension in the step of a death, in the simulator
 
 At seed 40196, a worker's death lost a value whose source had failed, and so suspended its graph in the same step. The check judged suspensions before that step's deaths, and saw no loss.

@@ -143,6 +143,21 @@ Now a worker says how far its spills are behind 15 MB/s. At 2 s it is isolated l
 
 **The cost:** a short stencil that spills now misses 1.3. It could have borne the disk, but a fifth of its tasks are repeated to make that worker's values again.
 
+## Every case again
+
+One run each after those changes, on four cores of a busy machine. Every answer was right.
+
+| Case | Result |
+|---|---|
+| Twenty jobs that overfill the cluster | 42 s, and five took 31 s on a cold cluster |
+| Slow link | 1.27 |
+| Pausing worker | 0.92, 1.11 and 0.78, or 0.93 in all |
+| Work redone after a late death | 12%, 0% and 7% |
+| 30 s of throttling; shards; a client cut off or asleep | Done |
+| Zarr without the mount | 18 graphs of 18, and the worker is named |
+| A subprocess exhausts memory | Named, after three workers were killed |
+| Restart, to the next task's start | 2.2 s |
+
 ## Left
 
 - A link above 15 MB/s is never called slow, however quick the others are. Nor is a disk, or one that is slow only to read. Nothing is learnt of processors.

@@ -1,6 +1,5 @@
 """One worker has an empty folder where the others have the data."""
 
-import contextlib
 import errno
 import os
 import time
@@ -73,26 +72,26 @@ def test_reads_go_elsewhere_and_the_worker_is_named(rig, read):
     (data := rig.folder / "data").mkdir()
     total = read(data)
     sick, sound = start_without(rig, data), rig.add_worker()
-    assert rig.client.submit(total).result(PATIENCE) == 40
+    assert rig.client.submit(total, retries=int(read is by_a_function)).result(PATIENCE) == 40
     assert (rig.view(sick).state, rig.view(sound).state) == ("blind", "active")
     assert rig.count("workers found blind") == 1
 
 
-def start_on_a_blind_worker(rig, work, name="text", wrap=lambda x: x):
+def start_on_a_blind_worker(rig, work, name):
     """Gives the job, and a file with a byte for each run, whose writing no executor sees."""
 
-    def task(source):
+    def prelude(source):
         os.write(file := os.open(runs, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b".")
         os.close(file)
         while not os.access(gate, os.F_OK):
             time.sleep(0.01)
-        return work(source)
+        return source
 
     runs, gate = rig.folder / "starts", rig.folder / "gate"
     (data := rig.folder / "data").mkdir()
     (data / "text").write_text("found")
     start_without(rig, data)
-    job = rig.client.submit({"task": (wrap(task), data / name)}, "task", speculate=False)
+    job = rig.client.submit({"task": (work, (prelude, data / name))}, "task", speculate=False)
     eventually(runs.exists, PATIENCE)
     rig.add_worker()
     gate.touch()
@@ -100,52 +99,24 @@ def start_on_a_blind_worker(rig, work, name="text", wrap=lambda x: x):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("name", "once", "times"), [("text", False, 2), ("text", True, 1), ("absent", False, 1)]
-)
-def test_own_code_is_repeated_only_if_it_may_be_and_another_has_its_file(rig, name, once, times):
+@pytest.mark.parametrize(("name", "once"), [("text", False), ("text", True), ("absent", False)])
+def test_own_code_runs_once_and_its_worker_is_named_if_another_has_the_file(rig, name, once):
     wrap = at_most_once if once else lambda x: x
-    job, runs = start_on_a_blind_worker(rig, lambda path: path.read_text(), name, wrap)
-    with pytest.raises(FileNotFoundError) if times == 1 else contextlib.nullcontext():
-        assert job.result(PATIENCE) == "found"
-    assert len(runs.read_bytes()) == times
-    assert rig.count("workers found blind") == (name == "text")
-
-
-def write_within(source, out):
-    with open(out, "w") as file:
-        file.write("head")
-        file.write(source.read_text())
-
-
-def write_unclosed(source, out):
-    out.open("w").write(source.read_text())
-
-
-def write_in_two(source, out):
-    out.write_text("head")
-    out.write_text("head" + source.read_text())
+    job, runs = start_on_a_blind_worker(rig, wrap(lambda path: path.read_text()), name)
+    with pytest.raises(FileNotFoundError):
+        job.result(PATIENCE)
+    assert (len(runs.read_bytes()), rig.count("workers found blind")) == (1, name == "text")
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("write", [write_within, write_unclosed, write_in_two])
-def test_no_rerun_skips_the_file_that_a_blind_run_had_begun(rig, write):
-    out = rig.folder / "out"
-    job, runs = start_on_a_blind_worker(rig, lambda source: out.exists() or write(source, out))
-    with pytest.raises(FileNotFoundError):
-        job.result(PATIENCE)
-    assert (len(runs.read_bytes()), rig.count("workers found blind")) == (1, 1)
-
-
-def test_a_folder_may_mark_work_as_done(tmp_path):
-    def convert(out):
-        if not out.exists():
-            out.mkdir()
-            (tmp_path / "data" / "text").read_text()
-
-    with pytest.raises(FileNotFoundError) as raised:
-        convert(tmp_path / "out")
-    assert mounts.ask(raised.value, "", bool, False) == Unseen.ONLY_HERE_MIDWAY
+def test_a_read_that_is_fused_with_a_write_goes_elsewhere(rig):
+    (data := rig.folder / "data").mkdir()
+    source = zarr.create_array(data / "a", data=np.ones(40), chunks=(2,))
+    start_without(rig, data)
+    rig.add_worker()
+    write = (da.from_zarr(source) + 1).to_zarr(rig.folder / "out", compute=False)
+    rig.client.submit(write).result(PATIENCE)
+    assert (zarr.open_array(rig.folder / "out")[:] == 2).all()
 
 
 @pytest.mark.slow
@@ -185,13 +156,13 @@ def test_others_are_asked_for_the_path_that_a_library_has_missed(tmp_path, read)
     path = str(tmp_path / "data" / "a.nc")
     with pytest.raises((OSError, ValueError)) as raised:
         read(path)
-    assert mounts.ask(raised.value, "", path.encode().__eq__, False) == Unseen.ONLY_HERE
+    assert mounts.ask(raised.value, "", path.encode().__eq__, False) == Unseen.ONLY_HERE_MIDWAY
     assert mounts.ask(raised.value, "", lambda _: False, False) == Unseen.NO
 
 
 def test_a_relative_path_starts_in_the_folder_that_the_worker_lacks(tmp_path):
     error, cwd = FileNotFoundError(errno.ENOENT, "", "a.nc"), str(tmp_path / "data")
-    assert mounts.ask(error, cwd, f"{cwd}/a.nc".encode().__eq__, False) == Unseen.ONLY_HERE
+    assert mounts.ask(error, cwd, f"{cwd}/a.nc".encode().__eq__, False) == Unseen.ONLY_HERE_MIDWAY
 
 
 def test_a_file_that_has_come_meanwhile_is_no_sign_of_a_missing_mount(tmp_path):

@@ -21,8 +21,6 @@ _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
 _MOST_CAUSES: Final = 8
 _PATH: Final = re.compile(r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/\S*[^\s.,:;]""")
-_ASKING: Final = frozenset(["exists", "isdir", "isfile", "is_dir", "is_file", "FileExistsError"])
-_MAKING: Final = frozenset(["mkdir", "makedirs", "touch", "system", "subprocess", "a", "ab", "a+"])
 _READERS: Final = re.compile(
     r"dask\.array\.\w+\.get(ter|item).*|dask\.dataframe\.(.*\.)?io\..*\._?(read|load)\w*"
     r"|dask\.bytes\.core\.read_block_from_file|dask\.bag\.text\.file_to_blocks"
@@ -42,27 +40,23 @@ def ask(
         path = os.fsencode(_lacking_path(error, lacking_cwd))
     if not (0 < len(path) <= LONGEST_PATH and is_seen(path)) or os.path.exists(path):
         return Unseen.NO
-    return Unseen.ONLY_HERE_MIDWAY if has_written or _may_mark(error) else Unseen.ONLY_HERE
-
-
-def _may_mark(error: BaseException) -> bool:
-    """Whether the task's own code both asks what exists, and makes things that we do not see."""
-    words = set[object]()
-    for frame, _ in traceback.walk_tb(error.__traceback__):
-        if str(frame.f_globals.get("__name__")).partition(".")[0] not in _LIBRARIES:
-            words.update(frame.f_code.co_names, frame.f_code.co_consts)
-    return bool(words & _ASKING and words & _MAKING)
+    is_clean = _is_a_readers(error) and not has_written
+    return Unseen.ONLY_HERE if is_clean else Unseen.ONLY_HERE_MIDWAY
 
 
 def judge(error: BaseException, seconds: float) -> Unseen:
     """By what was under way. Calls that had returned may be repeated, as after any loss."""
     if not _may_be_lacking(error, seconds):
         return Unseen.NO
+    return Unseen.BY_A_READER if _is_a_readers(error) else Unseen.BY_UNKNOWN_CODE
+
+
+def _is_a_readers(error: BaseException) -> bool:
     frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
     names = [(str(x.f_globals.get("__name__")), x.f_code.co_name) for x in frames]
     is_read = any(_READERS.fullmatch(f"{module}.{name}") for module, name in names)
     is_known = all(module.partition(".")[0] in _LIBRARIES for module, _ in names)
-    return Unseen.BY_A_READER if is_read and is_known else Unseen.BY_UNKNOWN_CODE
+    return is_read and is_known
 
 
 def _may_be_lacking(error: BaseException, seconds: float) -> bool:
@@ -77,18 +71,22 @@ def _may_be_lacking(error: BaseException, seconds: float) -> bool:
     return _is_bare(folder)
 
 
-def _lacking_path(error: BaseException | None, lacking_cwd: str) -> str:
+def _causes(error: BaseException) -> list[BaseException]:
+    chain = [error]
+    while (cause := chain[-1].__cause__) is not None and len(chain) < _MOST_CAUSES:
+        chain.append(cause)
+    return chain
+
+
+def _lacking_path(raised: BaseException, lacking_cwd: str) -> str:
     """The path that it or one of its causes names, if nothing is to be seen there."""
-    for _ in range(_MOST_CAUSES):
-        if error is None:
-            break
+    for error in _causes(raised):
         if isinstance(error, OSError) and error.errno in (None, errno.ENOENT, *_UNMOUNTED):
             names = [error.filename] if error.filename else _PATH.findall(str(error))
             for name in names[:1]:
                 path = os.path.join(lacking_cwd or os.getcwd(), os.fsdecode(name)).rstrip("/")
                 if _is_bare(os.path.dirname(path)):
                     return path
-        error = error.__cause__
     return ""
 
 
