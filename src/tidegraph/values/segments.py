@@ -58,10 +58,7 @@ _MAP_FIXED: Final = 0x10
 _RESERVATION: Final = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _HUGE_PAGE: Final = 2 << 20
 _MOST_WASTE: Final = 1 / 16  # of a value's size, which the worker does not count
-_MOST_WARM: Final = int(os.environ.get("X_WARM", 64))
-_AGE = int(os.environ.get("X_AGE", 1))
-_DEFER = int(os.environ.get("X_DEFER", 0))
-_SMALL = int(os.environ.get("X_SMALL", 0))
+_MOST_WARM: Final = 64
 _RECYCLED_BELOW: Final = 5 * _HUGE_PAGE  # where there are huge pages
 _HUGE_STRIDE: Final = 16 << 20  # each request waits for every processor, so ask for several
 _HUGE_SLOW_SECONDS: Final = 0.05  # for a stride: more than twice what small pages take
@@ -159,8 +156,6 @@ class _HugePages:
 
     def back(self, fd: int, start: int, end: int, size: int) -> bool:
         """Get each stride that begins in this range, of a file that is unwritten from ``start``."""
-        if _HUGE_PAGE < size < _SMALL or (_SMALL and size == _HUGE_PAGE and self is _huge_pages):
-            return False
         start += -start % _HUGE_STRIDE
         end = min(end + -end % _HUGE_STRIDE, size - size % _HUGE_PAGE)
         if (length := end - start) <= 0 or (began := time.monotonic()) < self._next_try:
@@ -395,18 +390,11 @@ class SegmentPool:
         self._closed = False
         self._warm: list[Spare] = []  # oldest first
         self._blank: list[Spare] = []
-        self._period = self._owed = 0
-        self._deferred: deque[tuple[int, Spare]] = deque()
+        self._period = 0
         self._released_in: dict[int, int] = {}  # the period, by descriptor
 
     def hold(self, fd: int, size: int) -> Segment:
         """A lent spare has been filled."""
-        if size >= _RECYCLED_BELOW:
-            self._owed += size
-            while self._deferred and self._owed > 0:
-                self._owed -= self._deferred[0][1][1]
-                self.discard([self._deferred.popleft()[1]])
-            self._owed = min(self._owed, 100 << 20)
         return Segment(fd, size, self)
 
     def allocate(self, value: int, size: int) -> tuple[Stored, memoryview]:
@@ -471,7 +459,7 @@ class SegmentPool:
         for spare in spares:
             if not spare[1]:
                 self._blank.append(spare)
-            elif self._released_in[spare[0]] < self._period - _AGE:
+            elif self._released_in[spare[0]] < self._period - 1:
                 self.discard([spare])
             else:
                 self._warm.append(spare)
@@ -495,10 +483,7 @@ class SegmentPool:
             if known and not is_cheap and spare[1] <= self.idle_limit and self._recycle(spare[0]):
                 self._released_in[spare[0]] = self._period
                 self.take_back([spare])
-            elif is_cheap and _DEFER and self._owed <= 0:
-                self._deferred.append((self._period, spare))
             else:
-                self._owed -= spare[1] * is_cheap
                 unwanted.append(spare)
         oldest = 0
         while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > _MOST_WARM:
@@ -510,8 +495,6 @@ class SegmentPool:
     def age(self) -> None:
         """Begin a new period, and free the spares that nothing found a use for in the last one."""
         self._period += 1
-        while self._deferred and self._deferred[0][0] < self._period - _DEFER:
-            self.discard([self._deferred.popleft()[1]])
         spares, self._warm, self.idle_bytes = self._warm, [], 0
         self.take_back(spares)
         self.collect()
@@ -519,8 +502,7 @@ class SegmentPool:
     def trim(self) -> None:
         """Free every segment that is not in use."""
         self.collect()
-        self.discard(self._warm + self._blank + [spare for _, spare in self._deferred])
-        self._deferred.clear()
+        self.discard(self._warm + self._blank)
         self._warm, self._blank, self.idle_bytes = [], [], 0
 
     def close(self) -> None:

@@ -78,7 +78,7 @@ _LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and withi
 _PRINTS: Final = 20_000, 2000  # at once, and then each second
 _STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log"})
 _REST_SECONDS: Final = 0.25
-_TURN_SECONDS: Final = float(os.environ.get("X_TURN", 5))  # instead, while it has a graph open and memory is plentiful
+_TURN_SECONDS: Final = 5.0  # instead, while it has a graph open and memory is plentiful
 _STALE_SECONDS: Final = 2.0
 _WARM_SECONDS: Final = 1800.0  # for which executors wait for a user's next script
 _MOST_WARM: Final = 4  # for each slot
@@ -433,11 +433,6 @@ class ExecutorPool:
 
     def put_back(self, executor: Executor) -> None:
         executor.holder = self
-        if os.environ.get("X_SURPLUS"):
-            for other in self._idle:
-                if other.client == executor.client and not other.resting:
-                    other.resting = True
-                    other.send(Rest())
         if executor.retired:
             executor.child.kill()
         else:
