@@ -268,11 +268,9 @@ def start_runs(w: WorkerState) -> None:
 
 def _next_turn(w: WorkerState) -> int:
     """Prompt lanes may have every other turn, or more if their batches are brief."""
-    busy = {run.lane for slot in w.slots if (run := crowding.first_run(slot)) and run.lane.bulky}
-    lanes = [lane for lane in w.turns.values() if lane not in busy] or list(w.turns.values())
-    graph = first = lanes[0].graph
+    graph = first = next(iter(w.turns))
     if len(w.turns) > 1 and not w.hurried:
-        graph = next((lane.graph for lane in lanes if lane.prompt), first)
+        graph = next((lane.graph for lane in w.turns.values() if lane.prompt), first)
     w.hurried = graph != first
     return graph
 
