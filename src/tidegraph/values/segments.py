@@ -52,6 +52,7 @@ _HEADER: Final = _STAMP.size
 _COPY_BELOW: Final = 256 << 10  # reading this little is cheaper than mapping it
 _MOST_SEGMENTS: Final = 50_000  # one task may map them all, and Linux allows 65,530 mappings
 _ALIKE: Final = 16 << 10  # sizes this close are equally good fits
+_MOST_PARTS: Final = 1024  # IOV_MAX
 _POPULATE_WRITE: Final = 23  # MADV_POPULATE_WRITE, which older kernels refuse harmlessly
 _COLLAPSE: Final = 25  # MADV_COLLAPSE, likewise
 _MAP_FIXED: Final = 0x10
@@ -341,11 +342,30 @@ class Segment:
         """Short ranges come from a lasting mapping, since each system call lets go of the GIL."""
         if not len(room) < _COPY_BELOW <= self.size:
             return os.preadv(self.fd, [room], _HEADER + offset) == len(room)
-        if self._mapped is None:
-            self._mapped = _map(self.fd, self.size, mmap.MAP_SHARED, owner=self._pool)
-        if is_whole := len(part := self._mapped[offset : offset + len(room)]) == len(room):
+        if is_whole := len(part := self._lasting_view()[offset : offset + len(room)]) == len(room):
             room[:] = part
         return is_whole
+
+    def gather(self, ranges: list[tuple[Stored, int, int]]) -> bool:
+        """Write each (value, offset, length) here in turn. False unless that fills it exactly.
+
+        The kernel copies a thousand at a time, without the GIL. ``ranges`` keeps their segments
+        from being recycled meanwhile.
+        """
+        _huge_pages.back(self.fd, 0, _extent(self.size), _extent(self.size))
+        end = _HEADER
+        for first in range(0, len(ranges), _MOST_PARTS):
+            parts = [
+                (x._lasting_view() if isinstance(x, Segment) else memoryview(x))[at : at + length]
+                for x, at, length in ranges[first : first + _MOST_PARTS]
+            ]
+            end += os.pwritev(self.fd, parts, end)
+        return end == _HEADER + self.size
+
+    def _lasting_view(self) -> memoryview:
+        if self._mapped is None:
+            self._mapped = _map(self.fd, self.size, mmap.MAP_SHARED, owner=self._pool)
+        return self._mapped
 
 
 Stored = bytes | bytearray | Segment

@@ -16,7 +16,7 @@ from tidegraph.protocol.wire import MISSING, PIECE_BYTES
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.worker.store import Store
 from tidegraph.values.headers import BUNDLE_HEADER, NOT_PIECES, PIECES_HEADER, TOO_LARGE, refusal
-from tidegraph.values.segments import Stored, prefault
+from tidegraph.values.segments import Segment, Stored, prefault
 
 if TYPE_CHECKING:
     from tidegraph.values.pieces import Catalog, Layout
@@ -70,6 +70,8 @@ class Slicer:
         left = {at: room[at : at + PIECE_BYTES] for at in range(0, layout.size, PIECE_BYTES)}
 
         def cut() -> None:
+            if isinstance(stored, Segment) and self._gather(layout, stored):
+                left.clear()
             for offset, piece in list(left.items()):
                 prefault(piece)
                 if self._cut_at_once(layout, offset, piece):
@@ -86,6 +88,15 @@ class Slicer:
                 return {}
         self._store.pool.seal(name, stored)
         return {name: stored}
+
+    def _gather(self, layout: "Layout", bundle: Segment) -> bool:
+        """Cut all of it without the GIL, which the cutters would queue for. False if any spilled."""
+        ranges: list[tuple[Stored, int, int]] = [(layout.head, 0, len(layout.head))]
+        for split, offset, start, end in layout.ranges(0, layout.size):
+            if (stored := self._store.memory.get(split)) is None:
+                return False
+            ranges.append((stored, offset, end - start))
+        return bundle.gather(ranges)
 
     def _cut_at_once(self, layout: "Layout", offset: int, room: memoryview) -> bool:
         return self._store.read_at_once(layout.begin(offset, room), room) == []
