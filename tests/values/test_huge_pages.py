@@ -79,3 +79,47 @@ def test_a_batch_is_lent_spares_of_each_size_and_leaves_the_rest(pool):
     assert sorted(size for _, size in first) == [0, HUGE, 2 * HUGE]
     assert sorted(size for _, size in second) == [0, 0, HUGE, HUGE, 2 * HUGE]
     pool.discard(first + second)
+
+
+@pytest.mark.parametrize("count", [1, 1024, 1025, 2500])
+def test_ranges_of_segments_and_of_the_heap_are_gathered_in_order(pool, count):
+    rng, length = random.Random(count), 3 * HUGE // count
+    data = rng.randbytes(4 * HUGE)
+    source, room = pool.allocate(6, len(data))
+    room[:] = data
+    sources = source, data, bytearray(data)
+    ranges = [(sources[n % 3], rng.randrange(HUGE), length) for n in range(count)]
+    segment, _ = pool.allocate(7, count * length)
+    assert not segment.gather([*ranges[1:], (source, len(data) - length + 1, length)])
+    assert segment.gather(ranges)
+    pool.seal(7, segment)
+    expected = b"".join([data[at : at + length] for _, at, _ in ranges])
+    assert bytes(segments.read_segment(os.getpid(), segment.fd, 1, 7, len(expected))) == expected
+
+
+def test_a_large_segment_is_used_again_only_by_the_worker_and_with_room(pool, monkeypatch):
+    monkeypatch.setattr(segments, "_has_huge_pages", lambda: True)
+    inodes = set()
+    for size in 6 * HUGE - 64, 8 * HUGE + 5, 5 * HUGE + 5:
+        data = random.Random(size).randbytes(size)
+        segment, room = pool.allocate(7, size)
+        for start in range(0, size, HUGE):
+            segments.prefault(room[start : start + HUGE])
+            room[start : start + HUGE] = data[start : start + HUGE]
+        pool.seal(7, segment)
+        check(segment.fd, data)
+        inodes.add(os.fstat(segment.fd).st_ino)
+        del segment, room
+    assert len(inodes) == 1
+
+    ((fd, warm),) = pool.lend(1, 16, results=1)
+    assert (warm, pool.idle_bytes) == (0, size)
+    os.close(pool.open_for(1, fd, writable=True))
+    pool.hold(fd, size)
+    pool.collect()
+    assert pool.idle_bytes == size
+
+    pool.idle_limit = 15 * size
+    pool.allocate(7, size)
+    pool.collect()
+    assert pool.idle_bytes == 0

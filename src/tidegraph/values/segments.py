@@ -6,6 +6,7 @@ nothing, and the kernel frees it when the last user has gone, however they went.
 
 Writing to pages that a segment already has is several times faster than getting new ones, so
 released segments are used again, unless they take many huge pages, which are cheap in bulk.
+Even those are, if the worker filled them itself: bundles and fetched inputs come and go steadily.
 Two rules make that safe with readers in other processes:
 
 * Every opening holds a shared ``flock``, and a mapping keeps its opening alive. A segment is
@@ -61,6 +62,7 @@ _HUGE_PAGE: Final = 2 << 20
 _MOST_WASTE: Final = 1 / 16  # of a value's size, which the worker does not count
 _MOST_WARM: Final = 64
 _RECYCLED_BELOW: Final = 5 * _HUGE_PAGE  # where there are huge pages
+_FEWEST_LARGE: Final = 16  # a larger one is recycled only if there is room for so many
 _HUGE_STRIDE: Final = 16 << 20  # each request waits for every processor, so ask for several
 _HUGE_SLOW_SECONDS: Final = 0.05  # for a stride: more than twice what small pages take
 _HUGE_RETRY_SECONDS: Final = 5.0
@@ -317,6 +319,10 @@ def best_spare(spares: list[Spare], size: int) -> Spare:
     return min(spares, key=lambda spare: (abs(spare[1] - size) // _ALIKE, spare[0]))
 
 
+def _is_bulk(spare: Spare) -> bool:
+    return spare[1] >= _RECYCLED_BELOW and _has_huge_pages()
+
+
 class Segment:
     """A held value. It goes back to its pool when the last reference to it is dropped."""
 
@@ -407,6 +413,7 @@ class SegmentPool:
         self._dispose = dispose
         self._client_of = client_of
         self._used_for: dict[int, int] = {}  # the client, by descriptor; none for a new segment
+        self._allocated: set[int] = set()  # those that the worker last filled itself
         self._closed = False
         self._warm: list[Spare] = []  # oldest first
         self._blank: list[Spare] = []
@@ -415,6 +422,7 @@ class SegmentPool:
 
     def hold(self, fd: int, size: int) -> Segment:
         """A lent spare has been filled."""
+        self._allocated.discard(fd)
         return Segment(fd, size, self)
 
     def allocate(self, value: int, size: int) -> tuple[Stored, memoryview]:
@@ -424,6 +432,7 @@ class SegmentPool:
             room = bytearray(size)
             return room, memoryview(room)
         segment = self.hold(fd, size)
+        self._allocated.add(fd)
         _make_room(fd, size)
         return segment, segment.view()
 
@@ -463,7 +472,8 @@ class SegmentPool:
             self.collect()
         sizes = defaultdict[int, list[Spare]](list)
         for spare in reversed(self._warm_for(client)):
-            sizes[spare[1] // _ALIKE].append(spare)
+            if not _is_bulk(spare):
+                sizes[spare[1] // _ALIKE].append(spare)
         rounds = islice(zip_longest(*sizes.values()), results)
         spares: list[Spare] = [*filter(None, chain.from_iterable(rounds))][: count - 1]
         if spares:
@@ -499,7 +509,8 @@ class SegmentPool:
         while self.released:
             spare = self.released.popleft()
             known = self._used_for[spare[0]] != UNKNOWN_CLIENT
-            is_cheap = spare[1] >= _RECYCLED_BELOW and _has_huge_pages()
+            recurs = spare[0] in self._allocated and _FEWEST_LARGE * spare[1] <= self.idle_limit
+            is_cheap = _is_bulk(spare) and not recurs
             if known and not is_cheap and spare[1] <= self.idle_limit and self._recycle(spare[0]):
                 self._released_in[spare[0]] = self._period
                 self.take_back([spare])

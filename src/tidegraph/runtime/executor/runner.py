@@ -86,6 +86,7 @@ from tidegraph.values.segments import best_spare, write_at
 
 _BATCH_SECONDS: Final = 0.005
 _BULKY_BATCH_SECONDS: Final = 0.025
+_FEW_BUNDLES: Final = 4
 _NONE: Final = bytes(encode(None))
 _NONE_FINGERPRINT: Final = fingerprint(None, _NONE)
 _SYSTEM_FAULT: Final = 70  # EX_SOFTWARE
@@ -498,9 +499,15 @@ class Runner:
         return self._gathered[gather]
 
     def _forget_bundles(self, batch: Batch) -> None:
-        """Mapping a group's bundles costs more than a merge, so they stay until its last one."""
-        known = self._gathered.items()
-        self._gathered = {name: b for name, b in known if name in batch.gathers and not b.spent}
+        """Mapping many bundles costs more than a merge, so they stay until their group's last one.
+
+        A few go at once, since the worker cannot use a segment again while it is mapped.
+        """
+        self._gathered = {
+            name: bundles
+            for name, bundles in self._gathered.items()
+            if len(batch.gathers.get(name, ())) > _FEW_BUNDLES and not bundles.spent
+        }
 
     def _sole_input(self, recipe: bytes, value: int, blob: bytes | SegmentAt) -> Any:
         assert self._graph.opened is not None

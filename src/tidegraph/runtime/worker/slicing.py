@@ -90,7 +90,7 @@ class Slicer:
         return {name: stored}
 
     def _gather(self, layout: "Layout", bundle: Segment) -> bool:
-        """Cut all of it without the GIL, which the cutters would queue for. False if any spilled."""
+        """Cut all of it without the GIL. False unless its splits are all in memory."""
         ranges: list[tuple[Stored, int, int]] = [(layout.head, 0, len(layout.head))]
         for split, offset, start, end in layout.ranges(0, layout.size):
             if (stored := self._store.memory.get(split)) is None:
