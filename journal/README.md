@@ -115,6 +115,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Checkpoints on shared storage, and keeping a freed slot](packs.md)
 - [Where the time went in real workloads](data-speed.md)
 - [Where a night's processor time goes](night-account.md)
+- [A worker's own bundles, and what a new link costs](own-bundles.md)
 - [Real storage, and graphs that should stream](real-storage.md)
 - [Waiting out storage's passing errors](passing-errors-of-storage.md)
 
