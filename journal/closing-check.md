@@ -91,6 +91,26 @@ The first was sampled the moment it ended, with six fetches in flight and 63 seg
 - A worker's link to itself can now have four transfers, but `Link.transfer` names only one. `on_peers_silent` would mishandle that, and is safe because the scheduler never names a worker to itself as silent.
 - A jam needs 32 machines, so its rules were read and not run. While one lasts, no worker is newly found unsteady, and failed tries of links are ignored, with no bound in time.
 
+## Before the final check
+
+A third independent tester, also a model, tried the changes after c0f9acb7 on real processes, and compared what went wrong with that commit.
+
+| | What happened | State |
+|---|---|---|
+| F9 | **Half files, with no error.** A user's reader was rerun for free after it missed a mount. The rerun skipped an output that the first run had begun, or appended twice. Two guards that judged the task's code each missed some cases | The free rerun was taken out. The worker is set aside, and without retries the graph fails |
+| F10 | With concealed fences, graphs that wrote unlike CSV names in one folder waited for each other: 7 s, against 0.25 s | Mended, and checked |
+| F11 | Workers that ran as root left a hidden folder after each write, which the analyst could not remove | Mended, and checked with four arrangements of accounts |
+| F12 | A copy of a store kept its fence's attributes, and held up another cluster's write for 31 s | Mended on one machine. The attributes are still copied |
+| F13 | CI's chaos run failed once in two on fcd779cf, with every answer right. A worker idled for 2.2 s, where 2 s is allowed. The scheduler's orders waited behind its syncs, while another program wrote gigabytes to that disk | Open: a slow state disk idles the whole cluster. CI now gives that stage the disk to itself |
+| F14 | With one transfer allowed at a time, the simulator's seed 134 idles a slot while a task waits elsewhere. No fetch is pending. The scheduler takes that slot for busy, probably for a finished run in a unit whose other run is long | Open. The seed passes with the real limits |
+
+These held:
+
+- 34 writers of Zarr, CSV and Parquet were frozen as their fence appeared, cancelled, and woken after a newer write. None changed anything, or left a folder or attribute.
+- A worker that spilled at 4 MB/s was set aside. Rechunks were right, also through a death, unseeded data was unchanged, and it served once it alone was left.
+- Rechunks and small graphs were right on 38 workers, through deaths and pauses. So were 24 exchanges with chunks of up to 40 MB, beside 23 cancelled ones, and no segment was left.
+- A task that raises with its output unclosed, and skips what exists, leaves the same half file after `retries=1` as after a plain loop's retry. Inside `with`, the file is written afresh.
+
 ## What e273d4d stored
 
 That release wrote fresh folders, with no identity file, and cdcd0113 opened them with no workers, and again after a kill.
