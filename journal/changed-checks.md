@@ -1435,8 +1435,8 @@ An independent tester judged that change, and three files that had not been list
 | Change since e273d4d | Verdict |
 |---|---|
 | The witness passes over a closed graph's retry | The old check was wrong, since closing a suspended graph cancels it. As strict: the graph stays suspended for the witness, which allows it no more work. With the retry's sync taken out of the core, seed -92 still fails |
-| `test_missing_mounts.py` | It is new. Its two later changes added an assertion and a case |
-| `test_old_seeds.py` | Stricter: it gained seeds 5195 and -11448, and lost none |
+| `test_missing_mounts.py` | It is new. Its later changes added an assertion, a case and tests, and took away the retry that one case was allowed. Stricter |
+| `test_old_seeds.py` | Stricter: it gained seeds 5195, -11448 and 40196, and lost none |
 | `test_sharing_slots.py` | Stricter: H41's expected failure must pass, with the same workload and limits. It gained two cases and two tests |
 
 ## Tests that could vary
