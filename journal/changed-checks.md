@@ -1446,7 +1446,7 @@ An independent tester judged that change, and three files that had not been list
 | `test_pieces.py` tried 100 random forgeries of an index | It tries all 16,384. Hypothesis no longer runs it, and so no longer times each | They were unseeded |
 | Its 100 random bundles | They are seeded, and have a core of their own. The limit of 200 ms for each stays | The same, and that limit is by the clock |
 | `test_admitted_gaps.py` gave policies as an argument | It gives them in a file. No assertion changes | Their length depends on what else is in `/tmp` |
-| CI's chaos stage ran beside other jobs | It runs last and alone, with the same command and limits | Their writes can hold up its syncs |
+| CI's chaos stage ran beside other jobs | It runs last, beside only jobs that hardly write, with the same command and limits | Their writes can hold up its syncs |
 
 A tester who had not written the first three read them, and found them as strict.
 

@@ -133,4 +133,5 @@ A probe beside similar work then saw 200 bytes take over 1 s to sync 15 times in
 |---|---|
 | Keep its folder in memory, or excuse slow syncs | Either makes the test easier |
 | Start it shortly before the rest end | Its six cores would be set aside, idle, until then |
-| Run it last and alone (chosen) | No check changes. It should add about 160 s to CI: its own 205, less 42 that the others gain |
+| Run it last and alone | It would add about 160 s to CI: its own 205, less 42 that the others gain |
+| Run it last, beside jobs that write next to nothing (chosen) | No check changes, and the soaks and other pure tests use the remaining cores |

@@ -20,7 +20,7 @@ import psutil
 
 from tests.runner import costs
 from tests.runner.machine import Machine
-from tests.runner.plan import Job, command_jobs, pytest_jobs, record_lines
+from tests.runner.plan import Job, command_jobs, pytest_jobs, record_lines, rounds
 from tests.runner.run import PYTEST, Run
 from tests.runner.stages import STAGES, Tests
 from tests.runner.summary import print_summary, tally
@@ -60,10 +60,11 @@ def plan(stages: list[str], options: list[str], only_failures: bool) -> list[Job
     return [*command_jobs(stages, record), *pytest_jobs(listed, record)]
 
 
-def work_through(waiting: list[Job], folder: Path, options: list[str], weigh: bool) -> list[Run]:
+def work_through(
+    waiting: list[Job], runs: list[Run], folder: Path, options: list[str], weigh: bool
+) -> None:
     megabytes = MEMORY_SHARE * psutil.virtual_memory().available / 1e6
     machine = Machine(sorted(os.sched_getaffinity(0)), megabytes, waiting)
-    runs: list[Run] = []
     running: list[Run] = []
     weighed = shown = time.monotonic()
     with ThreadPoolExecutor(1) as tidier:
@@ -84,7 +85,6 @@ def work_through(waiting: list[Job], folder: Path, options: list[str], weigh: bo
             if time.monotonic() > shown + PROGRESS_SECONDS:
                 print(f"{len(running)} jobs run and {len(waiting)} wait; {tally(runs)}", flush=True)
                 shown = time.monotonic()
-    return runs
 
 
 def watch_cores() -> list[float]:
@@ -135,7 +135,9 @@ def main() -> int:
         sys.exit("There is nothing to run.")
     folder = Path(tempfile.mkdtemp(prefix="tests-"))  # a short name, since sockets go under it
     print(f"{len(jobs)} jobs on {len(os.sched_getaffinity(0))} cores, in {folder}", flush=True)
-    runs = work_through(jobs, folder, options, arguments.record)
+    runs: list[Run] = []
+    for waiting in rounds(jobs):
+        work_through(waiting, runs, folder, options, arguments.record)
 
     failures = [name for run in runs for name in run.failures]
     FAILURES.parent.mkdir(exist_ok=True)

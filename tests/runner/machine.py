@@ -42,9 +42,6 @@ class Machine:
         self, waiting: Sequence[Job], running: Sequence[Placed], busy: Sequence[float]
     ) -> Placed | None:
         """``busy`` is the part of each core that was lately in use."""
-        if waiting and not running and all(job.own_disk for job in waiting):
-            return Placed(waiting[0], self._cores[: waiting[0].own_cores or WIDTH], 0)
-        waiting = [job for job in waiting if not job.own_disk]
         taken = {core for each in running if each.job.own_cores for core in each.cores}
         free = [core for core in self._aside if core not in taken]
         while free and len(self._aside) > self._wanted_aside(waiting):
@@ -67,7 +64,7 @@ class Machine:
         return None
 
     def _wanted_aside(self, waiting: Sequence[Job]) -> int:
-        counts = [job.own_cores for job in waiting if not job.own_disk]
+        counts = [job.own_cores for job in waiting]
         return max([*counts, min(sum(counts), len(self._cores) // 3)])
 
 

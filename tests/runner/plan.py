@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tests.runner.costs import Cost, unrecorded
-from tests.runner.stages import STAGES, Command
+from tests.runner.stages import QUIET, STAGES, Command
 
 LONG_SECONDS = 15
 BATCH_SECONDS = 40
@@ -20,7 +20,6 @@ class Job(NamedTuple):
     own_cores: int = 0
     needs_packages: bool = True
     fills_slack: bool = False
-    own_disk: bool = False
     tests: tuple[str, ...] = ()
 
 
@@ -28,8 +27,7 @@ def command_jobs(stages: list[str], record: dict[str, Cost]) -> Iterator[Job]:
     for name in stages:
         if isinstance(stage := STAGES[name], Command):
             cost = record.get(name, unrecorded(UNRECORDED_COMMAND_SECONDS))
-            needs = stage.own_cores, stage.needs_packages, stage.fills_slack, stage.own_disk
-            yield Job(name, name, cost, *needs)
+            yield Job(name, name, cost, stage.own_cores, stage.needs_packages, stage.fills_slack)
 
 
 def pytest_jobs(listed: Iterable[tuple[str, str, int]], record: dict[str, Cost]) -> Iterator[Job]:
@@ -46,6 +44,13 @@ def pytest_jobs(listed: Iterable[tuple[str, str, int]], record: dict[str, Cost])
         for batch in (tuple(tests[first::count]) for first in range(count)):
             part = cost.part(len(batch) / cost.tests, len(batch))
             yield Job(stage, name, part, own_cores, tests=batch)
+
+
+def rounds(jobs: list[Job]) -> list[list[Job]]:
+    """Each begins once the one before has ended."""
+    wanting = [job.name for job in jobs if not job.tests and STAGES[job.stage].own_disk]
+    last = [job for job in jobs if wanting and job.name.startswith((*wanting, *QUIET))]
+    return [[job for job in jobs if job not in last], last]
 
 
 def record_lines(job: Job, spent: Cost, seconds: dict[str, float]) -> Iterator[tuple[str, Cost]]:

@@ -20,8 +20,11 @@ class Command:
     own_cores: int = 0
     needs_packages: bool = False
     fills_slack: bool = False  # it reads no clock, so it runs only when nothing else wants to
-    own_disk: bool = False  # it runs last, and alone
+    own_disk: bool = False  # it runs last, beside only the ``QUIET`` jobs
 
+
+QUIET = "soak", "lint", "tests/sim/", "tests/scenarios/", "tests/graph/", "tests/rewrites/"
+"""How the names begin of jobs that write next to nothing."""
 
 PACKAGES = "packages"
 STAGES: dict[str, Tests | Command] = {
@@ -34,7 +37,7 @@ STAGES: dict[str, Tests | Command] = {
     "dask": Command("make test-dask ARGS=--quick"),
     "dask-versions": Command("bash .ci/dask-versions"),
     "smoke": Command("make smoke"),
-    "soak": Command("make soak TRANSITIONS=30000000 CORES=12", fills_slack=True),
+    "soak": Command("make soak TRANSITIONS=30000000 CORES=18", fills_slack=True),
     "core-mutants": Command("make core-mutants CORES=8"),
     "driver-mutants": Command("make driver-mutants CORES=4", needs_packages=True),
     "docs": Command("make docs"),

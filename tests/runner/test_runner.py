@@ -11,7 +11,7 @@ import pytest
 
 from tests.runner.costs import Cost
 from tests.runner.machine import Machine
-from tests.runner.plan import Job, pytest_jobs
+from tests.runner.plan import Job, command_jobs, pytest_jobs, rounds
 from tests.support.waiting import is_running
 
 SAMPLE = """
@@ -85,19 +85,24 @@ def test_each_test_is_in_one_job_whatever_the_record_says():
     assert sorted(planned) == sorted(listed)
 
 
+def test_only_quiet_jobs_run_beside_chaos_and_they_wait_for_nothing_else():
+    chaos, soak, smoke = command_jobs(["chaos", "soak", "smoke"], {})
+    sim, real = pytest_jobs([(f"tests/{x}/a.py::test", "quick", 0) for x in ("sim", "chaos")], {})
+    assert rounds([chaos, soak, smoke, sim, real]) == [[smoke, real], [chaos, soak, sim]]
+    assert rounds([soak, smoke, sim, real]) == [[soak, smoke, sim, real], []]
+
+
 @pytest.mark.parametrize("cores", [1, 2, 5, 32])
 def test_every_job_runs_and_none_intrudes_on_cores_or_memory(cores):
     rng = random.Random(cores)
     costs = [Cost(rng.uniform(1, 99), rng.uniform(1, 99), rng.choice([1, 60])) for _ in range(99)]
     waiting = [Job("quick", "", cost, rng.choice([0] * 9 + [2, 4, 12])) for cost in costs]
-    waiting += [job._replace(own_disk=True) for job in waiting[:9]]
     machine, running = Machine(list(range(cores)), 100, waiting), []
     while waiting:
         while chosen := machine.choose(waiting, running, [rng.choice([0, 1])] * cores):
             waiting.remove(chosen.job)
             running.append(chosen)
         assert running and sum(each.job.cost.megabytes for each in running) <= 100
-        assert len(running) == 1 or not any(each.job.own_disk for each in running)
         used = [core for each in running for core in each.cores]
         for each in running:
             if each.job.own_cores:
