@@ -70,6 +70,7 @@ def tick(s: Cluster, g: Graph) -> None:
 
 def look(s: Cluster, g: Graph) -> None:
     pause = tuning.LOOK_SECONDS * len(s.runnable) * g.profile.bulky
+    pause *= max(1, g.cuts.frontier / tuning.LOOK_VALUES)
     g.cuts.look_at = s.now + max(s.settings.checkpoint_seconds, pause)
     if g.failure is not None:
         return
