@@ -44,10 +44,11 @@ class Machine:
         """``busy`` is the part of each core that was lately in use."""
         taken = {core for each in running if each.job.own_cores for core in each.cores}
         free = [core for core in self._aside if core not in taken]
-        while free and len(self._aside) > self._wanted_aside(waiting):
+        unfinished = [*waiting, *(each.job for each in running)]
+        while free and len(self._aside) > self._wanted_aside(unfinished):
             self._aside.remove(free.pop())
 
-        installing = any(job.stage == PACKAGES for job in [*waiting, *(p.job for p in running)])
+        installing = any(job.stage == PACKAGES for job in unfinished)
         ready = [job for job in waiting if not (installing and job.needs_packages)]
         ready.sort(key=lambda job: (job.stage != PACKAGES, -job.own_cores, -job.cost.seconds))
         room = self._megabytes - sum(each.job.cost.megabytes for each in running)
@@ -65,7 +66,9 @@ class Machine:
 
     def _wanted_aside(self, waiting: Sequence[Job]) -> int:
         counts = [job.own_cores for job in waiting]
-        return max([*counts, min(sum(counts), len(self._cores) // 3)])
+        if sum(counts) <= len(self._cores) // 2:
+            return sum(counts)
+        return max(*counts, len(self._cores) // 3)
 
 
 def _has_slack(shared: list[int], running: Sequence[Placed], busy: Sequence[float]) -> bool:

@@ -92,6 +92,13 @@ def test_only_quiet_jobs_run_beside_chaos_and_they_wait_for_nothing_else():
     assert rounds([soak, smoke, sim, real]) == [[soak, smoke, sim, real], []]
 
 
+def test_jobs_that_want_half_of_the_cores_between_them_start_together():
+    jobs = [Job("slow", "", Cost(1, 1, 1), count) for count in (8, 6)]
+    machine, idle = Machine(list(range(32)), 100, jobs), [0] * 32
+    first = machine.choose(jobs, [], idle)
+    assert machine.choose(jobs[1:], [first], idle).cores == list(range(8, 14))
+
+
 @pytest.mark.parametrize("cores", [1, 2, 5, 32])
 def test_every_job_runs_and_none_intrudes_on_cores_or_memory(cores):
     rng = random.Random(cores)
