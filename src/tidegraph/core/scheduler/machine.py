@@ -130,6 +130,7 @@ class SchedulerCore(Cluster):
             lifecycle.on_user_changed(self, stimulus)
         elif isinstance(stimulus, io.Restarted):
             restart.on_restarted(self, stimulus)
+            policy.forget_pauses(self)
         elif isinstance(stimulus, io.CancelRequested) and stimulus.forget:
             lifecycle.on_revoked(self, stimulus.graph)
         elif (subject := self._subject(stimulus)) is None:

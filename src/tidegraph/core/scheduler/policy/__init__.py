@@ -14,6 +14,7 @@ There is one mechanism for each question:
 """
 
 from tidegraph.core.scheduler.policy.interrupting import remake_outputs
+from tidegraph.core.scheduler.policy.lateness import forget_pauses
 from tidegraph.core.scheduler.policy.replication import tend_drains
 from tidegraph.core.scheduler.policy.speeds import observe as observe_flow
 from tidegraph.core.scheduler.policy.summaries import keep_inputs
@@ -21,6 +22,7 @@ from tidegraph.core.scheduler.policy.turn import choose, observe, observe_worker
 
 __all__ = [
     "choose",
+    "forget_pauses",
     "keep_inputs",
     "observe",
     "observe_flow",

@@ -49,6 +49,11 @@ def note_pauses(s: Cluster) -> None:
     pool.unsteady.intersection_update(pool.paused)
 
 
+def forget_pauses(s: Cluster) -> None:
+    """At a restart. No ticks are counted until work goes on, so a verdict would last too long."""
+    s.pool.paused, s.pool.unsteady = {}, set()
+
+
 def _backlog(s: Cluster, prompt: list[Worker]) -> float:
     """Seconds that these workers need for the tasks that could run now."""
     graphs = s.runnable.values()
