@@ -43,3 +43,27 @@ With real clients and scripted workers on one machine, uploading the night's 236
 ## The question for 100 machines
 
 Real links share by connection, where the simulator's are queues, and they use the processors. An earlier gain of 30% in the simulator did not appear on them. Does this one, with the old code and the new taking turns on the same machines? And what do the fewer copies cost when a fifth are destroyed?
+
+**The calm gain did not appear.** In order, e8202cce took 48 s, the code before it (c0f9acb7) 54, and e8202cce 56 and 58. The old code had only that one run, to spare the machines.
+The new code moved 555 to 561 GB against 598. Its median wait was no better, at 19 to 21 s against 18, and the slowest small graph took 1.4 to 1.8 s against 2.1.
+These machines were quicker than the last hundred, which is all that separates these times from 64 to 76 s. The changes stay, for the fewer bytes and the simulator's slower links.
+
+With a fifth destroyed at 15 s, one link at 3 MB/s and the scheduler killed at 35 s, it took **69 s**, which is 1.24 times the median, and reran 4.0% as before. Thirty of the machines then did 750 GB in 36 and 29 s.
+Every answer was right. The runs are in `benchmarks/results/crowded-links.jsonl`.
+
+| Seconds | What held up the two slower runs |
+|---|---|
+| 0 to 24 | The slots and the scheduler together, at 20,000 to 65,000 tasks a second. Tasks' own times filled about 500 of the 800 slots |
+| 24 to 37 | Links. The largest rechunks had had only their users' shares of the slots, so their merges began at 24 to 30 s. The largest job's means took 13 s, where the simulator's took 12 |
+| 37 to 46 | That job's second pass, beside the merges |
+| 46 to the end | Under 100 slots were busy. The last merges and partial sums trickled in, probably from the few fullest links; we did not fetch the workers' logs |
+
+So the links and the processors still mostly take turns. [Splitting first](even-splits.md) would overlap them, but doubled the median wait on 30 machines.
+
+## Sixty large graphs on 10,000 scripted slots
+
+`scripted-night --tasks 1400k --gap 30` has about 1.2 million tasks a graph, and a death every 30 s. It had four cores of a busy machine, and was stopped after 47 minutes and 62 million tasks, when the first graphs had ended.
+That is 22,000 a second, or 4.5 times the ideal. The scheduler held a steady 7.1 GB, about 95 bytes a task, so 2 million a graph would need 11 GB. Both targets are missed, and that size was not run.
+
+The rate fell from 34,000 to 14,000 a second. By the end, 58% of the core's time went on looking for cuts in frontiers of hundreds of thousands of values. Such looks are now rarer in proportion, which was not timed again.
+The state's snapshot of 6 GB was also written about every 25 s, on another core.
