@@ -1479,3 +1479,7 @@ An independent tester, who wrote none of these changes, judged them. The last tw
 | Seed 40196 | As strict. A dismissal already counted as a possible loss, and now does so from its own step |
 | The simulator's witness lets a worker be isolated once it has reported that its spill disk lags | The old rule forbade the new behaviour. This one asks for the worker's own evidence, as for a slow fetch. It takes any lag, where the scheduler wants 2 s, so it would miss a hastier scheduler. `test_disks_that_are_all_slow_set_nobody_aside` guards only the comparison with other disks |
 | `damaged-spill-still-trusted` gains a seed, and another planted bug's seeds change order | As strict: both must still be caught |
+
+## A malformed graph's critical path, in the simulator
+
+At seed 16461 the check of promise 4 itself raised, on a graph that was malformed on purpose. Such a graph never runs, so it now adds nothing to the time that is allowed.

@@ -6,20 +6,8 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.sim.run import run_seed
 
 SEEDS = [-8544, -5532, -7460, 8396, 12417, 13254, -17380]
-SEEDS += [
-    9192,
-    11024,
-    771000193,
-    -18872,
-    -881899587,
-    7792,
-    20867,
-    -29972,
-    5195,
-    -11448,
-    40196,
-    -42484,
-]
+SEEDS += [9192, 11024, 771000193, -18872, -881899587, 7792, 20867, -29972, 5195]
+SEEDS += [-11448, 40196, -42484, 16461]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

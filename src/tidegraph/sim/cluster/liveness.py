@@ -146,6 +146,8 @@ def _slots_kept_from_writes(world: World) -> int:
 def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
     """Through the runs of the quiet phase, and any that was under way when it began."""
     plan, conditions = job.plan, world.conditions
+    if plan.malformed:
+        return 0.0
     hops = _HOPS_PER_TASK * (conditions.latency + conditions.turn) * (1 + conditions.jitter)
     ends: list[float] = []
     for task, inputs in enumerate(plan.inputs):
