@@ -1435,7 +1435,7 @@ An independent tester judged that change, and three files that had not been list
 | Change since e273d4d | Verdict |
 |---|---|
 | The witness passes over a closed graph's retry | The old check was wrong, since closing a suspended graph cancels it. As strict: the graph stays suspended for the witness, which allows it no more work. With the retry's sync taken out of the core, seed -92 still fails |
-| `test_missing_mounts.py` | It is new. Its later changes added an assertion, a case and tests, and took away the retry that one case was allowed. Stricter |
+| `test_missing_mounts.py` | It is new. Its later changes added an assertion, a case and tests. Stricter |
 | `test_old_seeds.py` | Stricter: it gained seeds 5195, -11448 and 40196, and lost none |
 | `test_sharing_slots.py` | Stricter: H41's expected failure must pass, with the same workload and limits. It gained two cases and two tests |
 
@@ -1463,7 +1463,7 @@ A tester who had not written the first three read them, and found them as strict
 At seed 40196, a worker's death lost a value whose source had failed, and so suspended its graph in the same step. The check judged suspensions before that step's deaths, and saw no loss.
 It now counts them first, as it always has for a final failure. The death itself is judged as before.
 
-## Verdicts on the last three sections
+## Verdicts before the final check
 
 An independent tester, who wrote none of these changes, judged them. The last two rows had not been listed.
 
@@ -1472,10 +1472,11 @@ An independent tester, who wrote none of these changes, judged them. The last tw
 | All 16,384 forgeries | Stricter, with the same assertion. Only a forgery's limit of time has gone, which was Hypothesis's default |
 | Seeded bundles | As strict in one run. Repeated runs no longer meet new cases |
 | Policies in a file | As strict: the same policies and assertions |
-| Chaos runs last and alone | The command, seed and limits are the same, but it no longer meets a busy disk, under which [it failed once](closing-check.md#before-the-final-check) |
+| Chaos runs last | The command, seed and limits are the same, but it no longer meets a busy disk, under which [it failed once](closing-check.md#before-the-final-check) |
 | T88's test | Stricter: an error no longer passes, and one expected failure must pass |
 | The staged write's folder | As strict. The old case remains for a disk without attributes |
 | T90's test | Stricter. It fails if the retry looks after making the old fences again, which was tried |
+| A malformed graph's critical path counts as nothing | As strict: it can only shorten the time allowed |
 | Seed 40196 | As strict. A dismissal already counted as a possible loss, and now does so from its own step |
 | The simulator's witness lets a worker be isolated once it has reported that its spill disk lags | The old rule forbade the new behaviour. This one asks for the worker's own evidence, as for a slow fetch. It takes any lag, where the scheduler wants 2 s, so it would miss a hastier scheduler. `test_disks_that_are_all_slow_set_nobody_aside` guards only the comparison with other disks |
 | `damaged-spill-still-trusted` gains a seed, and another planted bug's seeds change order | As strict: both must still be caught |

@@ -1,6 +1,6 @@
 # The closing check
 
-An independent tester, a model that wrote none of the product, listed the promises and checked them against records of real clusters.
+An independent tester, a model that wrote none of the product, listed the promises and checked them against records of real clusters. The latest result is [the final check](#the-final-check).
 
 ## How
 
@@ -101,7 +101,7 @@ A third independent tester, also a model, tried the changes after c0f9acb7 on re
 | F10 | With concealed fences, graphs that wrote unlike CSV names in one folder waited for each other: 7 s, against 0.25 s | Mended, and checked |
 | F11 | Workers that ran as root left a hidden folder after each write, which the analyst could not remove | Mended, and checked with four arrangements of accounts |
 | F12 | A copy of a store kept its fence's attributes, and held up another cluster's write for 31 s | Mended on one machine. The attributes are still copied |
-| F13 | CI's chaos run failed once in two on fcd779cf, with every answer right. A worker idled for 2.2 s, where 2 s is allowed. The scheduler's orders waited behind its syncs, while another program wrote gigabytes to that disk | Open: a slow state disk idles the whole cluster. CI now gives that stage the disk to itself |
+| F13 | CI's chaos run failed once in two on fcd779cf, with every answer right. A worker idled for 2.2 s, where 2 s is allowed. By the logs, the scheduler's orders waited behind its syncs, while another program wrote gigabytes to that disk | Open: a slow state disk idles the whole cluster. CI now runs that stage after the jobs that write much |
 | F14 | With one transfer allowed at a time, the simulator's seed 134 idles a slot while a task waits elsewhere. No fetch is pending. The scheduler takes that slot for busy, probably for a finished run in a unit whose other run is long | Open. The seed passes with the real limits |
 
 These held:
@@ -110,6 +110,49 @@ These held:
 - A worker that spilled at 4 MB/s was set aside. Rechunks were right, also through a death, unseeded data was unchanged, and it served once it alone was left.
 - Rechunks and small graphs were right on 38 workers, through deaths and pauses. So were 24 exchanges with chunks of up to 40 MB, beside 23 cancelled ones, and no segment was left.
 - A task that raises with its output unclosed, and skips what exists, leaves the same half file after `retries=1` as after a plain loop's retry. Inside `with`, the file is written afresh.
+
+## The final check
+
+That tester ran the shorter check once, with a new seed, on 507c7265 before its imports were sorted. It had thirteen clusters on twelve cores, 1,252 operations and 237 faults.
+The checker passed it, with no wrong answer and no lost file, and caught all 17 kinds of planted damage. The last five rows are new, and the last three come from separate scenes.
+
+| Promise | Judged | Verdict |
+|---|---|---|
+| 1. The serial answer | 597 | Kept |
+| 2. No failure without a documented cause | 1,239 | Kept here. See F15 |
+| 3. Stale messages change nothing | 458 | Kept, and 190 logs replayed |
+| 4. Nothing stays stuck | 1,252 | Kept, but the overfilled cluster took 83 s: see below |
+| 5. A refusal is prompt, and nothing of it runs | 9 | Kept |
+| Detached jobs; datasets; absent clients | 30; 115; 20 | Kept |
+| `at_most_once`; fencing tokens; expired leases | 464; 751; 3 | Kept |
+| Dask's writers; appends to Zarr; files last | 96; 58; 278 | Kept. F3 has been mended, and did not come |
+| A half-written file is never taken for a result | 136, and 46 loops | Kept |
+| Retries and `keep_going`; a retry redoes only what is missing | 209; 15 | Kept |
+| Own environments; several cores; warm starts; debugging | 16; 4; 7; 10 | Kept, but for F4 |
+| Cancellation, timeouts and resources | 21 | Kept |
+| Drains and short cuts repeat no work | 1,102 | Kept |
+| Jobs wait for room | 12 | Kept |
+| What e273d4d stored opens whole, or is refused untouched | 5 | Kept |
+| Beside a worker that lacks a mount, a user's reader is right with one retry, and right or loud with none. A path that nobody has is tried once | 294 | Kept. The 19 tasks that were written for F9 all fail loudly |
+| A program sees no fence before or between its graph's writes | 30 | Kept. With twenty graphs in one folder, 16 hidden folders were in sight, which is T88 |
+| A frozen writer changes nothing after a newer write | 168 | Kept. With revocation taken out, 76 of 93 were wrong, though no single CSV file was |
+| A worker with a slow spill disk is set aside | 1 | Kept |
+| Exchanges are right, and leave no segment | 70, beside 25 cancelled | Kept, through two restarts and two kills |
+
+**The overfilled cluster.** Its twelve jobs ended one after another, the last 83 s after the last kill. In samples 8 s apart, one worker was full and idle for three, and then all had work until the last jobs. So this is not F7's standstill, but 60 s is not shown either.
+The checker counts from the end of the faults' phase, which here came 22 s after that kill. So it saw 61 s, and allows 75 s. The earlier figures on this page were counted likewise. The other twelve clusters took 21 s at most.
+
+**F8** stays mended: its four rechunks beside other work took 10 to 14 s.
+
+**Loud failures that the checker excuses**, besides 17 refusals: six reads found an unseeded dataset lost, four users' readers without retries met the blind worker, and F4 came twice.
+A changed value, an `at_most_once` task and an unfinished Zarr array each failed once.
+
+| | Still open |
+|---|---|
+| F15 | `(da.from_zarr(PATH) + 1).to_zarr(...)` fails loudly on a worker that lacks the mount, which is not set aside. Given an open array, it goes elsewhere. Its error has the store's `repr` in the path, which is probably why no other worker finds it |
+| F16 | An error for a missing folder waits 15 s if a worker that is asked to look for it is frozen, or is killed meanwhile |
+
+Not tried, besides what the first check left out: mounts that disagree about extended attributes, and attacks between users, which are left to `make chaos`.
 
 ## What e273d4d stored
 
