@@ -132,6 +132,8 @@ AHEAD_MEMORY_SHARE: Final = 1 / 8
 """Or past this much of the workers' memory. Twice as much may then be held, and a lead of half."""
 FAMILY: Final = 8
 """The most roots that usually share a reader. It is the shortest stretch, and each slot's lead."""
+PARTING_MICROS: Final = 300_000
+"""The most of a root's own time that counts against parting it from those. Long ones idle slots."""
 BALANCE_SECONDS: Final = 0.01
 """Between looks for queues to even out. A task that will start within two is left alone."""
 STAND_ASIDE_SECONDS: Final = 2.0

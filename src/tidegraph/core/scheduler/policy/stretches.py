@@ -115,7 +115,8 @@ def _split_longest(s: Cluster, w: Worker, g: Graph, longest: int) -> None:
         if not windows.has_idle_slot(s, w):
             wait -= (windows.window(s, w) + w.load.micros) / w.slots
         if cut and g.roots[cut] - g.roots[cut - 1] == 1:  # this parts a family
-            each = moving.micros_to_move(s, g.profile.root_bytes) + estimate(g, g.roots[cut])
+            each = moving.micros_to_move(s, g.profile.root_bytes)
+            each += min(estimate(g, g.roots[cut]), tuning.PARTING_MICROS)
             wait -= g.profile.bulky * min(stretch.stop - cut, tuning.FAMILY // 2) * each
         if wait < 0:
             s.pool.held_back = True
