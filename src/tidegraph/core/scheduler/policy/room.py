@@ -119,7 +119,7 @@ def _forecast(g: Graph) -> int:
     state, flags, starts = view(g.state).take(tasks), view(g.flags), view(g.reader_start)
     sizes = np.array(g.profile.sizes).take(view(g.group).take(tasks)) * (state < DONE)
     sizes += view(g.size).take(tasks) * (state == DONE)
-    kept = flags.take(tasks) & OUTPUT != 0
+    kept = (flags.take(tasks) & OUTPUT != 0) | (starts.take(tasks) == starts.take(tasks + 1))
     last = view(g.readers).take(starts.take(tasks[~kept] + 1) - 1)
     merged = flags.take(last) & BARRIER != 0
     last[merged] = view(g.readers).take(starts.take(last[merged] + 1) - 1)
