@@ -109,12 +109,15 @@ def test_own_code_runs_once_and_its_worker_is_named_if_another_has_the_file(rig,
 
 
 @pytest.mark.slow
-def test_a_read_that_is_fused_with_a_write_goes_elsewhere(rig):
+@pytest.mark.parametrize("by_path", [False, True])
+def test_a_read_that_is_fused_with_a_write_goes_elsewhere(rig, by_path):
     (data := rig.folder / "data").mkdir()
     source = zarr.create_array(data / "a", data=np.ones(40), chunks=(2,))
     start_without(rig, data)
     rig.add_worker()
-    write = (da.from_zarr(source) + 1).to_zarr(rig.folder / "out", compute=False)
+    write = (da.from_zarr(str(data / "a") if by_path else source) + 1).to_zarr(
+        rig.folder / "out", compute=False
+    )
     rig.client.submit(write).result(PATIENCE)
     assert (zarr.open_array(rig.folder / "out")[:] == 2).all()
 

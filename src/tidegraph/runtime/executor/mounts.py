@@ -20,7 +20,9 @@ from tidegraph.runtime.executor.absent_arrays import is_absent
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
 _MOST_CAUSES: Final = 8
-_PATH: Final = re.compile(r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/\S*[^\s.,:;]""")
+_PATH: Final = re.compile(
+    r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/(?:\S+(?=\)>)|\S*[^\s.,:;])"""
+)
 _READERS: Final = re.compile(
     r"dask\.array\.\w+\.get(ter|item).*|dask\.dataframe\.(.*\.)?io\..*\._?(read|load)\w*"
     r"|dask\.bytes\.core\.read_block_from_file|dask\.bag\.text\.file_to_blocks"
