@@ -1484,3 +1484,8 @@ An independent tester, who wrote none of these changes, judged them. The last tw
 ## A malformed graph's critical path, in the simulator
 
 At seed 16461 the check of promise 4 itself raised, on a graph that was malformed on purpose. Such a graph never runs, so it now adds nothing to the time that is allowed.
+
+## A preemption beside a skipped write, in the simulator
+
+At seed -21044 a harmless run was preempted. Its batch had also had a write, which the executor had handed back unstarted 7 s before. The check still counted that write as at stake.
+It now leaves out what that slot's executor has said that it skipped, and forbids the kill for any other write as before.

@@ -30,6 +30,7 @@ class Conduct:
         self._failed_peers: set[int] = set()
         self._silent_peers: set[int] = set()  # as the scheduler has said
         self._batches: dict[int, list[int]] = {}  # the latest of each slot
+        self._skipped: dict[int, set[int]] = {}  # of those, what its executor will not start
         self._swollen: set[int] = set()  # slots whose executor has been seen to use memory
         self._overran: set[int] = set()  # runs
         self._preempted: set[int] = set()
@@ -118,6 +119,7 @@ class Conduct:
             self._sizes.update(sampled)
         elif type(event) is io.Executed:
             self._executed.update([*event.assignments, event.raised])
+            self._skipped.get(event.slot, set()).update(event.skipped)
             if event.raised:
                 self._raised.add(event.raised)
         elif type(event) is io.Overran:
@@ -147,7 +149,7 @@ class Conduct:
             check(alone, "a run that needs a batch of its own has company:", instruction)
             check(self._ungranted.isdisjoint(names), "a run without its grant:", instruction)
             check(not self._draining, "a draining worker starts more:", instruction)
-            self._batches[instruction.slot] = names
+            self._batches[instruction.slot], self._skipped[instruction.slot] = names, set()
             if names[0] not in self._once:
                 self._judge_allotment(names[0], instruction.slot)
                 self._judge_extra_slot(instruction)
@@ -321,7 +323,8 @@ class Conduct:
             slot = self._killed.pop()
             batch = self._batches.get(slot, ())
             wanted = all(name in runs for name in batch) and self._overran.isdisjoint(batch)
-            wanted &= self._preempted.isdisjoint(batch) or not self._fragile.isdisjoint(batch)
+            at_stake = set(batch) - self._skipped.get(slot, set())
+            wanted &= self._preempted.isdisjoint(batch) or not self._fragile.isdisjoint(at_stake)
             wanted &= not self._may_make_way(slot)
             check(not wanted or slot in self._swollen, "an executor is killed for nothing:", slot)
         if self._confirming:
