@@ -1489,3 +1489,7 @@ At seed 16461 the check of promise 4 itself raised, on a graph that was malforme
 
 At seed -21044 a harmless run was preempted. Its batch had also had a write, which the executor had handed back unstarted 7 s before. The check still counted that write as at stake.
 It now leaves out what that slot's executor has said that it skipped, and forbids the kill for any other write as before.
+
+## Unreported runs, in the simulator's audit
+
+The audit recomputes which workers the scheduler should list as idle. It now leaves out the runs that the scheduler takes to be done within a unit. The check that no real slot idles is unchanged.

@@ -75,6 +75,7 @@ def _audit_workers(s: Cluster) -> None:
                 x for x in g.needs if g.holder[x] == name and AHEAD <= g.state[x] <= ASSIGNED
             )
             spare += sum([cores_in(g.submit.needs[g.needs[task]]) - 1 for task in own_needs])
+        spare -= min(w.unreported, total.runs - total.ahead)
         slots += accepting * w.slots
         check(total == w.load, "the load of a worker is wrong:", name, w.load, total)
         if (name in s.accepting, name in pool.idle, name in pool.loaded, name in s.silent) != (

@@ -47,6 +47,7 @@ def observe(s: Cluster, g: Graph, results: Results) -> None:
 
 
 def observe_worker(s: Cluster, w: Worker, pong: Pong) -> None:
+    windows.observe(s, w)
     if pong.links_tried or pong.unreached:
         links.observe(s, w, pong)
     if pong.fetched:

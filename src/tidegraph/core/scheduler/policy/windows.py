@@ -9,7 +9,9 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Load, User, Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.core.scheduler.policy import cores
+from tidegraph.protocol.worker_io import UNIT_SECONDS
 
 
 def size(s: Cluster) -> None:
@@ -70,12 +72,30 @@ def _plain_window(s: Cluster, w: Worker) -> int:
     return max(s.pool.window_micros, int(3e6 * w.round_trip)) * w.slots
 
 
+def observe(s: Cluster, w: Worker) -> None:
+    """At each pong. A unit that has come to a long task takes one slot, whatever led to that."""
+    count = 0
+    for run in w.running:
+        g = s.graphs.get(run.graph)
+        if run.seconds < UNIT_SECONDS or not (g and g.running and 0 <= run.task < len(g.state)):
+            continue
+        seen, pending = set[int](), [run.task] * (g.assignment[run.task] == run.assignment)
+        while pending:
+            if (task := pending.pop()) not in seen:
+                seen.add(task)
+                pending += g.inputs_of(task) if g.state[task] == AHEAD else ()
+        count += max(0, sum([g.state[task] == ASSIGNED for task in seen]) - 1)
+    if count != w.unreported:
+        w.unreported, s.touched[w.id] = count, w
+
+
 def load_of(s: Cluster, w: Worker, asking: User | None = None) -> Load:
     """As others meet it: a capped user's queue is for their own slots, and is in nobody's way."""
-    if not (w.capped or w.id in s.pool.widened):
+    if not (w.capped or w.unreported or w.id in s.pool.widened):
         return w.load
     users = [x for x in w.capped if x is not asking and x.runs.get(w.id, 0) > x.allotted[w.id]]
     load = replace(w.load)
+    load.add(0, min(w.unreported, load.runs - load.ahead), 0)
     load.add(sum([x.allotted[w.id] for x in users]) + cores.rest_on(s, w), 0, 0)
     for g in s.graphs.values():
         if g.user in users and (own := g.loads.get(w.id)):

@@ -97,7 +97,9 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
         exchanges.brief(s, w, g, message)
     if g.submit.timeout or g.attempts.timeouts:
         message.timeouts = list(map(g.timeout, block))
-    if g.copies.spreading:  # the caches that this orders decide who may be served next
+    # The caches that this orders decide who may be served next. And a source may begin again
+    # later in this step, with other libraries.
+    if g.copies.spreading or g.lending.imports:
         _complete(s, g, [(w, message)])
     else:
         s.blank_orders.setdefault(g.id, []).append((w, message))
@@ -247,6 +249,7 @@ def _fill_in_imports(s: Cluster, w: Worker, g: Graph, message: Assign) -> None:
         for x in edges:
             if x in lending.links or x == task:
                 source, output = lending.imports[x]
+                assert source.state[output] == DONE, "an import that does not exist"
                 source.lending.sealed.add(output)
                 holders = s.sources(source, output)
                 message.inputs[position] = source.assignment[output]
