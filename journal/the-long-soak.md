@@ -7,7 +7,7 @@ CI's soak of 30 million had long passed. We swept about 43,000 seeds, going on p
 | 38863 | **A wrong input.** A task that imported a persisted value was assigned. Later in that step its source began again, since its only worker with those libraries had died. Orders were completed at the end of the step, so this one named no holder, which means `None` | An order with imports is completed at once, and the core asserts that each exists |
 | 20565 | **The scheduler stopped,** forecasting the room of a graph with no edges and a task that was no output | A value with no readers counts as kept |
 | 20278 | A slot idled beside roots of 4.7 s. Parting a family was priced at four roots' own time | At most 0.3 s of each counts |
-| 29918 | A slot idled beside ready tasks. Two loads of a unit had ended unreported, and seemed to fill both slots while their reader ran long | Pongs name that reader, and the runs behind it then count as one |
+| 29918, 134 | A slot idled beside ready tasks. Two loads of a unit had ended unreported, and seemed to fill both slots while their reader ran long | A pong lists a long run's batch, which then counts as one. Counting only that run's inputs missed the second seed |
 | -42484 | A worker was called unsteady for longer than its time, since ticks are not counted just after a restart | A restart forgets pauses |
 | -11448, 40196, 16461, -21044 | The simulator's own checks | [Each is listed](changed-checks.md) |
 

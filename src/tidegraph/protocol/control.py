@@ -199,6 +199,7 @@ class Running(Record):
     task: int
     assignment: int
     seconds: float
+    batch: list[int] = []  # the unreported tasks on its slot, once it has run for long
 
 
 class Pong(Record):

@@ -552,10 +552,15 @@ def on_preempt(w: WorkerState, preempt: Preempt) -> None:
 def in_progress(w: WorkerState) -> list[Running]:
     """One for each batch. A run that lasts is soon known to be the one."""
     return [
-        Running(run.lane.graph, run.task, run.name, w.now - slot.since)
+        Running(run.lane.graph, run.task, run.name, w.now - slot.since, _held_up(w, slot))
         for slot in w.slots
         if (run := crowding.first_run(slot))
     ]
+
+
+def _held_up(w: WorkerState, slot: Slot) -> list[int]:
+    is_long = len(slot.batch) > 1 and w.now >= slot.since + UNIT_SECONDS
+    return [run.task for run in slot.batch.values() if run.state != ENDED] if is_long else []
 
 
 def gathering(w: WorkerState) -> list[int]:

@@ -9,9 +9,8 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Load, User, Worker
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.core.scheduler.model.tasks import ASSIGNED
 from tidegraph.core.scheduler.policy import cores
-from tidegraph.protocol.worker_io import UNIT_SECONDS
 
 
 def size(s: Cluster) -> None:
@@ -76,15 +75,9 @@ def observe(s: Cluster, w: Worker) -> None:
     """At each pong. A unit that has come to a long task takes one slot, whatever led to that."""
     count = 0
     for run in w.running:
-        g = s.graphs.get(run.graph)
-        if run.seconds < UNIT_SECONDS or not (g and g.running and 0 <= run.task < len(g.state)):
-            continue
-        seen, pending = set[int](), [run.task] * (g.assignment[run.task] == run.assignment)
-        while pending:
-            if (task := pending.pop()) not in seen:
-                seen.add(task)
-                pending += g.inputs_of(task) if g.state[task] == AHEAD else ()
-        count += max(0, sum([g.state[task] == ASSIGNED for task in seen]) - 1)
+        if run.batch and (g := s.graphs.get(run.graph)) and g.running:
+            states = [g.state[task] for task in run.batch if 0 <= task < len(g.state)]
+            count += max(0, states.count(ASSIGNED) - 1)
     if count != w.unreported:
         w.unreported, s.touched[w.id] = count, w
 
