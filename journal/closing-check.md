@@ -1,6 +1,6 @@
 # The closing check
 
-An independent tester, a model that wrote none of the product, listed the promises and checked them against records of real clusters. The latest result is [the final check](#the-final-check).
+An independent tester, a model that wrote none of the product, listed the promises and checked them against records of real clusters. The latest results are [the final check](#the-final-check) and [its repeat](#after-the-long-soaks-fixes).
 
 ## How
 
@@ -102,7 +102,7 @@ A third independent tester, also a model, tried the changes after c0f9acb7 on re
 | F11 | Workers that ran as root left a hidden folder after each write, which the analyst could not remove | Mended, and checked with four arrangements of accounts |
 | F12 | A copy of a store kept its fence's attributes, and held up another cluster's write for 31 s | Mended on one machine. The attributes are still copied |
 | F13 | CI's chaos run failed once in two on fcd779cf, with every answer right. A worker idled for 2.2 s, where 2 s is allowed. By the logs, the scheduler's orders waited behind its syncs, while another program wrote gigabytes to that disk | Open: a slow state disk idles the whole cluster. CI now runs that stage after the jobs that write much |
-| F14 | With one transfer allowed at a time, the simulator's seed 134 idles a slot while a task waits elsewhere. No fetch is pending. The scheduler takes that slot for busy, probably for a finished run in a unit whose other run is long | Open. The seed passes with the real limits |
+| F14 | With one transfer allowed at a time, the simulator's seed 134 idles a slot while a task waits elsewhere. No fetch is pending. The scheduler takes that slot for busy, probably for a finished run in a unit whose other run is long | Its cause is mended, and [checked](#after-the-long-soaks-fixes) |
 
 These held:
 
@@ -153,6 +153,27 @@ A changed value, an `at_most_once` task and an unfinished Zarr array each failed
 | F16 | An error for a missing folder waits 15 s if a worker that is asked to look for it is frozen, or is killed meanwhile |
 
 Not tried, besides what the first check left out: mounts that disagree about extended attributes, and attacks between users, which are left to `make chaos`.
+
+## After the long soak's fixes
+
+An independent tester, a model, repeated the shorter check on ab31c78b, after [those fixes](the-long-soak.md), once, with a new seed. A run on 92266e65 was stopped halfway, unjudged, when the last fix came.
+Thirteen clusters shared twelve cores with a soak, and had 1,196 operations and 254 faults. The checker passed it: no wrong answer in 611 comparisons, no lost file in 301, and no objection under any other promise that it records.
+It replayed 191 logs and caught all 17 kinds of planted damage. The 46 loops over half-written files and the five upgrades passed. The separate scenes above were not repeated.
+
+**Promise 4's 60 s is again not shown for the overfilled cluster.** Its last job ended, right, 83 s after the last kill, which the checker counts as 61 s. By that count the others took 22 s at most.
+
+**Loud failures that the checker excuses:** 22 `SchedulerUnavailable`, seven missing files in the cluster with a blind worker, six `at_most_once` tasks, two lost unseeded datasets, a changed value and an unfinished file.
+
+**The wrong input.** Reading found no other way for an input to change or go before its order is completed, and no program that trips the new assertion.
+Later in a step, only values that have no source are written off, and a drain only changes which copy is the main one. With the fix taken out, seed 38863 trips the assertion.
+In 168 simulated seeds on 92266e65, no input of 16,995 blank orders changed, and 2,723 orders of graphs with imports passed the assertion. The first 58 seeds were as clean on ab31c78b.
+
+**F14's cause is mended.** Seeds 134 and 29918 pass, and both idle a slot if unreported runs are counted as before.
+Seed 134 also passes with one transfer at a time, but that proves little: the other fixes had already moved it off that path.
+
+| | Still open |
+|---|---|
+| F17 | The simulator's seed -919531 fails, as it does on 507c7265. A power cut loses an assignment, its worker is slow to return, and the harmless task starts elsewhere while it still runs there. That is by design, so the fault seems to be the check's: it excuses only the runs that it saw taken from a silent worker |
 
 ## What e273d4d stored
 
