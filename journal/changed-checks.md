@@ -1503,3 +1503,5 @@ An independent tester, who wrote none of these changes, judged them. The last ro
 | A preemption beside a skipped write | As strict for any write that may have begun. It excuses only what the modelled executor says that it skipped, and forgets that at the slot's next batch. A worker that ignores writes when it preempts met no such case in 148 seeds, so `test_a_batch_is_not_preempted_while_it_may_have_gone_on_to_a_write` remains the real guard |
 | Unreported runs in the audit | **A little weaker.** The old rule forbade the fix, but the new one takes the scheduler's count on trust. A count that is too low is caught by the check of real slots, at seeds 134 and 29918. One that never falls again passed 41 seeds, in which it was too high at 16 pongs. That could overfill a worker's queue, but changes no answer |
 | `persisted-value-changes-silently` gains a seed, and another planted bug's seeds change order | As strict: both must still be caught |
+
+After that verdict, the audit also holds the count to the runs that the worker's latest pong lists. A count that never falls now fails seed 134.

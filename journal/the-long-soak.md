@@ -12,3 +12,5 @@ CI's soak of 30 million had long passed. We swept about 43,000 seeds, going on p
 | -11448, 40196, 16461, -21044 | The simulator's own checks | [Each is listed](changed-checks.md) |
 
 No real run had shown any of these.
+
+With those fixes, cec01945 passed 300 million transitions from seed 0, in 49,628 runs. Seed -919531, beyond those, [still fails](closing-check.md), by what a tester judged to be a gap in a check.
