@@ -86,6 +86,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Crews: sixty users' jobs, each on few machines](crews.md)
 - [The shared night: sixty users' jobs, with rechunks among them](shared-night.md)
 - [Exchanges are split evenly](even-splits.md)
+- [What a graph waits for goes first](crowded-links.md)
 - [Fair shares when an estimate was wrong](debts.md)
 - [A large graph of quick tasks in a crowd](crowds.md)
 - [Admitting graphs by the room that they need](room.md)
@@ -122,6 +123,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## Evidence
 
 - [The simulator, and what it found](simulator.md)
+- [What a soak of 300 million transitions found](the-long-soak.md)
 - [Can the simulator see?](seeded-bugs.md)
 - [Model checking](model-checking.md)
 - [Testing the drivers](drivers.md)
