@@ -13,4 +13,4 @@ CI's soak of 30 million had long passed. We swept about 43,000 seeds, going on p
 
 No real run had shown any of these.
 
-With those fixes, cec01945 passed 300 million transitions from seed 0, in 49,628 runs. Seed -919531, beyond those, [still fails](closing-check.md), by what a tester judged to be a gap in a check.
+With those fixes, cec01945 passed 300 million transitions from seed 0, in 49,628 runs. Since then the count of unreported runs has moved into policy's own state. Seed -919531, beyond those, [still fails](closing-check.md), by what a tester judged to be a gap in a check.

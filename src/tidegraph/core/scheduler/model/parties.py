@@ -61,7 +61,6 @@ class Worker:
     disk_lag: float = 0.0
     quick_disk: bool = False
     running: list[Running] = field(default_factory=list)
-    unreported: int = 0  # runs that seem to take slots, but are done; see ``windows.observe``
     gathering: list[int] = field(default_factory=list)  # graphs; see ``Pong``
 
     retraction: int = 0  # the ticket of an unanswered ``Retract``

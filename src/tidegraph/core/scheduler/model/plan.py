@@ -216,6 +216,7 @@ class Pool:
     paused: dict[int, int] = field(default_factory=dict)  # ticks for which that is remembered
     jammed_until: float = 0.0  # fetches have been trickling all over; see ``policy.speeds``
     unsteady: set[int] = field(default_factory=set)
+    unreported: dict[int, int] = field(default_factory=dict)  # by worker; see ``windows.observe``
     slow_disks: dict[int, float] = field(default_factory=dict)  # by worker: until when
     # Workers isolated as slow or unsteady, and the runs that they had finished at the last look.
     emptying: dict[int, int] = field(default_factory=dict)

@@ -24,6 +24,7 @@ def size(s: Cluster) -> None:
     runs = (tuning.PROMPT_CLUSTER_RUNS if prompt else tuning.CLUSTER_RUNS) // max(1, s.slots)
     pool.runs_per_slot = max(per_slot[0], min(runs, per_slot[-1]))
     pool.merging = {x: n for x, n in pool.merging.items() if x in s.graphs and s.graphs[x].has_work}
+    pool.unreported = {x: n for x, n in pool.unreported.items() if x in s.workers}
     _size_units(s)
     if not pool.pace and s.slots >= tuning.BUSY_SLOTS and rate > tuning.PACED_RATE:
         briefest = min([g.profile.typical for g in s.graphs.values() if g.has_work], default=0)
@@ -78,17 +79,19 @@ def observe(s: Cluster, w: Worker) -> None:
         if run.batch and (g := s.graphs.get(run.graph)) and g.running:
             states = [g.state[task] for task in run.batch if 0 <= task < len(g.state)]
             count += max(0, states.count(ASSIGNED) - 1)
-    if count != w.unreported:
-        w.unreported, s.touched[w.id] = count, w
+    if count != s.pool.unreported.pop(w.id, 0):
+        s.touched[w.id] = w
+    if count:
+        s.pool.unreported[w.id] = count
 
 
 def load_of(s: Cluster, w: Worker, asking: User | None = None) -> Load:
     """As others meet it: a capped user's queue is for their own slots, and is in nobody's way."""
-    if not (w.capped or w.unreported or w.id in s.pool.widened):
+    if not (w.capped or w.id in s.pool.unreported or w.id in s.pool.widened):
         return w.load
     users = [x for x in w.capped if x is not asking and x.runs.get(w.id, 0) > x.allotted[w.id]]
     load = replace(w.load)
-    load.add(0, min(w.unreported, load.runs - load.ahead), 0)
+    load.add(0, min(s.pool.unreported.get(w.id, 0), load.runs - load.ahead), 0)
     load.add(sum([x.allotted[w.id] for x in users]) + cores.rest_on(s, w), 0, 0)
     for g in s.graphs.values():
         if g.user in users and (own := g.loads.get(w.id)):
