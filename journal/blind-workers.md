@@ -35,8 +35,11 @@ a function that skips outputs which exist, and even `from_zarr` to `to_zarr`, wh
 
 The first version made all five right, and trusted [the records of begun files](../docs/guarantees.md#files-that-your-own-functions-write) for what the run had written. An independent tester then got half files with no error, from tasks that skip what exists:
 they wrote a header and closed it, or left the closing to a finaliser. A kill seldom hits that moment, and this hit it every time.
-So a run that has opened any file for writing needs a retry, as before, and the function above fails if it opens its output first. So does one whose code names both a test for existence and something that leaves no record, such as `mkdir` or a subprocess.
-That is a guess from the frames under way: it misses a mark that a helper has made, or one in a database, which a rerun then finds as it would after a loss.
+So a run that has opened any file for writing needs a retry, as before, and the function above fails if it opens its output first.
+
+The second version also refused code that named both a test for existence and something like `mkdir`. The tester got past that with an append, `subprocess` under another name, and a helper.
+So the list is now of what is allowed: up to where it raised, each of the user's frames may have named only readers and the making of paths. Anything else needs a retry.
+An audit hook would allow more, but would slow every task and miss compiled code. Steps that had returned before the failing one are repeated whole, as after any loss.
 
 The other four jobs are right, in 0.4 to 2.0 s. The worker is set aside and named in every case, an `at_most_once` task's too.
 A confined executor looks, since a task named the path. It takes no slot.

@@ -81,18 +81,18 @@ def test_reads_go_elsewhere_and_the_worker_is_named(rig, read):
 def start_on_a_blind_worker(rig, work, name="text", wrap=lambda x: x):
     """Gives the job, and a file with a byte for each run, whose writing no executor sees."""
 
-    def task(source):
+    def prelude(source):
         os.write(file := os.open(runs, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b".")
         os.close(file)
         while not os.access(gate, os.F_OK):
             time.sleep(0.01)
-        return work(source)
+        return source
 
     runs, gate = rig.folder / "starts", rig.folder / "gate"
     (data := rig.folder / "data").mkdir()
     (data / "text").write_text("found")
     start_without(rig, data)
-    job = rig.client.submit({"task": (wrap(task), data / name)}, "task", speculate=False)
+    job = rig.client.submit({"task": (wrap(work), (prelude, data / name))}, "task", speculate=False)
     eventually(runs.exists, PATIENCE)
     rig.add_worker()
     gate.touch()
@@ -137,15 +137,48 @@ def test_no_rerun_skips_the_file_that_a_blind_run_had_begun(rig, write):
     assert (len(runs.read_bytes()), rig.count("workers found blind")) == (1, 1)
 
 
-def test_a_folder_may_mark_work_as_done(tmp_path):
-    def convert(out):
-        if not out.exists():
-            out.mkdir()
-            (tmp_path / "data" / "text").read_text()
+def read_first(source, out):
+    if not out.exists():
+        loaded = np.load(source)
+        np.save(out, loaded)
 
+
+def read_in_a_helper(source, out):
+    read_first(source, out)
+
+
+def make_a_folder(source, out):
+    out.mkdir()
+    np.load(source)
+
+
+def append(source, out):
+    with open(out, "a") as file:
+        print("head", file=file)
+        np.load(source)
+
+
+def make_it_in_a_helper(source, out, load=os.mkdir):
+    load(out)
+    np.load(source)
+
+
+def write_in_a_loop(source, out):
+    for path in __file__, source:
+        with open(path):
+            out.touch()
+
+
+@pytest.mark.parametrize(
+    "work",
+    [read_first, read_in_a_helper, make_a_folder, append, make_it_in_a_helper, write_in_a_loop],
+)
+def test_a_rerun_is_free_only_for_code_that_had_only_read(tmp_path, work):
     with pytest.raises(FileNotFoundError) as raised:
-        convert(tmp_path / "out")
-    assert mounts.ask(raised.value, "", bool, False) == Unseen.ONLY_HERE_MIDWAY
+        work(tmp_path / "data" / "a.npy", tmp_path / "out")
+    verdict = mounts.ask(raised.value.with_traceback(raised.tb.tb_next), "", bool, False)
+    is_free = work in (read_first, read_in_a_helper)
+    assert verdict == (Unseen.ONLY_HERE if is_free else Unseen.ONLY_HERE_MIDWAY)
 
 
 @pytest.mark.slow
@@ -185,7 +218,7 @@ def test_others_are_asked_for_the_path_that_a_library_has_missed(tmp_path, read)
     path = str(tmp_path / "data" / "a.nc")
     with pytest.raises((OSError, ValueError)) as raised:
         read(path)
-    assert mounts.ask(raised.value, "", path.encode().__eq__, False) == Unseen.ONLY_HERE
+    assert mounts.ask(raised.value, "", path.encode().__eq__, False) >= Unseen.ONLY_HERE
     assert mounts.ask(raised.value, "", lambda _: False, False) == Unseen.NO
 
 

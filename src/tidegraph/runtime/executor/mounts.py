@@ -16,13 +16,12 @@ from typing import Final
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.executor.absent_arrays import is_absent
+from tidegraph.runtime.executor.only_reading import has_only_read
 
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
 _MOST_CAUSES: Final = 8
 _PATH: Final = re.compile(r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/\S*[^\s.,:;]""")
-_ASKING: Final = frozenset(["exists", "isdir", "isfile", "is_dir", "is_file", "FileExistsError"])
-_MAKING: Final = frozenset(["mkdir", "makedirs", "touch", "system", "subprocess", "a", "ab", "a+"])
 _READERS: Final = re.compile(
     r"dask\.array\.\w+\.get(ter|item).*|dask\.dataframe\.(.*\.)?io\..*\._?(read|load)\w*"
     r"|dask\.bytes\.core\.read_block_from_file|dask\.bag\.text\.file_to_blocks"
@@ -37,21 +36,14 @@ def ask(
     error: BaseException, lacking_cwd: str, is_seen: Callable[[bytes], bool], has_written: bool
 ) -> Unseen:
     """By what other workers see."""
-    path = b""
+    path, is_clean = b"", False
     with contextlib.suppress(Exception):  # the error's class may be the task's own
         path = os.fsencode(_lacking_path(error, lacking_cwd))
+        if path and not has_written:
+            is_clean = all(has_only_read(x.__traceback__, _LIBRARIES) for x in _causes(error))
     if not (0 < len(path) <= LONGEST_PATH and is_seen(path)) or os.path.exists(path):
         return Unseen.NO
-    return Unseen.ONLY_HERE_MIDWAY if has_written or _may_mark(error) else Unseen.ONLY_HERE
-
-
-def _may_mark(error: BaseException) -> bool:
-    """Whether the task's own code both asks what exists, and makes things that we do not see."""
-    words = set[object]()
-    for frame, _ in traceback.walk_tb(error.__traceback__):
-        if str(frame.f_globals.get("__name__")).partition(".")[0] not in _LIBRARIES:
-            words.update(frame.f_code.co_names, frame.f_code.co_consts)
-    return bool(words & _ASKING and words & _MAKING)
+    return Unseen.ONLY_HERE if is_clean else Unseen.ONLY_HERE_MIDWAY
 
 
 def judge(error: BaseException, seconds: float) -> Unseen:
@@ -77,18 +69,22 @@ def _may_be_lacking(error: BaseException, seconds: float) -> bool:
     return _is_bare(folder)
 
 
-def _lacking_path(error: BaseException | None, lacking_cwd: str) -> str:
+def _causes(error: BaseException) -> list[BaseException]:
+    chain = [error]
+    while (cause := chain[-1].__cause__) is not None and len(chain) < _MOST_CAUSES:
+        chain.append(cause)
+    return chain
+
+
+def _lacking_path(raised: BaseException, lacking_cwd: str) -> str:
     """The path that it or one of its causes names, if nothing is to be seen there."""
-    for _ in range(_MOST_CAUSES):
-        if error is None:
-            break
+    for error in _causes(raised):
         if isinstance(error, OSError) and error.errno in (None, errno.ENOENT, *_UNMOUNTED):
             names = [error.filename] if error.filename else _PATH.findall(str(error))
             for name in names[:1]:
                 path = os.path.join(lacking_cwd or os.getcwd(), os.fsdecode(name)).rstrip("/")
                 if _is_bare(os.path.dirname(path)):
                     return path
-        error = error.__cause__
     return ""
 
 

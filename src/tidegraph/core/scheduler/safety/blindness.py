@@ -3,7 +3,7 @@
 The data may just as well be missing everywhere, and only another try can tell. So the worker is
 *blind* for a while: it is given nothing, and the task goes elsewhere. Unknown code is presumed
 to have had effects, so that takes one of its retries, unless another worker has seen the data:
-then the run is repeated like one whose worker was lost, if it had not begun to write.
+then the run is repeated like one whose worker was lost, if it had only read.
 If too many cannot see it, the fault is the task's, and they are all used again at once.
 """
 
