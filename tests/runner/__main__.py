@@ -61,10 +61,11 @@ def plan(stages: list[str], options: list[str], only_failures: bool) -> list[Job
 
 
 def work_through(
-    waiting: list[Job], runs: list[Run], folder: Path, options: list[str], weigh: bool
+    jobs: list[Job], runs: list[Run], folder: Path, options: list[str], weigh: bool
 ) -> None:
     megabytes = MEMORY_SHARE * psutil.virtual_memory().available / 1e6
-    machine = Machine(sorted(os.sched_getaffinity(0)), megabytes, waiting)
+    machine = Machine(sorted(os.sched_getaffinity(0)), megabytes, jobs)
+    waiting = machine.waiting
     running: list[Run] = []
     weighed = shown = time.monotonic()
     with ThreadPoolExecutor(1) as tidier:
@@ -75,8 +76,7 @@ def work_through(
                 if run.spent:
                     running.remove(run)
                     tidier.submit(run.tidy)
-            while chosen := machine.choose(waiting, [run.placed for run in running], busy):
-                waiting.remove(chosen.job)
+            while chosen := machine.take([run.placed for run in running], busy):
                 runs.append(Run(chosen.job, chosen.cores, folder / str(len(runs)), options))
                 running.append(runs[-1])
             if weigh and time.monotonic() > weighed + 2:
@@ -136,8 +136,8 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix="tests-"))  # a short name, since sockets go under it
     print(f"{len(jobs)} jobs on {len(os.sched_getaffinity(0))} cores, in {folder}", flush=True)
     runs: list[Run] = []
-    for waiting in rounds(jobs):
-        work_through(waiting, runs, folder, options, arguments.record)
+    for some in rounds(jobs):
+        work_through(some, runs, folder, options, arguments.record)
 
     failures = [name for run in runs for name in run.failures]
     FAILURES.parent.mkdir(exist_ok=True)

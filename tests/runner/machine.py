@@ -7,7 +7,9 @@ The other jobs share cores, longest first, while their recorded use leaves some 
 mostly wait, so there are several to a core.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 from tests.runner.plan import Job
@@ -18,6 +20,7 @@ CROWDED = 0.92  # nothing starts while they are seen to be this busy, whoever is
 ALWAYS_JOBS = 2  # unless fewer than this are running
 STARTING_SECONDS = 3  # a job uses a whole core at first, for imports
 WIDTH = 6  # a job sees only so many cores, since libraries start a thread for each in every process
+NARROWEST = 4  # and waits until so many are shared, since it keeps those that it starts on
 
 
 class Placed(NamedTuple):
@@ -37,35 +40,50 @@ class Machine:
     def __init__(self, cores: list[int], megabytes: float, jobs: Sequence[Job]) -> None:
         self._cores, self._megabytes = cores, megabytes
         self._aside = cores[: self._wanted_aside(jobs)]
+        self.waiting = sorted(
+            jobs, key=lambda job: (job.stage != PACKAGES, -job.own_cores, -job.cost.seconds)
+        )
 
-    def choose(
-        self, waiting: Sequence[Job], running: Sequence[Placed], busy: Sequence[float]
-    ) -> Placed | None:
-        """``busy`` is the part of each core that was lately in use."""
+    def take(self, running: Sequence[Placed], busy: Sequence[float]) -> Placed | None:
+        """A job to start now, which there always is if some wait and none runs.
+
+        ``busy`` is the part of each core that was lately in use.
+        """
+        ahead = takewhile(lambda job: job.own_cores or job.stage == PACKAGES, self.waiting)
+        unfinished = [*ahead, *(each.job for each in running)]
         taken = {core for each in running if each.job.own_cores for core in each.cores}
         free = [core for core in self._aside if core not in taken]
-        unfinished = [*waiting, *(each.job for each in running)]
         while free and len(self._aside) > self._wanted_aside(unfinished):
             self._aside.remove(free.pop())
 
         installing = any(job.stage == PACKAGES for job in unfinished)
-        ready = [job for job in waiting if not (installing and job.needs_packages)]
-        ready.sort(key=lambda job: (job.stage != PACKAGES, -job.own_cores, -job.cost.seconds))
         room = self._megabytes - sum(each.job.cost.megabytes for each in running)
-        fitting = [job for job in ready if job.cost.megabytes <= room or not running]
-        for job in fitting:
-            if 0 < (count := min(job.own_cores, len(self._cores))) <= len(free):
-                return Placed(job, free[:count], 0)
-        # Only the first may start, or one that needs much memory would be left until the end.
-        first = next((job for job in ready if not job.own_cores), None)
-        shared = [core for core in self._cores if core not in self._aside]
-        if first in fitting and shared and _has_slack(shared, running, busy):
-            cores = shared if first.fills_slack else _least_used(shared, running, busy)
-            return Placed(first, cores, 0)
+        for job in self.waiting:
+            count = min(job.own_cores, len(self._cores))
+            if (installing and job.needs_packages) or count > len(free):
+                continue
+            # None may pass this one, or one that needs much memory would be left until the end.
+            if running and job.cost.megabytes > room:
+                return None
+            if not (cores := free[:count] or self._shared_cores(job, running, busy)):
+                return None
+            self.waiting.remove(job)
+            return Placed(job, cores, 0)
         return None
 
-    def _wanted_aside(self, waiting: Sequence[Job]) -> int:
-        counts = [job.own_cores for job in waiting]
+    def _shared_cores(
+        self, job: Job, running: Sequence[Placed], busy: Sequence[float]
+    ) -> list[int]:
+        shared = [core for core in self._cores if core not in self._aside]
+        if len(shared) < min(NARROWEST, len(self._cores)):
+            # If nothing runs, the jobs for which the rest are set aside are waiting for this one.
+            return [] if running else self._cores
+        if not _has_slack(shared, running, busy):
+            return []
+        return shared if job.fills_slack else _least_used(shared, running, busy)
+
+    def _wanted_aside(self, jobs: Sequence[Job]) -> int:
+        counts = [job.own_cores for job in jobs]
         if sum(counts) <= len(self._cores) // 2:
             return sum(counts)
         return max(*counts, len(self._cores) // 3)
@@ -78,8 +96,9 @@ def _has_slack(shared: list[int], running: Sequence[Placed], busy: Sequence[floa
 
 
 def _least_used(shared: list[int], running: Sequence[Placed], busy: Sequence[float]) -> list[int]:
-    def load(core: int) -> float:
-        expected = sum(each.load / len(each.cores) for each in running if core in each.cores)
-        return expected + busy[core]
-
-    return sorted(sorted(shared, key=load)[:WIDTH])
+    expected: dict[int, float] = defaultdict(float)
+    for each in running:
+        part = each.load / len(each.cores)
+        for core in each.cores:
+            expected[core] += part
+    return sorted(sorted(shared, key=lambda core: expected[core] + busy[core])[:WIDTH])

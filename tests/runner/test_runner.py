@@ -1,5 +1,6 @@
 """The runner loses no test and hides no failure."""
 
+import itertools
 import os
 import random
 import re
@@ -9,9 +10,11 @@ from pathlib import Path
 
 import pytest
 
+from tests.runner.__main__ import plan
 from tests.runner.costs import Cost
-from tests.runner.machine import Machine
+from tests.runner.machine import NARROWEST, Machine
 from tests.runner.plan import Job, command_jobs, pytest_jobs, rounds
+from tests.runner.stages import PACKAGES, STAGES
 from tests.support.waiting import is_running
 
 SAMPLE = """
@@ -95,8 +98,8 @@ def test_only_quiet_jobs_run_beside_chaos_and_they_wait_for_nothing_else():
 def test_jobs_that_want_half_of_the_cores_between_them_start_together():
     jobs = [Job("slow", "", Cost(1, 1, 1), count) for count in (8, 6)]
     machine, idle = Machine(list(range(32)), 100, jobs), [0] * 32
-    first = machine.choose(jobs, [], idle)
-    assert machine.choose(jobs[1:], [first], idle).cores == list(range(8, 14))
+    first = machine.take([], idle)
+    assert machine.take([first], idle).cores == list(range(8, 14))
 
 
 @pytest.mark.parametrize("cores", [1, 2, 5, 32])
@@ -105,9 +108,8 @@ def test_every_job_runs_and_none_intrudes_on_cores_or_memory(cores):
     costs = [Cost(rng.uniform(1, 99), rng.uniform(1, 99), rng.choice([1, 60])) for _ in range(99)]
     waiting = [Job("quick", "", cost, rng.choice([0] * 9 + [2, 4, 12])) for cost in costs]
     machine, running = Machine(list(range(cores)), 100, waiting), []
-    while waiting:
-        while chosen := machine.choose(waiting, running, [rng.choice([0, 1])] * cores):
-            waiting.remove(chosen.job)
+    while machine.waiting:
+        while chosen := machine.take(running, [rng.choice([0, 1])] * cores):
             running.append(chosen)
         assert running and sum(each.job.cost.megabytes for each in running) <= 100
         used = [core for each in running for core in each.cores]
@@ -115,3 +117,41 @@ def test_every_job_runs_and_none_intrudes_on_cores_or_memory(cores):
             if each.job.own_cores:
                 assert list(map(used.count, each.cores)) == [1] * min(each.job.own_cores, cores)
         running.remove(rng.choice(running))
+
+
+def play(jobs, cores, megabytes):
+    """Each start, with its time and what runs beside it, if all last as long as is recorded."""
+    now, idle = 0, [0] * cores
+    for some in rounds(jobs):
+        machine, running, ends = Machine(list(range(cores)), megabytes, some), [], []
+        while machine.waiting or running:
+            while chosen := machine.take(running, idle):
+                yield now, chosen, running
+                running.append(chosen._replace(seconds=chosen.job.cost.seconds / 2))
+                ends.append(now + chosen.job.cost.seconds)
+            assert running, f"{len(machine.waiting)} wait for ever on {cores} cores"
+            first = ends.index(now := min(ends))
+            del running[first], ends[first]
+
+
+@pytest.mark.slow
+def test_all_of_ci_ends_on_a_machine_of_any_size():
+    jobs = plan(list(STAGES), [], only_failures=False)
+    for cores, megabytes in itertools.product(range(1, 65), (1000, 12_000, 96_000)):
+        started = []
+        for _, chosen, beside in play(jobs, cores, megabytes):
+            started.append(job := chosen.job)
+            assert len(chosen.cores) >= min(job.own_cores or NARROWEST, cores)
+            for other in beside:
+                assert not (job.needs_packages and other.job.stage == PACKAGES)
+                if job.own_cores or other.job.own_cores:
+                    assert set(chosen.cores).isdisjoint(other.cores)
+        assert started[0].stage == PACKAGES and sorted(started) == sorted(jobs)
+
+
+def test_cores_are_not_kept_idle_to_the_end_for_a_job_that_lacks_memory():
+    packages, docs = command_jobs([PACKAGES, "docs"], {PACKAGES: Cost(1, 1, 1)})
+    large = Job("slow", "", Cost(1, 1, 9000), own_cores=12, tests=("large",))
+    small = Job("slow", "", Cost(70, 1, 1), tests=("small",))
+    started = [chosen.job for _, chosen, _ in play([packages, docs, large, *[small] * 9], 16, 5000)]
+    assert started[:3] == [packages, docs, large]
