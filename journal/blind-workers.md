@@ -49,7 +49,18 @@ A confined executor looks, since a task named the path. It takes no slot.
 | One future fails | 20 ms | 41 ms | 31 ms |
 | A thousand fail | 0.7 s | 13.6 s | 1.6 s |
 
-If a worker that is asked is silent, or its storage hangs, the error waits for up to 15 s.
-
 Not covered: errors that name no path, such as that of `open_mfdataset` for a pattern; code that takes an empty folder for an answer; a mount point with stray files in the very folder;
 and a new file that is to be written to the mount, since nobody sees that.
+
+## A witness that is lost
+
+The error waited 15 s if a worker that had been asked was frozen, or was killed before it answered.
+
+| Option | Verdict |
+|---|---|
+| Wait only a moment after the first denial | No: under load, the one that sees the path may be the slowest |
+| Have the scheduler remember each question, and answer for whoever leaves | Not built: it needs state and a timer there, and a restart would still lose the question |
+| Ask again every 0.5 s, and count who has denied it | Taken. The scheduler chooses among the responsive each time, and a witness ignores a question that it already has |
+
+So a frozen witness costs the three pings after which it counts as silent. Storage that hangs on a witness still costs 15 s.
+So does a frozen witness that is the only other worker.

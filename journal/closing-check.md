@@ -150,7 +150,7 @@ A changed value, an `at_most_once` task and an unfinished Zarr array each failed
 | | Still open |
 |---|---|
 | F15 | `(da.from_zarr(PATH) + 1).to_zarr(...)` fails loudly on a worker that lacks the mount, which is not set aside. Given an open array, it goes elsewhere. Its error has the store's `repr` in the path, which is why no other worker found it. Mended afterwards, with a test |
-| F16 | An error for a missing folder waits 15 s if a worker that is asked to look for it is frozen, or is killed meanwhile |
+| F16 | An error for a missing folder waits 15 s if a worker that is asked to look for it is frozen, or is killed meanwhile. [Mended afterwards](blind-workers.md#a-witness-that-is-lost), with a test |
 
 Not tried, besides what the first check left out: mounts that disagree about extended attributes, and attacks between users, which are left to `make chaos`.
 

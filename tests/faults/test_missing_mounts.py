@@ -2,6 +2,7 @@
 
 import errno
 import os
+import sys
 import time
 
 import dask
@@ -131,6 +132,31 @@ def test_what_nobody_has_fails_though_every_other_slot_is_taken(rig):
         rig.client.submit(lambda path: path.read_text(), rig.folder / "no/folder").result(PATIENCE)
     rig.diary.open("open")
     assert (busy.result(PATIENCE), rig.count("workers found blind")) == (7, 0)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("others", "is_killed"), [(1, True), (2, False)])
+def test_an_error_does_not_wait_for_a_witness_that_is_lost(rig, others, is_killed):
+    def read(diary, path):
+        diary.wait("open")
+        return path.read_text()
+
+    patient = "import runpy, sys, tidegraph.runtime.worker.looks as looks; del sys.argv[1:4]; "
+    patient += "looks.LOOK_SECONDS = 1e4; runpy.run_module('tidegraph', run_name='__main__')"
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-P", "-c", patient))
+    job = rig.client.submit({"read": (read, rig.diary, rig.folder / "no/folder")}, "read")
+    rig.started("read")
+    lost, *_ = rig.add_workers(others)
+    lost.freeze()
+    rig.diary.open("open")
+    eventually(lambda: "Look" in rig.client.status().driver.received, PATIENCE)
+    if is_killed:
+        lost.kill()
+    with pytest.raises(FileNotFoundError):
+        job.result(PATIENCE)
+    lost.kill()
+    rig.await_state(lost, "gone")
 
 
 def wrapped(path):

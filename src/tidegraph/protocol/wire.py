@@ -224,6 +224,7 @@ class Look(Record):
     asker: int = 0  # and the scheduler these two
     witnesses: int = 0  # how many have been asked
     seen: bool | None = None  # in an answer
+    witness: int = 0  # whose that is
 
 
 class CacheWrites(Record):

@@ -131,7 +131,7 @@ class Incarnation:
             config.spill_dir,
             config.slots,
         )
-        self._lookout = Lookout(self._executors, self._send)
+        self._lookout = Lookout(self.worker, self._executors, self._send)
         self._preloaded = self._executors.server.libraries
         self._workspace = workspace = limit // 4 // config.slots
         try:

@@ -19,16 +19,17 @@ _IDLE_SECONDS: Final = 0.5
 
 
 class Lookout:
-    def __init__(self, pool: ExecutorPool, send: Callable[[Look], None]) -> None:
-        self._pool, self._send = pool, send
+    def __init__(self, worker: int, pool: ExecutorPool, send: Callable[[Look], None]) -> None:
+        self._worker, self._pool, self._send = worker, pool, send
         self._executor: Executor | None = None
         self._queue = deque[Look]()
         self._is_looking = False  # for the first of those
         self._timer: asyncio.TimerHandle | None = None
 
     def look(self, look: Look) -> None:
-        self._queue.append(look)
-        self._go_on()
+        if not any((x.asker, x.request) == (look.asker, look.request) for x in self._queue):
+            self._queue.append(look)
+            self._go_on()
 
     def batch_ended(self, error: Raised | None) -> None:
         self._end_in(_IDLE_SECONDS)
@@ -60,7 +61,7 @@ class Lookout:
     def _answer(self, *, seen: bool) -> None:
         if self._is_looking:
             self._is_looking = False
-            self._send(replace(self._queue.popleft(), seen=seen))
+            self._send(replace(self._queue.popleft(), seen=seen, witness=self._worker))
 
     def _end_in(self, seconds: float) -> None:
         if self._timer:

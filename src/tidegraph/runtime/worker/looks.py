@@ -1,14 +1,19 @@
-"""Ask whether other workers see a path that a task has missed here."""
+"""Ask whether other workers see a path that a task has missed here.
+
+The question is repeated, and the scheduler chooses its witnesses afresh each time. So one that
+dies or falls silent is not waited for, and a restart loses nothing.
+"""
 
 import asyncio
 import itertools
-from collections import Counter
 from collections.abc import Callable
 from typing import Final
 
 from tidegraph.protocol.wire import Look
 
-LOOK_SECONDS: Final = 15.0  # for storage that hangs, a silent worker or an absent scheduler
+LOOK_SECONDS: Final = 15.0  # for storage that hangs, or an absent scheduler
+
+_AGAIN_SECONDS: Final = 0.5
 
 Waiter = Callable[[bool], None]
 
@@ -17,21 +22,26 @@ class Looks:
     def __init__(self, send: Callable[[Look], None]) -> None:
         self._send = send
         self._requests = itertools.count(1)
-        self._asked: dict[int, Waiter] = {}  # by request
-        self._denials = Counter[int]()  # likewise
+        self._asked: dict[int, tuple[Waiter, set[int]]] = {}  # by request, with who has said no
 
     def ask(self, path: bytes, waiter: Waiter) -> None:
-        self._asked[request := next(self._requests)] = waiter
-        asyncio.get_running_loop().call_later(LOOK_SECONDS, self._conclude, request, False)
-        self._send(Look(path, request))
+        self._asked[request := next(self._requests)] = waiter, set()
+        self._insist(Look(path, request), LOOK_SECONDS)
 
     def answered(self, look: Look) -> None:
         if look.request in self._asked:
-            self._denials[look.request] += 1
-            if look.seen or self._denials[look.request] >= look.witnesses:
-                self._conclude(look.request, bool(look.seen))
+            (deniers := self._asked[look.request][1]).add(look.witness)
+            if look.seen or len(deniers) >= look.witnesses:
+                self._conclude(look)
 
-    def _conclude(self, request: int, seen: bool) -> None:
-        del self._denials[request]
-        if waiter := self._asked.pop(request, None):
-            waiter(seen)
+    def _insist(self, look: Look, seconds: float) -> None:
+        if seconds <= 0:
+            self._conclude(look)
+        elif look.request in self._asked:
+            loop = asyncio.get_running_loop()
+            loop.call_later(_AGAIN_SECONDS, self._insist, look, seconds - _AGAIN_SECONDS)
+            self._send(look)
+
+    def _conclude(self, look: Look) -> None:
+        if asked := self._asked.pop(look.request, None):
+            asked[0](bool(look.seen))
