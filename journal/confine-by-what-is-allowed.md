@@ -34,4 +34,13 @@ A machine with hundreds of mounts was not timed.
 
 One run of CI failed because a folder for data was removed between the look at it and its mount. Any subfolder of a sealed folder is such a folder, so that can happen to a real worker too.
 A path that has gone is now passed over, as it would have been a moment earlier. One that is back again by then still stops the executor, since it might be a secret.
-Each such folder also holds a descriptor until all are mounted (N88). Copying them one at a time would need a second copy of the whole tree in every start, and was not built.
+
+## More folders than descriptors (N88)
+
+Each folder was copied before the root became read-only, and held a descriptor until all were mounted. With more than the hard limit, no executor started.
+They can be taken one at a time from a single copy of the whole tree, which is mounted over the root meanwhile. The table of mounts comes out the same.
+
+| Option | One confinement, median of 150, alternating with the old code on busy cores |
+|---|---|
+| Always copy the whole tree | 8.4 ms against 6.7 |
+| Only for over 32 folders (chosen) | 6.5 ms against 6.3, for a usual worker |

@@ -16,7 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from chaos import attacks
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.cli.test_cli_confinement import (
     call,
     skip_unless_confinable,
@@ -178,12 +178,30 @@ def test_a_folder_for_data_may_be_removed_while_an_executor_starts(tmp_path, ste
     assert files_made(tmp_path, ["gone", "kept"], prelude) == ["kept/file"]
 
 
-@open_bug("N88: confinement holds a descriptor for each folder")
 def test_an_executor_starts_with_more_folders_than_descriptors(tmp_path):
     skip_unless_confinable()
     prelude = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))"
     made = files_made(tmp_path, ["kept", *map(str, range(80))], prelude)
     expect(made == ["kept/file"], "it did not start")
+
+
+def test_many_folders_are_mounted_just_as_a_few_are(tmp_path):
+    def mounts(most):
+        prelude = f"from {confinement.__name__} import mounts; mounts._MOST_COPIES = {most}"
+        command = [sys.executable, "-c", prelude + CONFINED, saved(policy, tmp_path)]
+        show = b"print(open('/proc/self/mountinfo').read())\n"
+        table = subprocess.check_output(command, input=show, cwd=tmp_path).decode().splitlines()
+        rows = (line.split()[4:6] for line in table if " - " in line)
+        ours = "/", "/proc", *policy.data, *policy.read_only
+        return sorted((place, options[:2]) for place, options in rows if place in ours)
+
+    skip_unless_confinable()
+    (inner := tmp_path / "data/software/data").mkdir(parents=True)
+    data, software = (str(tmp_path / "data"), str(inner)), str(inner.parent)
+    policy = usual_policy()
+    policy = replace(policy, data=data, read_only=(*policy.read_only, software))
+    assert (found := mounts(0)) == mounts(1000)
+    assert {("/", "ro"), (data[0], "rw"), (software, "ro"), (data[1], "rw")} <= set(found)
 
 
 @pytest.mark.parametrize("hidden", [True, False])

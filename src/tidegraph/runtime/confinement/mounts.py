@@ -18,7 +18,9 @@ _NEW_MOUNTS, _NEW_USERS = 0x20000, 0x10000000  # flags of unshare
 _READ_ONLY, _NO_DEVICES, _BIND, _RECURSIVE, _SLAVE = 1, 4, 0x1000, 0x4000, 0x80000  # of mount
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
 _CLONE, _FROM_DESCRIPTOR = 1, 4  # flags of the first two
+_DETACH: Final = 2  # of umount2
 _AT_CWD, _NO_FOLLOW, _AT_RECURSIVE = -100, 0x100, 0x8000
+_MOST_COPIES: Final = 32
 _STAGE: Final = b"/proc"  # any folder would do that holds nothing to be protected
 _CLOSED_TO_ROOT: Final = "/proc/1/fdinfo"  # once it cannot trace that process
 
@@ -42,15 +44,7 @@ def enter(
         around = next((is_open[x] for x in folders_above(path) if x in is_open), False)
         if path != "/" and (path in writable) != around and is_real(path):
             is_open[path] = not around
-    copies = {}
-    for path in list(is_open)[1:]:
-        with _unless_gone(path):
-            copies[path] = _copy(path)
-    if not is_open["/"]:
-        _restrict(b"/", _READ_ONLY)
-    for path, copy in copies.items():
-        with _unless_gone(path):
-            _attach(copy, path, 0 if is_open[path] else _READ_ONLY)
+    _set_access(is_open)
     for path, is_withheld in covered.items():
         with _unless_gone(path):
             cover(path, is_withheld)
@@ -61,7 +55,7 @@ def enter(
     # the next executor would protect the wrong one. A folder cannot be renamed while anything
     # in this namespace is mounted on it, but files could not be moved across that mount either.
     # So tasks live in a copy of the tree, and those mounts are made in the original.
-    above = {folder for path in (*copies, *covered, *links) for folder in folders_above(path)}
+    above = {folder for path in (*is_open, *covered, *links) for folder in folders_above(path)}
     movable = [x for x in above if is_within(os.path.dirname(x), writable) and is_real(x)]
     _mount(b"/", _STAGE, _BIND | _RECURSIVE)
     os.chdir(_STAGE)
@@ -70,6 +64,29 @@ def enter(
             _cover_folder(folder)
     os.chroot(".")  # after which the kernel also refuses us any new user namespace
     os.chdir(start)
+
+
+def _set_access(is_open: dict[str, bool]) -> None:
+    """Put on each path a copy of itself from before the root was made read-only."""
+    paths, copies = list(is_open)[1:], {}
+    # Each copy holds a descriptor. So many are taken from one of everything, which costs 2 ms.
+    whole = _copy("/") if len(paths) > _MOST_COPIES else None
+    for path in paths if whole is None else ():
+        with _unless_gone(path):
+            copies[path] = _copy(path)
+    if not is_open["/"]:
+        _restrict(b"/", _READ_ONLY)
+    if whole is not None:  # only what is attached can be copied, and no path leads to this place
+        _attach(os.dup(whole), "/")
+    for path in copies if whole is None else paths:
+        with _unless_gone(path):
+            copy = copies[path] if whole is None else _copy(path, whole)
+            _attach(copy, path, 0 if is_open[path] else _READ_ONLY)
+    if whole is not None:
+        os.fchdir(whole)
+        call("umount2", b".", _DETACH)
+        os.chdir("/")
+        os.close(whole)
 
 
 @contextlib.contextmanager
@@ -124,9 +141,9 @@ def cover(path: str, is_withheld: bool) -> None:
         _cover_folder(path)
 
 
-def _copy(path: str) -> int:
-    flags = _CLONE | _NO_FOLLOW | _AT_RECURSIVE
-    return call("syscall", _OPEN_TREE, _AT_CWD, os.fsencode(path), flags)
+def _copy(path: str, root: int = _AT_CWD) -> int:
+    name = os.fsencode(path if root == _AT_CWD else f".{path}")
+    return call("syscall", _OPEN_TREE, root, name, _CLONE | _NO_FOLLOW | _AT_RECURSIVE)
 
 
 def _attach(copy: int, path: str, restrictions: int = 0) -> None:
