@@ -1505,3 +1505,9 @@ An independent tester, who wrote none of these changes, judged them. The last ro
 | `persisted-value-changes-silently` gains a seed, and another planted bug's seeds change order | As strict: both must still be caught |
 
 After that verdict, the audit also holds the count to the runs that the worker's latest pong lists. A count that never falls now fails seed 134.
+
+## A damaged history is set aside
+
+| Check | The change | Verdict |
+|---|---|---|
+| `test_a_flood_of_quick_jobs…` | It demanded that `jobs` fail on a damaged history, which was N72. It now demands a warning from `jobs` and `usage`, the damaged bytes kept, and the next job listed | Not yet judged |

@@ -1,6 +1,7 @@
 """What is kept of jobs that have ended, and who may see it."""
 
 import asyncio
+import contextlib
 import json
 import math
 import time
@@ -16,9 +17,9 @@ from tidegraph.net.auth.users import revoke_user
 from tidegraph.protocol.job_ids import format_job_id, parse_job_id
 from tidegraph.protocol.jobs import Submit
 from tidegraph.protocol.names import graph_id
-from tidegraph.protocol.reports import JobReport, JobSummary
+from tidegraph.protocol.reports import JobReport, JobSummary, Usage
 from tidegraph.protocol.wire import AskHistory, Description
-from tidegraph.runtime.scheduler.jobs.archive import KEPT_JOBS, Archive
+from tidegraph.runtime.scheduler.jobs.archive import KEPT_JOBS, Archive, Unavailable, day_of
 
 
 def jobs(cluster, who="cluster"):
@@ -143,10 +144,16 @@ def test_a_flood_of_quick_jobs_is_counted_and_a_broken_history_stops_nothing(fre
     assert fresh.scheduler.wait() == 0
     (fresh.folder / "cluster.json.private" / "history.sqlite").write_text("nonsense" * 1000)
     fresh.start("scheduler")
-    eventually(lambda: "cannot be read" in fresh.fail("jobs"))
+    eventually(lambda: "may be missing" in fresh.run("jobs").stderr)
     with fresh.client("ada") as ada:
         job = ada.submit({"x": (abs, -1)}, "x")
         assert job.report(fresh.folder / "r.html").path.exists() and job.result() == 1
+    (aside,) = fresh.folder.glob("cluster.json.private/history-damaged-*.sqlite")
+    assert aside.read_text() == "nonsense" * 1000
+    assert [each["job"] for each in jobs(fresh)] == [job.id]
+    assert aside.name in fresh.run("usage", "--json").stderr
+    aside.unlink()
+    assert not fresh.run("usage").stderr
 
 
 def test_one_analysts_description_cannot_spoil_the_list_for_others(fresh):
@@ -174,3 +181,60 @@ def test_only_each_users_latest_jobs_are_kept(tmp_path):
     kept = {job.started for job in asyncio.run(archive.jobs(None, 10_000))}
     archive.close()
     assert kept == {1, 2, *range(11, 11 + KEPT_JOBS)}
+
+
+def record(archive, numbers):
+    summaries = [
+        JobSummary(format_job_id(1, n), "", "ada", "done", n, 1, 1, 1, "") for n in numbers
+    ]
+    usage = Usage(day_of(time.time()), "ada", len(summaries), 1, 1.0)
+    archive.save([JobReport(each, "") for each in summaries], [usage])
+    return {job.started for job in asyncio.run(archive.jobs(None, 1000))}
+
+
+def without_a_page(data):
+    start = data.index(format_job_id(1, 200).encode()) // 4096 * 4096
+    return data[:start] + bytes(4096) + data[start + 4096 :]
+
+
+def with_a_bad_row(data):
+    job = format_job_id(1, 200).encode()
+    return data.replace(job, b"\xff" * len(job))
+
+
+@pytest.mark.parametrize(
+    ("spoil", "fewest"),
+    [(without_a_page, 380), (with_a_bad_row, 400), (lambda data: data[: -2 * 4096], 360)],
+    ids=["page", "row", "end"],
+)
+def test_a_damaged_history_is_kept_and_its_whole_rows_are_carried_over(tmp_path, spoil, fewest):
+    with contextlib.closing(Archive(path := tmp_path / "history.sqlite")) as archive:
+        record(archive, range(1, 401))
+        assert not asyncio.run(archive.warning())
+    path.write_bytes(spoil(path.read_bytes()))
+    damaged = path.stat().st_ino
+    with contextlib.closing(Archive(path)) as archive:
+        kept = record(archive, [401])
+        assert {1, 300, 401} <= kept and fewest <= len(kept) <= 400
+        assert sum(day.jobs for day in asyncio.run(archive.usage(None))) == 401
+        (aside,) = set(tmp_path.iterdir()) - {path}
+        assert aside.stat().st_ino == damaged and aside.name in asyncio.run(archive.warning())
+
+
+def test_a_disk_that_spoils_every_history_is_not_filled_with_them(tmp_path):
+    (path := tmp_path / "history.sqlite").write_text("nonsense" * 1000)
+    with contextlib.closing(Archive(path)) as archive:
+        assert record(archive, [1]) == {1}
+        path.write_text("nonsense" * 1000)
+        with pytest.raises(Unavailable, match="cannot be read"):
+            record(archive, [2])
+    assert len(list(tmp_path.iterdir())) == 2
+
+
+def test_a_history_that_only_cannot_be_opened_is_left_in_place(tmp_path):
+    (path := tmp_path / "history.sqlite").symlink_to("unmounted/history")
+    with contextlib.closing(Archive(path)) as archive:
+        with pytest.raises(Unavailable, match="cannot be read"):
+            record(archive, [1])
+        (tmp_path / "unmounted").mkdir()
+        assert record(archive, [2]) == {2} and path.is_symlink()

@@ -1,10 +1,14 @@
 """Commands that ask a running cluster about itself and its jobs, or give it orders."""
 
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
 from tidegraph.cli.settings import FILE, Command, Job, cluster_file, job, seconds, setting
+
+if TYPE_CHECKING:
+    from tidegraph.protocol.reports import History
 
 
 @click.command(cls=Command)
@@ -45,12 +49,9 @@ def status(as_json: bool, everything: bool, cluster_file: Path) -> None:
 @cluster_file
 def jobs(last: int, as_json: bool, cluster_file: Path) -> None:
     """List the latest jobs, running or ended, and what limited them. An analyst sees their own."""
-    from tidegraph.cli.remote import converse
     from tidegraph.cli.tables import print_jobs
-    from tidegraph.protocol.wire import AskHistory
 
-    history = converse(cluster_file, lambda scheduler: scheduler.ask(AskHistory, last))
-    (_print_json if as_json else print_jobs)(history.jobs)
+    (_print_json if as_json else print_jobs)(_history(cluster_file, last).jobs)
 
 
 @click.command(cls=Command)
@@ -72,12 +73,19 @@ def report(wanted: Job, output: Path | None, cluster_file: Path) -> None:
 @cluster_file
 def usage(as_json: bool, cluster_file: Path) -> None:
     """Show jobs and slot time by day and user. An analyst sees only their own."""
-    from tidegraph.cli.remote import converse
     from tidegraph.cli.tables import print_usage
+
+    (_print_json if as_json else print_usage)(_history(cluster_file, 0).usage)
+
+
+def _history(cluster_file: Path, last: int) -> "History":
+    from tidegraph.cli.remote import converse
     from tidegraph.protocol.wire import AskHistory
 
-    history = converse(cluster_file, lambda scheduler: scheduler.ask(AskHistory, 0))
-    (_print_json if as_json else print_usage)(history.usage)
+    history: History = converse(cluster_file, lambda scheduler: scheduler.ask(AskHistory, last))
+    if history.warning:
+        click.echo(history.warning, err=True)
+    return history
 
 
 def _print_json(document: object) -> None:

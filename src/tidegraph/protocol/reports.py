@@ -105,9 +105,10 @@ class Usage(msgspec.Struct):
     slot_seconds: float
 
 
-class History(msgspec.Struct, tag=True):
+class History(msgspec.Struct, tag=True, omit_defaults=True):
     jobs: list[JobSummary]  # the newest first
     usage: list[Usage]  # likewise
+    warning: str = ""  # if some may be missing
 
 
 class Explanation(msgspec.Struct, tag=True):

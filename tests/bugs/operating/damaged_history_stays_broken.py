@@ -2,7 +2,7 @@
 
 The scheduler neither sets the file aside nor begins another. Jobs and their results are unharmed.
 
---removed then deletes the file, as the manual advises. --control leaves it alone.
+--removed then deletes the file. --control leaves it alone.
 """
 
 import sys

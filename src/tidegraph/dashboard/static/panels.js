@@ -121,7 +121,7 @@ function drawDatasets(datasets) {
   show("datasets", datasets.length > 0 && table(columns, datasets, cells));
 }
 
-export function drawHistory({ jobs, usage }) {
+export function drawHistory({ jobs, usage, warning }) {
   const columns = {
     Job: "td.grow", Started: "td", State: "td", Took: "td.number", "Slot time": "td.number",
     "Limited by": "td",
@@ -137,7 +137,8 @@ export function drawHistory({ jobs, usage }) {
   show("jobs", jobs.length ? table(columns, jobs, cells) : el("p.empty", "There has been none."));
   const headings = { Day: "td", User: "td", Jobs: "td.number", "Slot time": "td.number" };
   const row = (each) => [each.day, name(each.user), count(each.jobs), duration(each.slot_seconds)];
-  show("usage", usage.length ? table(headings, usage, row, 1000) : el("p.empty", "None yet."));
+  const days = usage.length ? table(headings, usage, row, 1000) : el("p.empty", "None yet.");
+  show("usage", warning ? el("p", warning) : null, days);
 }
 
 function drawUsers({ users, rate_seconds }) {

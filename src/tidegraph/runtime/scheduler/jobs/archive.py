@@ -1,16 +1,20 @@
 """Jobs' reports and users' daily usage, in an SQLite file that outlasts the scheduler.
 
 A thread of its own does all the reading and writing, so a slow or full disk costs only history.
+A damaged file is set aside, and its whole rows begin a new one. Answers say so while it is there.
 """
 
 import asyncio
 import concurrent.futures
 import contextlib
 import logging
+import math
 import sqlite3
 import time
 import zlib
 from collections.abc import Callable, Iterator
+from datetime import datetime
+from glob import glob
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -27,6 +31,7 @@ KEPT_JOBS: Final = 500
 _USAGE_DAYS: Final = 400
 _MOST_WAITING: Final = 100  # writes, behind a disk that hangs
 _CLOSE_SECONDS: Final = 2.0
+_RENEWAL_SECONDS: Final = 3600.0  # or a disk that spoils every file would be filled with them
 _SCHEMA: Final = """
     PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS jobs (
@@ -49,6 +54,8 @@ _PRUNE: Final = f"""
 
 _T = TypeVar("_T")
 _decode_summary: Final = msgspec.msgpack.Decoder(JobSummary).decode
+_BAD_ROW: Final = msgspec.DecodeError, zlib.error, UnicodeDecodeError
+_FAILURES: Final = sqlite3.Error, OSError, *_BAD_ROW
 
 
 class Unavailable(Exception):
@@ -64,6 +71,7 @@ class Archive:
         self._writes: list[concurrent.futures.Future[None]] = []
         self._database: sqlite3.Connection | None = None
         self._failing = False
+        self._renewed_at = -math.inf
 
     def save(self, reports: list[JobReport], usage: list[Usage]) -> None:
         """Usage is added to what there is. Whatever is read later includes all this."""
@@ -78,7 +86,7 @@ class Archive:
 
     def conclude(self, origin: int, graph: int, ending: str) -> None:
         """Put right a job that was last saved while it ran."""
-        self._thread.submit(self._conclude, origin, graph, ending)
+        self._thread.submit(self._use, _conclude, origin, graph, ending)
 
     async def report(self, origin: int, graph: int) -> JobReport | None:
         query = "SELECT report FROM jobs WHERE origin = ? AND graph = ?"
@@ -95,55 +103,110 @@ class Archive:
                    ORDER BY day DESC, seconds DESC"""
         return await self._read(query, (user, day_of(time.time() - days * 86400)), Usage)
 
+    async def warning(self) -> str:
+        """Why what has been read may be incomplete, if it may."""
+        folder, pattern = self._path.parent, self._aside("*").name
+        if found := await asyncio.wrap_future(self._thread.submit(glob, pattern, root_dir=folder)):
+            return f"Jobs and usage may be missing. A damaged history is kept as {max(found)}."
+        return ""
+
     def close(self) -> None:
         concurrent.futures.wait([self._thread.submit(self._disconnect)], _CLOSE_SECONDS)
         self._thread.shutdown(wait=False)
 
     async def _read(self, query: str, values: tuple[Any, ...], make: Callable[..., _T]) -> list[_T]:
-        def read() -> list[_T]:
-            return [make(*row) for row in self._connect().execute(query, values)]
+        def read(database: sqlite3.Connection) -> list[_T]:
+            return [make(*row) for row in database.execute(query, values).fetchall()]
 
         try:
-            return await asyncio.wrap_future(self._thread.submit(read))
-        except (sqlite3.Error, msgspec.DecodeError, zlib.error) as error:
+            return await asyncio.wrap_future(self._thread.submit(self._use, read))
+        except _FAILURES as error:
             raise Unavailable(f"the history of jobs cannot be read: {error}") from None
+
+    def _aside(self, when: str) -> Path:
+        return self._path.with_stem(f"{self._path.stem}-damaged-{when}")
 
     # In the thread.
 
-    def _connect(self) -> sqlite3.Connection:
-        if self._database is None:
-            database = sqlite3.connect(self._path)
-            database.executescript(_SCHEMA)
-            self._database = database
-        return self._database
+    def _use(self, work: Callable[..., _T], *arguments: object) -> _T:
+        """Do it in one transaction, and again in a new file if this one proves to be damaged."""
+        try:
+            if self._database is None:
+                self._database = sqlite3.connect(self._path)
+                self._database.text_factory = bytes.decode  # whose error can be told from others
+                self._database.executescript(_SCHEMA)
+            with self._database:
+                return work(self._database, *arguments)
+        except _FAILURES as error:
+            self._disconnect()
+            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            is_damaged = code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+            is_soon = time.monotonic() < self._renewed_at + _RENEWAL_SECONDS
+            if is_soon or not (is_damaged or isinstance(error, _BAD_ROW)):
+                raise
+            self._renew(error)
+        return self._use(work, *arguments)
 
-    def _conclude(self, origin: int, graph: int, ending: str) -> None:
-        def saved(column: str) -> list[bytes]:
-            query = f"SELECT {column} FROM jobs WHERE origin = ? AND graph = ?"
-            return [row[0] for row in database.execute(query, (origin, graph))]
-
-        with contextlib.suppress(sqlite3.Error), self._connect() as database:
-            if any(_decode_summary(each).state != ending for each in saved("summary")):
-                report = _decode_report(*saved("report"))
-                report.summary.state = ending
-                _write_job(database, report.summary, msgspec.msgpack.encode(report))
+    def _renew(self, error: Exception) -> None:
+        aside = self._path.rename(self._aside(f"{datetime.now():%Y%m%d-%H%M%S-%f}"))
+        self._renewed_at = time.monotonic()
+        logger.error("the history of jobs is damaged (%s), and is kept as %s", error, aside)
+        self._use(_copy_whole_rows, aside)
 
     def _disconnect(self) -> None:
         if self._database is not None:
             self._database.close()
+            self._database = None
 
     def _write(self, summaries: list[JobSummary], reports: list[bytes], usage: list[Usage]) -> None:
+        def write(database: sqlite3.Connection) -> None:
+            for job, report in zip(summaries, reports, strict=True):
+                with _leaving_out(job):
+                    _write_job(database, job, report)
+            database.executemany(_ADD_USAGE, map(msgspec.structs.astuple, usage))
+
         try:
-            with self._connect() as database:
-                for job, report in zip(summaries, reports, strict=True):
-                    with _leaving_out(job):
-                        _write_job(database, job, report)
-                database.executemany(_ADD_USAGE, map(msgspec.structs.astuple, usage))
+            self._use(write)
             self._failing = False
-        except sqlite3.Error as error:
+        except _FAILURES as error:
             if not self._failing:
                 logger.error("cannot write the history of jobs to %s: %s", self._path, error)
             self._failing = True
+
+
+def _conclude(database: sqlite3.Connection, origin: int, graph: int, ending: str) -> None:
+    def saved(column: str) -> list[bytes]:
+        query = f"SELECT {column} FROM jobs WHERE origin = ? AND graph = ?"
+        return [row[0] for row in database.execute(query, (origin, graph))]
+
+    if any(_decode_summary(each).state != ending for each in saved("summary")):
+        report = _decode_report(*saved("report"))
+        report.summary.state = ending
+        _write_job(database, report.summary, msgspec.msgpack.encode(report))
+
+
+def _copy_whole_rows(database: sqlite3.Connection, damaged: Path) -> None:
+    """A scan ends at a bad page. So rows are sought from both ends and in the index, one by one."""
+
+    def readable(query: str, *values: int) -> Iterator[Any]:
+        with contextlib.suppress(*_FAILURES):
+            yield from old.execute(query, values)
+
+    with contextlib.closing(sqlite3.connect(damaged)) as old:
+        list(readable("PRAGMA writable_schema = ON"))  # or a shortened file is refused whole
+        for table in ("jobs", "usage"):
+            index = f"INDEXED BY sqlite_autoindex_{table}_1"
+            ways = "ORDER BY rowid", "ORDER BY rowid DESC", index
+            found = {n for way in ways for (n,) in readable(f"SELECT rowid FROM {table} {way}")}
+            for number in found:
+                for row in readable(f"SELECT * FROM {table} WHERE rowid = ?", number):
+                    with contextlib.suppress(TypeError, *_BAD_ROW):
+                        if table == "jobs":
+                            _decode_summary(row[-2]), _decode_report(row[-1])
+                        else:
+                            msgspec.convert(row, tuple[str, str, int, int, float])
+                        marks = ", ".join("?" * len(row))
+                        database.execute(f"REPLACE INTO {table} VALUES ({marks})", row)
 
 
 @contextlib.contextmanager

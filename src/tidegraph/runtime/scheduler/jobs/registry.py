@@ -334,7 +334,7 @@ class Jobs:
         jobs = {job.job: _mark_if_lost(job) for job in await self._archive.jobs(user, most)}
         jobs.update((job.job, job) for job in recent)
         newest = sorted(jobs.values(), key=lambda job: -job.started)[:most]
-        return History(newest, await self._archive.usage(user, days))
+        return History(newest, await self._archive.usage(user, days), await self._archive.warning())
 
     async def story(self, principal: Principal, key: str, job: str) -> Explanation:
         if not self._log_folders:
