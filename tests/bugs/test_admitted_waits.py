@@ -224,6 +224,36 @@ def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store, below):
             expect(False, "a trivial task has waited for 30 s")
 
 
+HOLDING_SYNCS = """
+import os, pathlib, runpy, sys, time
+def fdatasync(file, hold=pathlib.Path(sys.argv[1]), real=os.fdatasync):
+    while hold.exists():
+        hold.with_name("held").touch()
+        time.sleep(0.05)
+    real(file)
+os.fdatasync = fdatasync
+del sys.argv[: sys.argv.index("tidegraph")]
+runpy.run_module("tidegraph", run_name="__main__")
+"""
+
+
+@open_bug("H73: no step is taken while a sync is overdue")
+def test_a_harmless_graph_goes_on_while_the_states_disk_is_slow(rig):
+    hold = rig.folder / "hold"
+    rig.start(1, within=[sys.executable, "-c", HOLDING_SYNCS, hold])
+    job = rig.client.submit({"x": (rig.diary.wait, "open", -1), "y": (abs, "x")}, "y")
+    rig.started("x")
+    hold.touch()
+    eventually((rig.folder / "held").exists, PATIENCE)
+    time.sleep(3)  # a sync is overdue after one
+    rig.diary.open("open")
+    time.sleep(3)
+    went_on = job.done()
+    hold.unlink()
+    assert job.result(PATIENCE) == 1
+    expect(went_on, "it waited for the disk")
+
+
 def after(command):
     return ["sh", "-c", f'{command} && exec "$@"', "-"]
 

@@ -218,10 +218,13 @@ def test_the_system_behaves(command, tmp_path):
     assert status == 0, "the script could not tell"
 
 
-def test_every_open_bug_is_a_known_issue():
+def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     known, worst = (
         set(re.findall(r"^- \*\*([A-Z]\d+)\*\*", (HERE.parents[1] / page).read_text(), re.M))
         for page in ("docs/known-issues.md", "README.md")
     )
     assert worst <= known
-    assert {name.partition("-")[0] for name, bug in BUGS.items() if "open" in bug} <= known
+    shown = {name.partition("-")[0] for name, bug in BUGS.items() if "open" in bug}
+    for file in HERE.parent.glob("*/test_*.py"):
+        shown.update(re.findall(r'open_bug\(\s*"([A-Z]\d+)', file.read_text()))
+    assert shown == known
