@@ -6,7 +6,6 @@ import os
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
@@ -18,15 +17,14 @@ import xarray as xr
 
 from chaos import attacks
 from chaos.analyst import connect
-from tests.cli.test_cli_confinement import call, skip_unless_confinable, started
+from tests.cli.test_cli_confinement import call, skip_unless_confinable, started, undeclared_folder
 from tests.support.waiting import eventually
 from tidegraph import GraphError, TaskError
 
 
 @pytest.fixture(scope="module")
 def outside():
-    """In the home folder, since every temporary one is allowed."""
-    with tempfile.TemporaryDirectory(dir=Path.home(), prefix="tidegraph-test-") as folder:
+    with undeclared_folder() as folder:
         for name in ("other", "inputs", "outputs"):
             da.ones(4, chunks=2).to_zarr(f"{folder}/{name}/ones.zarr")
         yield Path(folder)

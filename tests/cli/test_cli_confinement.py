@@ -60,6 +60,14 @@ class Lab:
         return not succeeded if self.confined else bool(succeeded)
 
 
+def undeclared_folder():
+    """In the home folder, since every temporary one is allowed."""
+    temporary = "/tmp", "/var/tmp", tempfile.gettempdir()
+    if any(map(Path.home().resolve().is_relative_to, temporary)):
+        pytest.skip("needs a home outside the temporary folders")
+    return tempfile.TemporaryDirectory(dir=Path.home(), prefix="tidegraph-test-")
+
+
 def skip_unless_confinable():
     if gaps := confinement.probe()[1]:
         pytest.skip(f"on this machine, tasks can {gaps}")

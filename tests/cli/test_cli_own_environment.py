@@ -3,7 +3,6 @@
 import os
 import subprocess
 import sys
-import tempfile
 import warnings
 from pathlib import Path
 
@@ -13,7 +12,7 @@ import psutil
 import pytest
 
 from chaos import environments
-from tests.cli.test_cli_confinement import started
+from tests.cli.test_cli_confinement import started, undeclared_folder
 from tests.support.waiting import eventually
 from tidegraph import Client, TaskError, UnusableEnvironment, VersionMismatchWarning
 
@@ -120,7 +119,7 @@ def test_refusals_are_not_held_against_the_worker(lab, tmp_path):
 
 def test_naming_an_environment_opens_no_folder(lab):
     with (
-        tempfile.TemporaryDirectory(dir=Path.home(), prefix="tidegraph-test-") as outside,
+        undeclared_folder() as outside,
         connect(lab, environments.make(Path(outside), 1)) as ada,
         pytest.raises(UnusableEnvironment, match=r"Permission denied|No module named"),
     ):
