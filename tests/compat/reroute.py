@@ -13,7 +13,6 @@ import dask.multiprocessing
 import dask.threaded
 import pytest
 
-from tests.support.kernels import pytest_runtest_setup  # noqa: F401
 from tidegraph import Client, LocalCluster
 
 
