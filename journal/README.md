@@ -72,6 +72,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [The data path's targets, and how far their limits are](limits-of-the-data-path.md)
 - [A reduction's step makes the days that it combines](branches.md)
 - [Reading whole Zarr chunks in place](whole-chunks.md)
+- [Exact shortcuts in means, groups and quantiles](shortcuts.md)
 - [When an absent chunk is a fill value](absent-chunks.md)
 - [One copy of the libraries for several workers](shared-libraries.md)
 
