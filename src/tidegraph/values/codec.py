@@ -67,6 +67,9 @@ _SHORT: Final = 64
 
 Piece = bytes | memoryview
 
+before_lookup: Callable[[str, str], None] | None = None
+"""If set, is told of each module and name that a pickle needs, before that is imported."""
+
 
 class Parts:
     """A large blob that has not been joined. It borrows the value's memory, so use it promptly."""
@@ -249,6 +252,11 @@ class _Unpickler(pickle.Unpickler):
     def persistent_load(self, pid: Any) -> Any:
         return pid
 
+    def find_class(self, module: str, name: str) -> Any:
+        if before_lookup:
+            before_lookup(module, name)
+        return super().find_class(module, name)
+
 
 def encode(
     value: object,
@@ -361,7 +369,7 @@ def decode(blob: bytes | bytearray | memoryview) -> Any:
     """
     layout = blob[0]
     if layout == PICKLE:
-        return pickle.loads(blob)
+        return _Unpickler(io.BytesIO(blob)).load() if before_lookup else pickle.loads(blob)
     if layout == BYTES:
         return bytes(memoryview(blob)[1:])
     if layout == NUMBER:
@@ -392,7 +400,7 @@ def decode(blob: bytes | bytearray | memoryview) -> Any:
         start = end + -end % ALIGNMENT
         end = start + size
         buffers.append(bytearray(view[start:end]) if view.readonly else view[start:end])
-    if layout == WITH_SETS:
+    if layout == WITH_SETS or before_lookup:
         return _Unpickler(io.BytesIO(pickled), buffers=buffers).load()
     return pickle.loads(pickled, buffers=buffers)
 

@@ -34,6 +34,21 @@ _FUNCTIONS: Final = re.compile(
     r"builtins\.(abs|all|any|divmod|len|max|min|pow|round|sorted|sum)"
     r"|xarray\.backends\.\w+\._finalize_store"
 )
+# The part of all that which finds no code by a name in a string, and rebuilds none.
+_SELF_CONTAINED: Final = re.compile(
+    r"(numpy|_operator|flox|numbagg|dask\.(array|_task_spec)|xarray\.(core|compat|coding)"
+    r"|pandas\.(_libs|core\.indexes)|tidegraph\.(graph\.(exchange|rewrites)|values\.arrays))\..*"
+    r"|(pathlib|zarr|numcodecs|xarray\.backends)(\.\w+)*\.[A-Z]\w*|datetime\.\w+"
+    r"|builtins\.(slice|range|bool|int|float|Ellipsis)|functools\.partial|dask\.utils\.apply"
+    r"|(cy)?toolz\.functoolz\.(Compose|identity)|tidegraph\.values\.origins\.admit"
+    r"|tidegraph\.graph\.recipes\.interpreter\.load_(shared|copy)"
+)
+
+
+def is_self_contained(module: str, name: str) -> bool:
+    """Of a name in a pickle: whether it can call only its own libraries, and what it is given."""
+    is_listed = _SELF_CONTAINED.fullmatch(f"{module}.{name}")
+    return bool(is_listed) and not _EXCEPTIONS.fullmatch(name) and "." not in name
 
 
 def is_known(code: object) -> bool:

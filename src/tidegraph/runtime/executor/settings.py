@@ -3,9 +3,13 @@
 Only a change of settings costs anything: it undoes the old and applies the new. Some libraries'
 settings come with every graph, and importing xarray only to configure it would cost more than most
 graphs do. So if such a library is not yet loaded, it gets its settings at the end of its import.
+
+Pint's registry may take seconds to import, as xclim's does. So it waits until the executor first
+unpickles something other than plain arithmetic and data, which have no way to reach it.
 """
 
 import contextlib
+import functools
 import importlib
 import pickle
 import sys
@@ -15,7 +19,9 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
+from tidegraph.graph.recipes.known_code import is_self_contained
 from tidegraph.graph.recipes.settings import LIBRARIES, Values
+from tidegraph.values import codec
 
 
 class Settings:
@@ -24,6 +30,7 @@ class Settings:
         self._awaiting_import: dict[str, Values] = {}
         self._refusing: dict[str, ModuleType] = {}  # imported, but would not take their settings
         self._undo = contextlib.ExitStack()
+        self._is_fresh = True  # no task has run
         sys.meta_path.insert(0, self)
 
     def switch(self, captured: bytes, modules: object) -> None:
@@ -34,13 +41,17 @@ class Settings:
         if (captured, modules) == self._in_force:
             return
         self._in_force, self._awaiting_import = None, {}
+        is_plain_so_far = self._is_fresh or codec.before_lookup is not None
+        self._is_fresh, codec.before_lookup = False, None
         while self._refusing:  # Python forgot them, but cannot import them a second time
             sys.modules.setdefault(*self._refusing.popitem())
         with warnings.catch_warnings(action="ignore"):
             self._undo.close()
         for name, values in (pickle.loads(captured) if captured else {}).items():
+            if name == "pint" and name in sys.modules and is_plain_so_far:
+                codec.before_lookup = functools.partial(self._before_lookup, values)
             # A task might import the library in a thread of its own, too late for this one.
-            if name in sys.modules or LIBRARIES[name].per_thread:
+            elif name in sys.modules or LIBRARIES[name].per_thread:
                 self._apply(name, importlib.import_module(name), values)
             else:
                 self._awaiting_import[name] = values
@@ -69,6 +80,16 @@ class Settings:
 
             loader.exec_module = execute_and_apply
         return spec
+
+    def _before_lookup(self, units: Values, module: str, name: str) -> None:
+        if is_self_contained(module, name):
+            return
+        waiting, codec.before_lookup = codec.before_lookup, None
+        try:
+            self._apply("pint", sys.modules["pint"], units)
+        except BaseException:
+            codec.before_lookup = waiting
+            raise
 
     def _apply(self, name: str, module: ModuleType, values: Values) -> None:
         with warnings.catch_warnings(action="ignore"):  # the client was told of any deprecation
