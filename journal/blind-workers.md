@@ -39,7 +39,7 @@ they wrote a header and closed it, or left the closing to a finaliser. A kill se
 The second version refused a run that had opened a file for writing, and code that named both a test for existence and something like `mkdir`. The tester got past that with an append, `subprocess` under another name, and a helper.
 A third, which was not merged, allowed only frames whose bytecode had named nothing but readers and paths. It made the tester's cases loud and kept two of the own readers right, but it too judges by names.
 
-**So a user's own function is still never rerun without a retry or `side_effects=False`, and four of the five jobs still fail.** Only a library's read is, now also where it is fused with a write: `from_zarr` to `to_zarr` is right.
+**So a user's own function is still never rerun without a retry or `side_effects=False`, and four of the five jobs still failed, until workers [looked first](#looking-before-a-task-starts).** Only a library's read is, now also where it is fused with a write: `from_zarr` to `to_zarr` is right.
 What the others gain is that later graphs keep off that worker, for four leases at a time.
 The worker is set aside and named in every case, an `at_most_once` task's too.
 A confined executor looks, since a task named the path. It takes no slot.
@@ -49,7 +49,7 @@ A confined executor looks, since a task named the path. It takes no slot.
 | One future fails | 20 ms | 41 ms | 31 ms |
 | A thousand fail | 0.7 s | 13.6 s | 1.6 s |
 
-Not covered: errors that name no path, such as that of `open_mfdataset` for a pattern; code that takes an empty folder for an answer; a mount point with stray files in the very folder;
+Not covered after a failure: errors that name no path, such as that of `open_mfdataset` for a pattern; code that takes an empty folder for an answer; a mount point with stray files in the very folder;
 and a new file that is to be written to the mount, since nobody sees that.
 
 ## A witness that is lost
@@ -62,5 +62,46 @@ The error waited 15 s if a worker that had been asked was frozen, or was killed 
 | Have the scheduler remember each question, and answer for whoever leaves | Not built: it needs state and a timer there, and a restart would still lose the question |
 | Ask again every 0.5 s, and count who has denied it | Taken. The scheduler chooses among the responsive each time, and a witness ignores a question that it already has |
 
-So a frozen witness costs the three pings after which it counts as silent. Storage that hangs on a witness still costs 15 s.
-So does a frozen witness that is the only other worker.
+The error now comes after 0.5 s if the witness is killed. If it is frozen, that takes 3.5 s, by when it counts as silent. Storage that hangs on a witness still costs 15 s.
+
+## Looking before a task starts
+
+A task that has not started can move whatever its code does. A wrong guess about its paths then costs time, or leaves things as they were, and cannot repeat an effect.
+
+| Option | Verdict |
+|---|---|
+| The client lists the folders that a graph names and that it sees | Not built: every call would pay for the search, a laptop does not see the cluster's mounts, and a hung one would hold the client up |
+| Every executor looks at every path that its tasks name | Not built: an absent or empty folder for outputs is usual, so healthy clusters would keep asking, and naming a hung path would hang the task |
+| Set aside any worker whose mounts differ | Not built: it would idle cloud workers that lack a home folder which no task uses |
+| Compare mounts, and search tasks only on a worker that differs | Taken. Where mounts agree, nothing is searched, touched or asked |
+
+Four things must all hold for a task to move:
+
+1. Most other workers share some storage where this one has something local. That is a network's file system, or a disk under the same kernel. So nodes' own `/scratch`, a minority's mount and an automounter's folders raise no doubt.
+2. The task names a path there. Its pickles are loaded with inert stand-ins, and links are followed, but never into remote storage. Names of source files do not count. Nor does the working folder, but only what is named in it.
+3. Another worker lists that entry and this one lacks it, or this one's mount point is empty. So the file server itself, or a node with a copy, goes on working, and stray files in the mount point hide only their own names.
+4. Most of the other workers that suit the task are not blind. Otherwise it starts where it is, so a mere name never fails a graph.
+
+Twenty-six other jobs were each run with a fresh blind worker beside three sound ones, with no retries: methods, helpers, bags, `from_map`, `apply_ufunc`, overlaps, templates, scattered paths, and six kinds of relative path.
+Five were silently wrong at first. Four are mended: an instance of a class that travels by value, and text in NumPy's scalars, its arrays and a frame's column. A pattern above the mount point, such as `/m*/x`, is still missed.
+One job never reached the blind worker, so a test has its kind. Also right: two blind of four, five of eleven, an unmount between jobs, two restarts, and the only witness frozen for 7 s.
+
+Two mistakes showed in the tests. Of two workers each doubts the other, so leaving doubters out as witnesses left none. And an old listing, kept for the words that any task has, was used for a real path too.
+
+| Three workers, on a busy machine; the range of alternate runs | Before | Mounts agree | One lacks the working folder, which no task uses |
+|---|---|---|---|
+| A tiny call, median ms, eight runs | 4.1-7.9 | 4.6-6.7 | 3.8-8.1 |
+| The same, held to that worker | 3.8-8.7 | 4.1-7.5 | 3.9-8.8 |
+| 30,000 tasks with a string each, s, three runs | 0.28-0.35 | 0.25-0.36 | 0.33-0.43 |
+| An anomaly of 1,600 chunks, s | 0.52-0.59 | 0.57-0.65 | 0.49-0.57 |
+
+In the last column, each run asked one question, and nobody was set aside. A join with 26 mounts costs the scheduler 106 µs among 100 workers, and 135 µs among 10,000.
+
+The costs: a string that only happens to match a name in a missing working folder sets that worker aside. If the mount hangs on the others, a task that names it waits 15 s on the worker that lacks it, though it may never touch it. Each executor pays that once in five minutes.
+
+Not covered, and so as before, which for `glob` and `exists` means silently:
+
+- a path from a file, the environment, an installed package, an import inside the function, or a large input, and one that first appears after a list's 256th item;
+- a blind worker that is alone, is in the majority, or is the only one that suits the task;
+- a mount that is missing inside another remote mount, or went within the last second or two;
+- a new file with a relative name, directly in the working folder.

@@ -30,6 +30,9 @@ A worker that joins while the storage hangs has neither. Its executors withhold 
 - Hiding the storage's whole mount point needs no answer from it. But a task that reads its own data there would then find none, which turns a wait into an error or a wrong answer.
 - Leaving that mount out of Landlock's rules would let its lookups wait, and stay truthful. But each open would be refused once the storage answered, and a task that passes over unreadable files would be silently wrong.
 - Covering it with a FUSE mount that nobody serves would make only its users wait. They would have to be killed afterwards, and it needs `/dev/fuse` and a mount namespace. It was not built.
+- Hiding the whole mount, and holding back only the tasks that [name a path on it](blind-workers.md#looking-before-a-task-starts), would free the rest. But that search misses a path from a settings file, and such a task would take its data for absent, where today it waits.
+- Noticing that a task has touched the cover, and discarding its run, comes too late: it may already have acted on what `exists` told it.
+- Starting unhidden, and hiding the folder as soon as the storage answers, is a race with any task whose own lookup is already waiting.
 
 So they wait, and if every worker is such a one, so does all work. Restarting the scheduler with another `--checkpoint-dir`, or none, frees new workers. The wait for a turn is not fixed either.
 

@@ -61,6 +61,12 @@ def start_without(rig, data):
     return rig.add_worker(within=hide)
 
 
+def add_with(rig, data):
+    """Each then has a mount of its own there, so nothing is foreseen, and a read must fail."""
+    show = "unshare", "-rm", "sh", "-c", f'mount --bind {data} {data} && exec "$@"', "-"
+    return rig.add_worker(within=show)
+
+
 @pytest.mark.parametrize(
     "read",
     [by_a_function]
@@ -72,7 +78,7 @@ def start_without(rig, data):
 def test_reads_go_elsewhere_and_the_worker_is_named(rig, read):
     (data := rig.folder / "data").mkdir()
     total = read(data)
-    sick, sound = start_without(rig, data), rig.add_worker()
+    sick, sound = start_without(rig, data), add_with(rig, data)
     assert rig.client.submit(total, retries=int(read is by_a_function)).result(PATIENCE) == 40
     assert (rig.view(sick).state, rig.view(sound).state) == ("blind", "active")
     assert rig.count("workers found blind") == 1
@@ -115,7 +121,7 @@ def test_a_read_that_is_fused_with_a_write_goes_elsewhere(rig, by_path):
     (data := rig.folder / "data").mkdir()
     source = zarr.create_array(data / "a", data=np.ones(40), chunks=(2,))
     start_without(rig, data)
-    rig.add_worker()
+    add_with(rig, data)
     write = (da.from_zarr(str(data / "a") if by_path else source) + 1).to_zarr(
         rig.folder / "out", compute=False
     )
@@ -135,7 +141,7 @@ def test_what_nobody_has_fails_though_every_other_slot_is_taken(rig):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("others", "is_killed"), [(1, True), (2, False)])
+@pytest.mark.parametrize(("others", "is_killed"), [(1, True), (1, False), (2, False)])
 def test_an_error_does_not_wait_for_a_witness_that_is_lost(rig, others, is_killed):
     def read(diary, path):
         diary.wait("open")

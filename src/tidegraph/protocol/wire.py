@@ -32,6 +32,9 @@ DATASET_BLOB: Final = 3
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
 
+REMOTE: Final = ""
+"""Stands in ``Mounts`` for any storage that machines can share."""
+
 MISSING: Final = -1
 """The size given for a blob or a value that its supposed holder cannot supply."""
 
@@ -49,6 +52,7 @@ class WorkerHello(Record):
     versions: dict[str, str]  # of "python" and of libraries, by name
     label: str = ""  # by which whatever started it can tell it in a status report
     resources: dict[str, float] = {}
+    mounts: dict[str, str] = {}  # as in ``Mounts``
 
 
 class ClientHello(Record):
@@ -113,6 +117,18 @@ class Unconfined(Record):
     """What a worker's tasks can do that confinement should prevent. Each follows "tasks can"."""
 
     gaps: list[str]
+
+
+class Mounts(Record):
+    """A worker's have changed. Local storage is named by its kernel, a space, and more."""
+
+    table: dict[str, str]  # the storage, by mount point
+
+
+class Doubts(Record):
+    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.foresight``."""
+
+    points: list[str]
 
 
 class WorkerVersions(Record):
@@ -225,6 +241,8 @@ class Look(Record):
     witnesses: int = 0  # how many have been asked
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
+    before: tuple[int, int] | None = None  # a graph's task that has not started: list this folder
+    names: bytes = b""  # then in an answer, joined by slashes
 
 
 class CacheWrites(Record):
@@ -563,6 +581,7 @@ WorkerToScheduler = (
     WorkerMessage
     | WorkerCounters
     | Unconfined
+    | Mounts
     | Preloaded
     | Uploaded
     | Printed
@@ -584,6 +603,7 @@ SchedulerToWorker = (
     SchedulerMessage
     | Synced
     | Roster
+    | Doubts
     | ClientEnded
     | ActivityWanted
     | ProfileWanted

@@ -289,12 +289,13 @@ class Interpreter:
 
     def copy(self, reference: int) -> Any:
         """The object behind a reference, decoded anew."""
+        return self._decode(self.encoded(reference))
+
+    def encoded(self, reference: int) -> Any:
         page, index = reference >> op.PAGE_BITS, reference & op.WHOLE
         if index == op.WHOLE:
-            encoded = self._blob(page, _for_many_readers)
-        else:
-            encoded = (self._blob(page, marshal.loads) if page else self._preamble)[index]
-        return self._decode(encoded)
+            return self._blob(page, _for_many_readers)
+        return (self._blob(page, marshal.loads) if page else self._preamble)[index]
 
     def _may_keep(self, reference: int, value: Any) -> bool:
         if _is_constant(value, closures=False):

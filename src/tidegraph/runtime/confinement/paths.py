@@ -17,6 +17,10 @@ _AT_CWD, _BIRTH_TIME = -100, 0x800  # of statx
 _BIRTH_AT: Final = 80  # in its answer
 
 _KERNELS: Final = "/proc/", "/sys/"
+_REMOTE: Final = re.compile(
+    rb" - (nfs4?|lustre|gpfs|beegfs|ceph|cifs|smb3|afs|panfs|wekafs|pvfs2|dvs|gfs2|ocfs2|9p"
+    rb"|virtiofs|autofs|fuse(\.\S+)?) "
+)
 
 Identity = tuple[int, int, bytes] | None
 
@@ -27,6 +31,7 @@ class Mount(NamedTuple):
     point: str
     exported: str  # the root again, but for NFS, which always says "/", the server's name for it
     layers: tuple[str, ...]  # the folders that an overlay or a FUSE program says that it shows
+    is_remote: bool = False  # by its type, so other machines may share it, and it may hang
 
 
 def mount_table() -> tuple[Mount, ...]:
@@ -49,7 +54,8 @@ def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
         )
         shown = [unescaped(x) for x in layers.split(b":") if re.match(rb"/(?!dev/)", x)]
         device_name, *places = map(unescaped, (device, root, point, exported))
-        return Mount(device_name, places[0], places[1], places[2], tuple(shown))
+        is_remote = bool(_REMOTE.search(line))
+        return Mount(device_name, places[0], places[1], places[2], tuple(shown), is_remote)
 
     return tuple(map(parsed, table.splitlines()))
 

@@ -88,6 +88,7 @@ class Batch(Record):
     heirs: list[int] = []  # as in ``Heirs``
     submitted: float = math.inf  # when its graph was, by the journal's clock
     retried: bool = False  # as in ``Assign``
+    doubts: list[str] = []  # as in ``Doubts``
 
 
 class Blob(Record):
@@ -110,7 +111,7 @@ class Ready(Record):
 class Raised(Record):
     """The batch has ended, because the run after the last finished one raised this."""
 
-    failure: bytes
+    failure: bytes  # or what it lists, after a ``Look``
     unseen: int = 0  # see ``mounts``
 
 

@@ -6,6 +6,7 @@ look for the path instead, which takes none of their slots.
 
 import contextlib
 import errno
+import itertools
 import os
 import re
 import sys
@@ -15,11 +16,13 @@ from typing import Final
 
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
+from tidegraph.protocol.wire import Look
 from tidegraph.runtime.executor.absent_arrays import is_absent
 
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
 _MOST_CAUSES: Final = 8
+_MOST_LISTED: Final = 10_000
 _PATH: Final = re.compile(
     r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/(?:\S+(?=\)>)|\S*[^\s.,:;])"""
 )
@@ -31,6 +34,15 @@ _LIBRARIES: Final = sys.stdlib_module_names.union(
     ["tidegraph", "dask", "numpy", "pandas", "pyarrow", "xarray", "zarr", "fsspec", "netCDF4"],
     ["h5py", "h5netcdf", "scipy", "rasterio", "rioxarray"],
 )
+
+
+def look(question: Look) -> bytes:
+    """For another worker. Nothing if it is not seen."""
+    if question.before is None:
+        return b"/" * os.path.exists(question.path)
+    with contextlib.suppress(OSError, ValueError), os.scandir(question.path) as entries:
+        return b"/".join(entry.name for entry in itertools.islice(entries, _MOST_LISTED))
+    return b""
 
 
 def ask(

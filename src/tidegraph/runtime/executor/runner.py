@@ -7,6 +7,7 @@ import os
 import sys
 import time
 import warnings
+from collections.abc import Iterable
 from typing import Any, Final, NoReturn
 
 import msgspec
@@ -16,7 +17,9 @@ from tidegraph.graph.recipes import cached_copies, fencing, listings, module_cac
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.frozen import SUBMITTED
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
+from tidegraph.graph.recipes.texts import Texts
 from tidegraph.protocol.begun import Run, SetAside
+from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
@@ -30,6 +33,7 @@ from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.early_reads import EarlyRead, EarlyReads
 from tidegraph.runtime.executor.edits import edits
 from tidegraph.runtime.executor.file_uses import Finish, Use
+from tidegraph.runtime.executor.foresight import Foresight, Listings
 from tidegraph.runtime.executor.handed import Handed
 from tidegraph.runtime.executor.journal import (
     DATA_AT,
@@ -101,6 +105,7 @@ class _Graph:
         self.changed: list[Any] = []  # the current classes of kept objects, ahead of their own
         self.environment = Environment()
         self.opened: tuple[Interpreter, Modules] | None = None
+        self.foresight: Foresight | None = None
 
 
 class Runner:
@@ -130,6 +135,7 @@ class Runner:
             channel, lambda: Run(self._graph.id, self._task, self._assignment), self._await_lease
         )
         self._early_reads = EarlyReads()
+        self._listings = Listings(self._list_elsewhere)
         heap.tune()
         self._batch_at = 0.0
         self.printer = Printer(
@@ -188,7 +194,7 @@ class Runner:
                     half_files.set_aside(file)
                 channel.ring()
             elif type(message) is Look:
-                channel.ring() if os.path.exists(message.path) else channel.send(Raised(b""))
+                channel.send(Raised(mounts.look(message)))
             del message
 
     def describe(self) -> CurrentTask:
@@ -211,7 +217,7 @@ class Runner:
         began = clock()
         deadline = began + (_BULKY_BATCH_SECONDS if batch.bulky else _BATCH_SECONDS)
         inner, passing, failure = batch.inner, Passing(batch, self._origins), None
-        unit_deadline = began + UNIT_SECONDS
+        unit_deadline, doubts = began + UNIT_SECONDS, batch.doubts
         held, met, origin_of = passing.held, self._origins.met, self._origin_of
 
         for self._task, self._assignment, recipe, sources in zip(
@@ -225,6 +231,8 @@ class Runner:
                     call = self._enter(self._graphs[batch.graph], any(batch.inputs)).run
                     if fencing.current().lifts_early:
                         call = functools.partial(unlisted.lifting, call)
+                if doubts and (failure := self._refusal(doubts, recipe, map(values.get, sources))):
+                    break
                 if heirs and self._assignment in heirs:
                     files.inherit()
                 stage = _DECODING
@@ -326,7 +334,7 @@ class Runner:
                 break
             row += ROW.size
             began = now
-        if held and (failure is None or batch.retried):
+        if held and (failure is None or batch.retried or failure.unseen == Unseen.BEFOREHAND):
             self._divide_unit(batch, passing, end)
         return failure
 
@@ -363,6 +371,24 @@ class Runner:
         failure = encode_failure(error, stage, position, trail, refusals.advice_on(error))
         only_here = mounts.ask(error, self._switcher.unseen, self._is_seen, self._files.has_written)
         return Raised(failure, only_here or mounts.judge(error, clock() - self._batch_at))
+
+    def _refusal(self, doubts: list[str], recipe: bytes, inputs: Iterable[Any]) -> Raised | None:
+        """If the task had better start on another worker."""
+        graph = self._graph
+        assert graph.opened is not None
+        if graph.foresight is None or not graph.foresight.serves(doubts):
+            texts = Texts(graph.opened[0].encoded)
+            graph.foresight = Foresight(doubts, graph.environment.cwd, texts, self._listings)
+        if not (folder := graph.foresight.lacking(recipe, list(inputs))):
+            return None
+        graph.foresight = None
+        return Raised(encode_failure(OSError(f"this worker lacks {folder}")), Unseen.BEFOREHAND)
+
+    def _list_elsewhere(self, folder: str) -> set[str]:
+        question = Look(os.fsencode(folder), before=(self._graph.id, self._task))
+        answer, _ = self._channel.ask(question)
+        names = answer.data if isinstance(answer, Blob) else None
+        return set(os.fsdecode(names).split("/")) if type(names) is bytes else set()
 
     def _is_seen(self, path: bytes) -> bool:
         """By another worker."""

@@ -245,7 +245,7 @@ class Executor:
         elif isinstance(message, CacheWrites):
             self._ask_about_caches(message)
         elif isinstance(message, Look):
-            self._ask_others(message.path)
+            self._ask_others(message)
         elif isinstance(message, WantKernel):
             if self._pool.server.libraries:
                 self.awaits_blob = True
@@ -266,11 +266,12 @@ class Executor:
             draw, lambda first: self._give(b"" if draw.repeats(first) else "no")
         )
 
-    def _ask_others(self, path: bytes) -> None:
-        if len(path) > LONGEST_PATH:
-            raise ValueError("an impossible path")
+    def _ask_others(self, look: Look) -> None:
+        graph, task = look.before or (self.graph, 0)
+        if len(look.path) > LONGEST_PATH or graph != self.graph or task >> 31:
+            raise ValueError("an impossible look")
         self.awaits_blob = True
-        self._pool.blobs.looks.ask(path, lambda seen: self._give(b"" if seen else "no"))
+        self._pool.blobs.looks.ask(look, lambda names: self._give(names or "no"))
 
     def _tell_of_file(self, news: FileNews, unanswered: bool) -> None:
         run, file = news.run, news.file
@@ -381,6 +382,7 @@ class ExecutorPool:
         self._scripts: dict[int, Script] = {}  # by client
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
+        self.doubts: list[str] = []  # as in ``Doubts``
         self.is_roomy = False  # idle executors take well under what they may
         self.closed = False
         self.hopeless = False  # none will start, so the worker is leaving

@@ -38,7 +38,7 @@ from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import Start, Variant
-from tidegraph.runtime.worker import blame, descriptors
+from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
 from tidegraph.runtime.worker.child import reap_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -55,6 +55,7 @@ from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 _TICK_SECONDS: Final = 0.2
 _COUNTERS_SECONDS: Final = 1.0
 _COUNTERS_A_SECOND: Final = 300  # from all the workers together
+_MOUNTS_SECONDS: Final = 0.9
 _IDLE_SECONDS: Final = 1.0
 _IDLE_EXECUTORS_SHARE: Final = 0.25  # of the memory that everything else leaves free
 _RESERVED_SHARE: Final = 0.25  # of the limit, which executors that wait for a turn must leave free
@@ -164,7 +165,8 @@ class Incarnation:
 
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
-        self._busy_at = self._counted_at = clock()
+        self._busy_at = self._counted_at = self._mounts_at = clock()
+        self._mounts: dict[str, str] = {}  # as they were last sent
         self._counters: dict[str, int] = {}
         self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
 
@@ -200,11 +202,13 @@ class Incarnation:
         self._packs.root = Path(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
+        self._mounts, self._executors.doubts = {}, []
         for _, upload in self._uploads:
             self._send(upload)
         self._stimuli.insert(0, io.Rejoined())
         self._step()
         self._blobs.ask_again()
+        self._report_mounts(clock())
 
     def replace_executors(self, policy: Policy | None = None) -> None:
         if policy is not None:
@@ -280,6 +284,8 @@ class Incarnation:
                 self._lookout.look(message)
             case wire.Look():
                 self._blobs.looks.answered(message)
+            case wire.Doubts():
+                self._executors.doubts = message.points
             case wire.CacheWrites():
                 self._blobs.cache_news.answered(message)
             case wire.BlobPiece():
@@ -604,6 +610,14 @@ class Incarnation:
         period = max(_COUNTERS_SECONDS, len(self._core.core.peers) / _COUNTERS_A_SECOND)
         if now - self._counted_at >= period and self._dialer.connected:
             self._report_counters(now)
+        if now - self._mounts_at >= _MOUNTS_SECONDS and self._dialer.connected:
+            self._report_mounts(now)
+
+    def _report_mounts(self, now: float) -> None:
+        self._mounts_at = now
+        if (mounts := own_mounts.describe()) and mounts != self._mounts:
+            self._mounts = mounts
+            self._send(wire.Mounts(mounts))
 
     async def _profile(self, graph: int) -> None:
         async with self._profiling:
@@ -683,6 +697,7 @@ _NOTED: Final = frozenset(
         wire.ProfileWanted,
         wire.Draw,
         wire.Look,
+        wire.Doubts,
         wire.CacheWrites,
         begun.FileNewsHeard,
         begun.Heirs,

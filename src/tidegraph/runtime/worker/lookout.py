@@ -33,7 +33,7 @@ class Lookout:
 
     def batch_ended(self, error: Raised | None) -> None:
         self._end_in(_IDLE_SECONDS)
-        self._answer(seen=error is None)
+        self._answer(error.failure if error else b"")
         self._go_on()
 
     def stop_for_argument(self, size: int) -> bool:
@@ -42,7 +42,7 @@ class Lookout:
     def executor_gone(self, executor: Executor, status: int) -> None:
         self._executor = None
         self._end_in(0.0)
-        self._answer(seen=False)
+        self._answer(b"")
         self._go_on()
 
     def _go_on(self) -> None:
@@ -53,15 +53,16 @@ class Lookout:
             try:
                 self._executor = self._executor or self._pool.take(NO_CLIENT, self)
             except OSError:
-                self._answer(seen=False)
+                self._answer(b"")
             else:
                 self._executor.send(self._queue[0])
                 self._end_in(LOOK_SECONDS)
 
-    def _answer(self, *, seen: bool) -> None:
+    def _answer(self, names: bytes) -> None:
         if self._is_looking:
             self._is_looking = False
-            self._send(replace(self._queue.popleft(), seen=seen, witness=self._worker))
+            look = self._queue.popleft()
+            self._send(replace(look, seen=bool(names), names=names, witness=self._worker))
 
     def _end_in(self, seconds: float) -> None:
         if self._timer:

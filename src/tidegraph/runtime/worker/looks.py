@@ -15,7 +15,8 @@ LOOK_SECONDS: Final = 15.0  # for storage that hangs, or an absent scheduler
 
 _AGAIN_SECONDS: Final = 0.5
 
-Waiter = Callable[[bool], None]
+Waiter = Callable[[bytes], None]
+"""Is given the answer's ``names``, which are blank if nobody has seen the path."""
 
 
 class Looks:
@@ -24,9 +25,9 @@ class Looks:
         self._requests = itertools.count(1)
         self._asked: dict[int, tuple[Waiter, set[int]]] = {}  # by request, with who has said no
 
-    def ask(self, path: bytes, waiter: Waiter) -> None:
+    def ask(self, look: Look, waiter: Waiter) -> None:
         self._asked[request := next(self._requests)] = waiter, set()
-        self._insist(Look(path, request), LOOK_SECONDS)
+        self._insist(Look(look.path, request, before=look.before), LOOK_SECONDS)
 
     def answered(self, look: Look) -> None:
         if look.request in self._asked:
@@ -44,4 +45,4 @@ class Looks:
 
     def _conclude(self, look: Look) -> None:
         if asked := self._asked.pop(look.request, None):
-            asked[0](bool(look.seen))
+            asked[0](look.names)

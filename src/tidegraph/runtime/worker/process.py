@@ -33,7 +33,7 @@ from tidegraph.protocol.wire import Roster, SchedulerToWorker, Unconfined, Welco
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.worker import descriptors, guarding
+from tidegraph.runtime.worker import descriptors, guarding, own_mounts
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.incarnation import Incarnation
@@ -253,6 +253,7 @@ class _Worker:
             library_versions(),
             config.label,
             config.resources,
+            own_mounts.describe(),
         )
 
     def joined(self, welcome: Welcome) -> None:

@@ -184,6 +184,7 @@ class Slot:
             late,
             submitted=submitted,
             retried=execute.retried,
+            doubts=self._pool.doubts,
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))

@@ -3,7 +3,8 @@
 The data may just as well be missing everywhere, and only another try can tell. So the worker is
 *blind* for a while: it is given nothing, and the task goes elsewhere. Unknown code is presumed
 to have had effects, so that takes one of its retries. If another worker has seen the data, this
-one is set aside even though the task may not run again.
+one is set aside even though the task may not run again. A task that was held back before it
+started always goes elsewhere.
 If too many cannot see it, the fault is the task's, and they are all used again at once.
 """
 
@@ -18,6 +19,11 @@ from tidegraph.protocol.names import SIDE_EFFECTS
 
 def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: list[Worker]) -> bool:
     """Whether the task is to run elsewhere with its retries unspent."""
+    if unseen == Unseen.BEFOREHAND:
+        g.attempts.granted.discard(task)
+        if can_spare(s, w, g, task, suited):
+            _set_aside(s, w, g)
+        return True
     if unseen in (Unseen.ONLY_HERE, Unseen.ONLY_HERE_MIDWAY):
         is_free = unseen == Unseen.ONLY_HERE or g.may_be_stopped(task)
         return _blames(s, w, g, task, suited, True) and is_free and task not in g.attempts.granted
@@ -29,16 +35,30 @@ def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: lis
     return _blames(s, w, g, task, suited, is_repeatable or has_retries) and is_repeatable
 
 
+def can_spare(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker]) -> bool:
+    """Whether a task that has not started on this worker would find another."""
+    size = g.attempts.needs_memory.get(task, 0)
+    staying = [x for x in suited if not s.leaving[x.id] and x is not w]
+    able = any(size <= x.memory_limit and not (x.blind_ticks or x.isolated) for x in staying)
+    return able and _is_minority(w, staying)
+
+
+def _is_minority(w: Worker, others: list[Worker]) -> bool:
+    return w.blind_ticks > 0 or 2 * sum([not x.blind_ticks for x in others]) > len(others)
+
+
+def _set_aside(s: Cluster, w: Worker, g: Graph) -> None:
+    s.counters["workers found blind"] += not w.blind_ticks
+    w.blind_to = g.id
+    membership.set_blind(s, w, BLIND_TICKS)
+
+
 def _blames(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker], again: bool) -> bool:
     machines = g.attempts.unseen_on.setdefault(task, set())
     machines.add(w.peer.host)
-    staying = [x for x in suited if not s.leaving[x.id] and x is not w]
-    sighted = sum([not x.blind_ticks for x in staying])
-    is_minority = w.blind_ticks > 0 or 2 * sighted > len(staying)
+    is_minority = _is_minority(w, [x for x in suited if not s.leaving[x.id] and x is not w])
     if again and g.failure is None and is_minority and len(machines) <= MOST_BLIND_MACHINES:
-        s.counters["workers found blind"] += not w.blind_ticks
-        w.blind_to = g.id
-        membership.set_blind(s, w, BLIND_TICKS)
+        _set_aside(s, w, g)
         return True
     for other in s.workers.values():
         if other.blind_ticks and other.blind_to == g.id:

@@ -12,6 +12,7 @@ from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
 from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
 from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
+from tidegraph.runtime.scheduler.sessions.mounts import MountTables
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
@@ -41,6 +42,7 @@ class Context:
     status: Callable[[], StatusReport]
     save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log
     client_left: Callable[[int], None]  # called once the core has heard
+    mounts: MountTables = field(default_factory=MountTables)
     analysts: dict[str, int] = field(default_factory=dict)  # each one's ``Principal.serial``
     received: defaultdict[type, int] = field(default_factory=lambda: defaultdict(int))
     worker_counters: Counter[str] = field(default_factory=Counter)

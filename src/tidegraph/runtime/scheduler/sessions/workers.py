@@ -38,9 +38,11 @@ from tidegraph.protocol.wire import (
     Activity,
     CacheWrites,
     ClientEnded,
+    Doubts,
     Draw,
     IfKilled,
     Look,
+    Mounts,
     Preloaded,
     Printed,
     Profiled,
@@ -123,6 +125,8 @@ class WorkerSession(Party):
         )
         self._looking: asyncio.Task[None] | None = None
         self._disk_wait = DiskWait(context.graphs)
+        self._doubts: list[str] = []  # as it was last told
+        context.mounts.note(self.id, hello.mounts)
 
     # From the worker.
 
@@ -159,6 +163,8 @@ class WorkerSession(Party):
                 self._last_words, self._spoken_at = [message.report], time.monotonic()
             case Unconfined():
                 self.gaps = message.gaps
+            case Mounts():
+                self._context.mounts.note(self.id, message.table)
             case Preloaded():
                 self._context.preloaded = max(self._context.preloaded, message.libraries, key=len)
             case Activity() | Profiled():
@@ -245,6 +251,7 @@ class WorkerSession(Party):
         self._postponed.clear()
         self.room_made()
         self._context.relay.holder_lost(self.id)
+        self._context.mounts.note(self.id, {})
         self._remove(self.id)
         if not self._dismissed:
             self._context.inbox.post(WorkerExited(self.id))
@@ -282,6 +289,9 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
+                    if (doubts := self._context.mounts.doubts(self.id)) != self._doubts:
+                        self._doubts = doubts
+                        outgoing.append(Doubts(doubts))
                     outgoing += self._context.files.heirs_in(message, data.user)
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)

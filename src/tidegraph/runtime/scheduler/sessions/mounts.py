@@ -1,0 +1,67 @@
+"""Compare workers' ``Mounts``, so that only one which differs need look before its tasks start."""
+
+from collections import Counter, defaultdict
+
+from tidegraph.protocol.wire import REMOTE
+
+
+class MountTables:
+    def __init__(self) -> None:
+        self._tables: dict[int, dict[str, str]] = {}  # by worker
+        self._mounts = Counter[tuple[str, str]]()
+        self._points = Counter[str]()
+        # By the bit length of their count, so that the many rare ones are never gone through.
+        self._by_order = defaultdict[int, set[tuple[str, str]]](set)
+        self._doubts: dict[int, list[str]] = {}  # until the next change
+
+    def note(self, worker: int, table: dict[str, str]) -> None:
+        """One that has left has an empty table."""
+        if table == self._tables.get(worker, {}):
+            return
+        old = self._tables.pop(worker, {})
+        if table:
+            self._tables[worker] = table
+        for mount in old.items() ^ table.items():
+            self._count(mount, 1 if mount in table.items() else -1)
+        self._doubts.clear()
+
+    def _count(self, mount: tuple[str, str], change: int) -> None:
+        self._by_order[self._mounts[mount].bit_length()].discard(mount)
+        if count := self._mounts.pop(mount, 0) + change:
+            self._mounts[mount] = count
+            self._by_order[count.bit_length()].add(mount)
+        if count := self._points.pop(mount[0], 0) + change:
+            self._points[mount[0]] = count
+
+    def doubts(self, worker: int) -> list[str]:
+        """Where most of the others share some storage, and this one has something local."""
+        if worker not in self._doubts:
+            own, least = self._tables.get(worker, {}), (len(self._tables) // 2).bit_length()
+            common = (x for order, some in self._by_order.items() if order >= least for x in some)
+            usual = (x for x in common if self._are_most(self._mounts[x]))
+            points = {x for x, storage in usual if self._lacks(own, x, storage)}
+            points |= {x for x in own if self._covers(own, x)}
+            self._doubts[worker] = sorted(x for x in points if _around(own, x)[1] != REMOTE)
+        return self._doubts[worker]
+
+    def _lacks(self, own: dict[str, str], point: str, storage: str) -> bool:
+        """Another machine's disk is not missed, and nor is one that a neighbour has to itself."""
+        if point == "/" or storage == own.get(point):
+            return False
+        is_near = _around(own, point)[1].partition(" ")[0] == storage.partition(" ")[0]
+        is_private = point in own and self._mounts[point, storage] == 1
+        return storage == REMOTE or (is_near and not is_private)
+
+    def _covers(self, own: dict[str, str], point: str) -> bool:
+        beneath = _around(own, point.rpartition("/")[0])
+        return self._are_most(self._mounts[beneath] - self._points[point])
+
+    def _are_most(self, others: int) -> bool:
+        return 2 * others >= len(self._tables)
+
+
+def _around(table: dict[str, str], path: str) -> tuple[str, str]:
+    """The mount that holds this path."""
+    while path and path not in table:
+        path = path.rpartition("/")[0]
+    return path or "/", table.get(path or "/", REMOTE)

@@ -1,0 +1,197 @@
+"""A task that names data on a mount does not start on a worker that lacks it."""
+
+import glob
+import importlib
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+import xarray as xr
+
+from tests.faults.network import require_namespaces
+from tests.faults.rig import PATIENCE
+from tests.support.waiting import eventually
+from tidegraph import at_most_once
+from tidegraph.protocol.wire import REMOTE
+from tidegraph.runtime.scheduler.sessions.mounts import MountTables
+
+DAYS = range(8)
+
+
+def mounting(arguments):
+    require_namespaces()
+    return "unshare", "-rm", "sh", "-c", f'mount {arguments} && exec "$@"', "-"
+
+
+def fill(folder):
+    (folder / "days").mkdir(parents=True)
+    for day in DAYS:
+        np.save(folder / "days" / f"{day}.npy", 1)
+    xr.Dataset({"v": 1}).to_netcdf(folder / "days" / "a.nc")
+    (folder.parent / "latest").symlink_to("data/days")
+    return folder
+
+
+def each_day(client, work):
+    return sum(client.submit([dask.delayed(work)(day) for day in DAYS]).result(PATIENCE))
+
+
+def delayed_loads(client, days):
+    loads = [dask.delayed(np.load)(f"{days}/{day}.npy") for day in DAYS]
+    total = da.stack([da.from_delayed(x, (), int) for x in loads]).sum()
+    return client.submit(total).result(PATIENCE)
+
+
+def futures(client, days):
+    opened = [client.submit(xr.open_dataset, days / "a.nc", pure=False) for _ in DAYS]
+    return sum(int(x.result(PATIENCE).v) for x in opened)
+
+
+def relative_paths(client, days):
+    os.chdir(days)
+    return each_day(client, lambda day: np.load(f"{day}.npy"))
+
+
+def patterns(client, days):
+    return each_day(client, lambda day: len(glob.glob(f"{days}/{day}.*")))
+
+
+def blocks(client, days):
+    found = da.arange(8, chunks=1).map_blocks(lambda x: x * 0 + days.exists(), dtype=int)
+    return client.submit((found + 0).sum()).result(PATIENCE)
+
+
+def through_a_link(client, days):
+    link = days.parents[1] / "latest"
+    return each_day(client, lambda day: (link / f"{day}.npy").exists())
+
+
+def from_above(client, days):
+    top = str(days.parents[1])
+    return each_day(client, lambda day: Path(top, "data", "days").exists())
+
+
+def by_a_program(client, days):
+    command = f"test -d {days}"
+    return each_day(client, lambda day: subprocess.call(command, shell=True) == 0)
+
+
+def in_a_module(client, days):
+    source = f"import os\nAT = '{days}'\ndef has(): return os.path.exists(AT)"
+    (days.parents[1] / "lab_days.py").write_text(source)
+    importlib.invalidate_caches()
+    lab_days = importlib.import_module("lab_days")
+    try:
+        return each_day(client, lambda day: lab_days.has())
+    finally:
+        del sys.modules["lab_days"]
+
+
+def skipping_what_exists(client, days, wrap=lambda x: x):
+    def convert(day):
+        if not (out := days.parents[1] / f"{day}.out").exists():
+            out.write_text("head ")
+            with out.open("a") as file:
+                file.write(str(np.load(days / f"{day}.npy")))
+        return out.read_text() == "head 1"
+
+    return each_day(client, wrap(convert))
+
+
+def only_once(client, days):
+    return skipping_what_exists(client, days, at_most_once)
+
+
+def from_other_tasks(client, days):
+    paths = [dask.delayed(lambda x: x[::-1])(f"{days}/{day}.npy"[::-1]) for day in DAYS]
+    found = [dask.delayed(lambda x, day: os.path.exists(x[day]))(paths, day) for day in DAYS]
+    return sum(client.submit(found).result(PATIENCE))
+
+
+def new_files(client, days):
+    paths = [days.parent / f"{day}.new" for day in DAYS]
+    client.gather(client.map(Path.touch, paths))
+    return sum(map(Path.exists, paths))
+
+
+def repeat_until_found_out(rig, sick, job, data):
+    """A small job may happen to give that worker nothing."""
+
+    def is_found_out():
+        assert job(rig.client, data / "days") == len(DAYS)
+        return rig.view(sick).state == "blind"
+
+    eventually(is_found_out, PATIENCE)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "job",
+    [
+        *(delayed_loads, futures, relative_paths, patterns, blocks, through_a_link, from_above),
+        *(by_a_program, in_a_module, skipping_what_exists, only_once, new_files),
+        from_other_tasks,
+    ],
+)
+def test_own_code_goes_elsewhere_with_no_retry(rig, job, monkeypatch):
+    monkeypatch.chdir(".")
+    monkeypatch.syspath_prepend(rig.folder)
+    data = fill(rig.folder / "data")
+    rig.start()
+    sick, sound = rig.add_worker(within=mounting(f"-t tmpfs none {data}")), rig.add_worker()
+    repeat_until_found_out(rig, sick, job, data)
+    assert rig.view(sound).state == "active"
+
+
+@pytest.mark.slow
+def test_a_worker_that_lacks_a_mount_runs_all_that_need_not_or_cannot_move(rig, monkeypatch):
+    def meet(diary, own, other):
+        diary.open(own)
+        return diary.wait(other, 1)
+
+    source, data = fill(rig.folder / "source"), rig.folder / "data"
+    data.mkdir()
+    (data / "stray").touch()
+    monkeypatch.chdir(data)
+    rig.start()
+    sick = rig.add_worker("--resources=GPU=1")
+    rig.add_worker(within=mounting(f"--bind {source} {data}"))
+    both = {"a": (meet, rig.diary, "x", "y"), "b": (meet, rig.diary, "y", "x")}
+    assert list(rig.client.submit(both, ["a", "b"]).result(PATIENCE)) == [1, 1]
+    call = rig.client.submit(os.path.basename, data / "days", resources={"GPU": 1})
+    assert (call.result(PATIENCE), rig.count("workers found blind")) == ("days", 0)
+    repeat_until_found_out(rig, sick, patterns, data)
+
+
+def machine(kernel, **mounts):
+    named = {"": "sda /", **mounts}
+    return {f"/{x}": disk and f"{kernel} {disk}" for x, disk in named.items()}
+
+
+@pytest.mark.parametrize(
+    ("own", "others", "doubts"),
+    [
+        (machine("a"), [machine(x, data=REMOTE) for x in "bc"], ["/data"]),
+        (machine("a", data="sdb /"), [machine(x, data=REMOTE) for x in "bc"], ["/data"]),
+        (machine("a"), [machine("b", data=REMOTE), machine("c")], []),
+        (machine("a"), [machine("b", scratch="sdb /")] * 8, []),
+        (machine("a", scratch="sdb /"), [machine(x) for x in "bc"], []),
+        (machine("a", scratch="0:1 /"), [machine("a", scratch="0:2 /")], []),
+        (machine("a", data="0:1 /"), [machine("a")], ["/data"]),
+        (machine("a"), [machine("a", data="sdb /")], ["/data"]),
+        (machine("a", auto=REMOTE), [machine("b", auto=REMOTE) | {"/auto/x": REMOTE}], []),
+    ],
+)
+def test_only_storage_that_most_others_share_is_missed(own, others, doubts):
+    tables = MountTables()
+    for worker, table in enumerate([own, *others]):
+        tables.note(worker, table)
+    assert tables.doubts(0) == doubts
+    for worker, _ in enumerate(others, 1):
+        tables.note(worker, {})
+    assert tables.doubts(0) == []
