@@ -101,7 +101,7 @@ A third independent tester, also a model, tried the changes after c0f9acb7 on re
 | F10 | With concealed fences, graphs that wrote unlike CSV names in one folder waited for each other: 7 s, against 0.25 s | Mended, and checked |
 | F11 | Workers that ran as root left a hidden folder after each write, which the analyst could not remove | Mended, and checked with four arrangements of accounts |
 | F12 | A copy of a store kept its fence's attributes, and held up another cluster's write for 31 s | Mended on one machine. The attributes are still copied |
-| F13 | CI's chaos run failed once in two on fcd779cf, with every answer right. A worker idled for 2.2 s, where 2 s is allowed. By the logs, the scheduler's orders waited behind its syncs, while another program wrote gigabytes to that disk | Open: a slow state disk idles the whole cluster. CI now runs that stage after the jobs that write much |
+| F13 | CI's chaos run failed once in two on fcd779cf, with every answer right. A worker idled for 2.2 s, where 2 s is allowed. By the logs, the scheduler's orders waited behind its syncs, while another program wrote gigabytes to that disk | Open, as H73: a slow state disk idles the whole cluster. CI now runs that stage after the jobs that write much |
 | F14 | With one transfer allowed at a time, the simulator's seed 134 idles a slot while a task waits elsewhere. No fetch is pending. The scheduler takes that slot for busy, probably for a finished run in a unit whose other run is long | Its cause is mended, and [checked](#after-the-long-soaks-fixes) |
 
 These held:

@@ -135,3 +135,29 @@ A probe beside similar work then saw 200 bytes take over 1 s to sync 15 times in
 | Start it shortly before the rest end | Its six cores would be set aside, idle, until then |
 | Run it last and alone | It would add about 160 s to CI: its own 205, less 42 that the others gain |
 | Run it last, beside jobs that write next to nothing (chosen) | No check changes, and the soaks and other pure tests use the remaining cores |
+
+## Machines of other sizes
+
+On six cores, CI said "0 jobs run and 893 wait" for ever. Playing the real jobs against the queue, each for its recorded time, showed two more faults. A test now does that for 1 to 64 cores and three sizes of memory.
+
+| Fault | Rule now | Played before; after |
+|---|---|---|
+| Up to twelve cores were all set aside, for jobs that waited for `packages` | If nothing runs, the first ready job starts | No end; 71 min on six cores |
+| On 16 cores and 24 GB, twelve idled to the end for a job that never fitted | Nothing passes a job that lacks only memory | 88; 41 min. On 32 cores with as little memory it costs time: 30; 33 min |
+| On 13 cores, the longest jobs were tied to the one that was shared | They wait until four are shared | Not measured, since played jobs do not slow each other |
+
+On 32 cores with 48 or 96 GB, every job starts at the same time and on the same cores as before.
+
+## The critical path
+
+At 01b5e899, installing took 18 s, collecting 16, the first round 598, and the second 214.
+The first is bound by the processors: about 17,500 of their seconds, which is 90% of the machine. The second is as long as chaos, which waits by the clock. The rest of it ends 50 s sooner.
+
+| Option | Gain, by arithmetic | Why it was left |
+|---|---|---|
+| Move the drivers' and scheduler's tests to the second round | 30 s | They sync files. And they would run beside chaos's last phase, in which no slot may idle |
+| Fill the first round further | Under 55 s | Its tests have time limits, and that tenth is their slack |
+| Start chaos before the first round ends | Little, since the processors are full | It shared the disk so, and failed |
+
+So the order stays.
+Recording 40 batches that had new tests replaced guesses that were mostly too high. That leaves 937 jobs in place of 966.
