@@ -5,15 +5,14 @@ whole batch, safety repairs and settles, and policy assigns, each up to a budget
 out the core asks to be stepped again at once, so no step takes long and messages get in between.
 """
 
-from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any, Final
 
 from tidegraph.core.scheduler import policy
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
-from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.model.results import Batch, Results
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import (
     blindness,
@@ -35,13 +34,12 @@ from tidegraph.core.scheduler.safety import (
     suspending,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError
-from tidegraph.core.scheduler.tuning import DRAIN_SECONDS
+from tidegraph.core.scheduler.tuning import DRAIN_SECONDS, PACE_SECONDS
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerStimulus
 
 _Reports = list[tuple[Worker, control.Finished]]
-_Batches = dict[int, _Reports]  # by graph
 
 
 class SchedulerCore(Cluster):
@@ -66,27 +64,30 @@ class SchedulerCore(Cluster):
 
         How they are batched sways placement, so a stale report must not divide or reorder them.
         """
-        batches: _Batches = defaultdict(list)
+        batches = self.unrecorded
+        waiting = list(batches)  # since earlier steps
         for stimulus in stimuli:
             if type(stimulus) is not io.FromWorker:
-                self._finish(batches)
+                self._finish(waiting if type(stimulus) in _FROM_CLIENTS else ())
                 self._notice(stimulus)
                 continue
             w = self.workers.get(stimulus.worker)
             for message in stimulus.messages:
                 if w is not None and w.id in self.returning:
-                    self._finish(batches)
+                    self._finish(())
                     self._hear_returning(w, message)
                     w = self.workers.get(stimulus.worker)
                     continue
                 if type(message) is control.Finished and w is not None and gate.is_whole(message):
-                    batches[message.graph].append((w, message))
+                    batch = batches.get(message.graph) or batches.setdefault(message.graph, Batch())
+                    batch.reports.append((w, message))
+                    batch.tasks += len(message.tasks)
                     continue
                 if batches and not (type(message) in _OVERTAKING or gate.is_moot(self, w, message)):
-                    self._finish(batches)
+                    self._finish([x for x in waiting if not (x in batches and batches[x].has(w))])
                 self._hear_worker(stimulus.worker, message)
                 w = self.workers.get(stimulus.worker)
-        self._finish(batches)
+        self._finish(policy.left_for_later(self))
 
     def _hear_returning(self, w: Worker, message: control.WorkerMessage) -> None:
         if type(message) is not control.Inventory:
@@ -97,9 +98,9 @@ class SchedulerCore(Cluster):
         if w.id in self.workers:
             restart.on_inventory(self, w, message)
 
-    def _finish(self, batches: _Batches) -> None:
-        for graph in sorted(batches):
-            batch = batches[graph]
+    def _finish(self, leaving: Collection[int]) -> None:
+        for graph in sorted(self.unrecorded.keys() - leaving) if self.unrecorded else ():
+            batch = self.unrecorded.pop(graph).reports
             if self._finish_together(graph, batch):
                 continue
             parts = [(w, self._pass_gate(w.id, report)) for w, report in batch]
@@ -107,7 +108,6 @@ class SchedulerCore(Cluster):
             if batch and not self._finish_together(graph, batch):
                 for w, report in batch:
                     self._hear_worker(w.id, report)
-        batches.clear()
 
     def _finish_together(self, graph: int, batch: _Reports) -> bool:
         results = Results(batch)
@@ -302,6 +302,8 @@ class SchedulerCore(Cluster):
         busy = unsettled or self.stirred or self.unblocked or self.cutting or self.budget <= 0
         deadline = self.resume_at if (is_on_hold := self.is_on_hold) else self.pool.balance_at
         deadline = min(deadline, self.tick_at, self.drains_at)
+        if self.unrecorded:
+            deadline = min(deadline, self.now + PACE_SECONDS)
         if busy and not is_on_hold:
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))
@@ -352,6 +354,8 @@ def _on_drain_ordered(s: Cluster, w: Worker, order: io.DrainOrdered) -> None:
 _OVERTAKING: Final = frozenset(
     {control.Pong, control.Flow, control.Copied, control.Retracted, control.Saved}
 )
+
+_FROM_CLIENTS: Final = frozenset({io.FromClient, io.RecipesSpooled, io.ClientJoined})
 
 _TASK_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Graph, Any], None]]] = {
     control.Finished: lambda s, w, g, report: _on_finished(s, g, Results([(w, report)])),

@@ -36,6 +36,8 @@ TASK_MICROS: Final = 20
 """What a task costs its worker besides the user's function."""
 MESSAGE_MICROS: Final = 1000
 """What a message is billed at. No block is made smaller than this just to share work out."""
+ORDER_MICROS_PER_SLOT: Final = 30
+"""An order that could be done without also takes the scheduler's time, which is every slot's."""
 NETWORK_RATE: Final = 200
 """Bytes a microsecond between machines, with encryption, taken on the low side."""
 ASSUMED_BYTES: Final = 64 << 20
@@ -101,6 +103,10 @@ PACED_RATE: Final = 2000
 """Finishes a second, from which steps are paced for small values too, if tasks are far longer."""
 REPORT_SECONDS: Final = 4e-4
 """And each worker waits so long for every worker between its reports, so 2,500 come a second."""
+GRAPHS_PER_STEP: Final = 5
+"""Of those whose reports can wait. Sixty then each have a turn within a unit's time."""
+GATHERED_TASKS: Final = 1200
+"""Reports on half as many wait no longer. More would save little, and make a step long."""
 PROMPT_TASKS: Final = 64
 """A graph with no more that are ready does not wait behind other graphs' long queues."""
 MERGE_MICROS_PER_SPLIT: Final = 200

@@ -8,6 +8,7 @@ from tidegraph.core.scheduler.model.columns import StateColumn
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, User, Worker
 from tidegraph.core.scheduler.model.plan import Pool
+from tidegraph.core.scheduler.model.results import Batch
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.core.scheduler.tuning import ARRIVAL_SECONDS, TICKS_PER_LEASE
 from tidegraph.protocol.control import Assign, Peers, Release, Running, SchedulerMessage
@@ -79,6 +80,7 @@ class Cluster:
         self.footprint = 0
 
         # Graphs that safety has something left to do for, by what that is.
+        self.unrecorded: dict[int, Batch] = {}  # oldest first; see ``policy.gathering``
         self.admitting: dict[int, Graph] = {}
         self.building: dict[int, Graph] = {}
         self.repairing: dict[int, Graph] = {}

@@ -173,6 +173,7 @@ class Pool:
     idle: dict[int, Worker] = field(default_factory=dict)
     roomy: dict[int, Worker] = field(default_factory=dict)
     loaded: dict[int, Worker] = field(default_factory=dict)
+    unserved: dict[int, Worker] = field(default_factory=dict)  # touched, and yet to have a turn
     vacating: dict[int, float] = field(default_factory=dict)  # a slot is being freed, until then
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
     # By worker and user: the runs beside which they have extra slots. See ``policy.guests``.

@@ -1,10 +1,23 @@
-"""The ``Finished`` reports of one step about one graph, joined into one set of columns."""
+"""The ``Finished`` reports about one graph, joined into one set of columns."""
 
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.protocol.control import Finished
+
+
+@dataclass(eq=False)
+class Batch:
+    """Those that have yet to be recorded."""
+
+    reports: list[tuple[Worker, Finished]] = field(default_factory=list)
+    tasks: int = 0
+
+    def has(self, w: Worker | None) -> bool:
+        return any(sender is w for sender, _ in self.reports)
 
 
 class Results:
@@ -17,6 +30,7 @@ class Results:
         self.passed_on: list[int] = []  # some of the tasks
         self.spans: list[tuple[Worker, int, int]] = []  # consecutive rows from one worker
         self.workers: list[int] = []
+        self._inputs: tuple[columns.Ints, columns.Ints] | None = None
 
         tasks, assignments, sizes = self.tasks, self.assignments, self.sizes
         fingerprints, micros = self.fingerprints, self.micros
@@ -37,6 +51,11 @@ class Results:
     def index(self) -> columns.Ints:
         """The tasks, for numpy. Only once they are known to be in range."""
         return columns.ints(self.tasks)
+
+    def inputs(self, g: Graph) -> tuple[columns.Ints, columns.Ints]:
+        """See ``columns.rows``."""
+        self._inputs = self._inputs or columns.rows(g.input_start, g.inputs, self.index)
+        return self._inputs
 
     def _end_span(self, w: Worker) -> None:
         start, end = len(self.workers), len(self.tasks)

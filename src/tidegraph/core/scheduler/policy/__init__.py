@@ -13,6 +13,7 @@ There is one mechanism for each question:
   keeps what needs no copying.
 """
 
+from tidegraph.core.scheduler.policy.gathering import left_for_later
 from tidegraph.core.scheduler.policy.interrupting import remake_outputs
 from tidegraph.core.scheduler.policy.lateness import forget_pauses
 from tidegraph.core.scheduler.policy.replication import tend_drains
@@ -24,6 +25,7 @@ __all__ = [
     "choose",
     "forget_pauses",
     "keep_inputs",
+    "left_for_later",
     "observe",
     "observe_flow",
     "observe_worker",

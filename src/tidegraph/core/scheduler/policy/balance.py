@@ -69,12 +69,14 @@ def dispatch(s: Cluster) -> None:
     pool.held_back = False
     for w in s.touched.values():
         _classify(s, w)
+    pool.unserved |= s.touched
+    s.touched.clear()
     unfilled = []
     # Tasks just handed back go first to the workers that have gone longest without refusing any.
     # Otherwise they would return to their inputs, or pass to and fro between two full workers.
     rehoming = s.now < s.returned_at + 2 * BALANCE_SECONDS
-    while s.touched and s.runnable and s.budget > 0:
-        w = s.touched.pop(next(iter(s.touched)))
+    while (queue := pool.unserved or s.touched) and s.runnable and s.budget > 0:
+        w = queue.pop(next(iter(queue)))
         if w.id in pool.idle or w.id in pool.roomy:
             sharing = len(pool.idle) > (w.id in pool.idle)
             if not (rehoming and sharing and s.now < w.returned_at + tuning.STAND_ASIDE_SECONDS):
@@ -82,7 +84,7 @@ def dispatch(s: Cluster) -> None:
             if sharing:
                 unfilled.append(w)
     if not s.runnable:
-        s.touched.clear()
+        pool.unserved.clear()
         return
     if pool.sorted_at <= s.returned_at:  # what was handed back may have become ready only now
         pool.sorted_at = s.now
@@ -95,7 +97,7 @@ def dispatch(s: Cluster) -> None:
     # Whatever idle workers did not want, those it suits may have.
     for w in unfilled:
         if s.budget <= 0:
-            s.touched[w.id] = w
+            pool.unserved[w.id] = w
         elif s.runnable and (w.id in pool.idle or w.id in pool.roomy):
             _serve(s, w, sharing=False)
     if pool.guests:

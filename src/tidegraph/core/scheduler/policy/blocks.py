@@ -346,9 +346,9 @@ def note_followers(s: Cluster, g: Graph, finished: list[int]) -> None:
     """Find the readers of these tasks that now wait for one worker only, which may take them."""
     state, readers, reader_start = g.state, g.readers, g.reader_start
     waiting: dict[int, None] = {}
-    for task in finished:
+    for task in [task for task in finished if state[task] == DONE]:
         start, end = reader_start[task], reader_start[task + 1]
-        if end - start < tuning.HOT_READERS and state[task] == DONE:
+        if end - start < tuning.HOT_READERS:
             for reader in readers[start:end]:
                 if state[reader] == WAITING and g.missing[reader] < tuning.HOT_READERS:
                     waiting[reader] = None

@@ -212,9 +212,9 @@ def _consider(s: Cluster, g: Graph) -> None:
     lacking = np.maximum(count - replication.backups(g, tasks) * (not storing), 0)
     lacking *= ~_is_saved(g, tasks)
     new = tasks[lacking > 0]
-    # An order takes the scheduler's time, which is the whole cluster's.
     orders = count * len(np.unique(view(g.holder).take(new)))
-    cost = int((lacking * price(g, tasks)).sum()) + orders * (300 + 30 * s.slots)
+    cost = int((lacking * price(g, tasks)).sum())
+    cost += orders * (300 + tuning.ORDER_MICROS_PER_SLOT * s.slots)
     cuts.too_costly = cost > most * work
     if cost > budget:
         s.counters["cuts not worth their cost"] += 1

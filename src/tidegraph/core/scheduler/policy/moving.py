@@ -70,7 +70,7 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     other, half = s.accepting.get(victim), (len(heap) + 1) // 2
     if other is None or other.environment not in g.queues.environments:
         return half
-    if victim in s.touched and windows.has_room(s, other):
+    if victim in s.pool.unserved and windows.has_room(s, other):
         return 0  # its own turn comes in this step
     task, stalled = heap[0], s.now - other.progress_at
     wait = (len(heap) * estimate(g, task) + other.load.micros) / other.slots + stalled * 1e6
@@ -87,7 +87,10 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
         sample = [] if near else nsmallest(min(half, 4 * tuning.FAMILY), heap)
         costly = (_bytes_to_move(s, g, x, victim, w.id) >= tuning.BULKY_BYTES for x in sample)
         return next(compress(count(), costly), len(sample) or half) if wait >= cost else 0
-    if cost > tuning.THEFT_COST_RATIO * estimate(g, task) + stalled * 1e6:
+    relief = tuning.THEFT_COST_RATIO * estimate(g, task)
+    if s.pool.pace:
+        relief = relief // other.slots - tuning.ORDER_MICROS_PER_SLOT * s.slots
+    if cost > relief + stalled * 1e6:
         return 0
     wait -= doubtful_stall(s, other) * 1e6
     free_at = max(s.now, s.pool.booked_until.get(victim, 0.0))

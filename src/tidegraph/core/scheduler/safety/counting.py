@@ -86,7 +86,7 @@ def by_numpy(s: Cluster, g: Graph, results: Results) -> Counted:
             _count_for_earlier_readers(g, task)
     fingerprint[tasks] = columns.ints(results.fingerprints, "Q") | 1
 
-    inputs, _ = columns.rows(g.input_start, g.inputs, tasks)
+    inputs, _ = results.inputs(g)
     needed = view(g.needed)
     np.subtract.at(needed, inputs, np.int32(1))
     unneeded = inputs[needed.take(inputs) == 0]
