@@ -200,6 +200,7 @@ class Pool:
     runs_per_slot: int = 0
     unit_micros: int = 0
     is_busy: bool = False  # reports come so fast that they are worth holding back
+    is_behind: bool = False  # workers idle for want of their turns, so sharing work out is in vain
     pace: float = 0.0  # seconds between steps, if it has been decided that they can wait
     sized_at: float = 0.0  # when those were set; see ``policy.windows``
     finished: int = 0  # ``Cluster.finished`` then

@@ -69,6 +69,7 @@ def dispatch(s: Cluster) -> None:
     pool.held_back = False
     for w in s.touched.values():
         _classify(s, w)
+    pool.is_behind = bool(pool.pace) and 4 * len(pool.unserved) > len(s.workers)
     pool.unserved |= s.touched
     s.touched.clear()
     unfilled = []

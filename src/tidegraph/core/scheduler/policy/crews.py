@@ -91,9 +91,8 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
 
 def _is_crowded_out(s: Cluster, g: Graph) -> bool:
     """Whether others' long queues on its crew keep it so far behind that it is losing credit."""
-    floor = s.pool.share.front - tuning.HEAD_START_MICROS * s.slots
     is_long = g.crew.seconds_left > tuning.CUT_WORTHY_SECONDS * g.crew.share * s.slots
-    return bool(s.pool.unit_micros) and is_long and g.user.share.clock < floor
+    return bool(s.pool.unit_micros) and is_long and g.user.share.clock < fairness.floor(s)
 
 
 def _due(s: Cluster, g: Graph) -> float:

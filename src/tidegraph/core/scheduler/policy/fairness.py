@@ -36,6 +36,11 @@ def rank(g: Graph, user_toll: float, graph_toll: float) -> Rank:
     return True, share.clock + user_toll, *within_user
 
 
+def floor(s: Cluster) -> float:
+    """A user whose clock is below this is losing credit."""
+    return s.pool.share.front - HEAD_START_MICROS * s.slots
+
+
 def charge(s: Cluster, g: Graph, micros: int) -> None:
     """Bill an estimate when work is assigned, so that the very next choice takes it in."""
     users, user, weight = s.pool.share, g.user.share, g.user.weight

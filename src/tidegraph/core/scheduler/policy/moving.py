@@ -65,6 +65,13 @@ def doubtful_stall(s: Cluster, w: Worker) -> float:
     return min(s.now - w.progress_at, s.tick_seconds / max(1, w.load.runs - w.slots))
 
 
+def is_pointless(s: Cluster, victim: Worker) -> bool:
+    """While the scheduler sets the pace, moving work that is getting done only costs it more."""
+    return s.pool.is_behind and (
+        not victim.load.runs or s.now < victim.progress_at + s.tick_seconds
+    )
+
+
 def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]) -> int:
     """How many of a victim's ready tasks would start sooner here, inputs and all. Take them."""
     other, half = s.accepting.get(victim), (len(heap) + 1) // 2
@@ -72,6 +79,8 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
         return half
     if victim in s.pool.unserved and windows.has_room(s, other):
         return 0  # its own turn comes in this step
+    if is_pointless(s, other):
+        return 0
     task, stalled = heap[0], s.now - other.progress_at
     wait = (len(heap) * estimate(g, task) + other.load.micros) / other.slots + stalled * 1e6
     if w.id not in s.pool.idle:

@@ -16,7 +16,7 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.policy import affinity, moving, splits, windows
+from tidegraph.core.scheduler.policy import affinity, fairness, moving, splits, windows
 from tidegraph.core.scheduler.policy.profile import estimate
 from tidegraph.protocol.names import NO_WORKER
 
@@ -106,6 +106,9 @@ def _split_longest(s: Cluster, w: Worker, g: Graph, longest: int) -> None:
     stretch = stretches[victim]
     cut = stretch.start
     if other := accepting.get(victim):
+        if moving.is_pointless(s, other) and g.user.share.clock >= fairness.floor(s):
+            s.pool.held_back = True
+            return
         # Whatever is taken would have had to wait for the rest, but its results may have to move.
         middle = len(stretch) // 2
         slack = middle * 2 // 3 if g.profile.bulky else 0  # an uneven split is mended by the next

@@ -100,7 +100,9 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
     # The caches that this orders decide who may be served next. And a source may begin again
     # later in this step, with other libraries.
     if g.copies.spreading or g.lending.imports:
-        _complete(s, g, [(w, message)])
+        _add_inputs(s, g, [(w, message)])
+    if g.lending.imports:
+        _add_units(g, [(w, message)])
     else:
         s.blank_orders.setdefault(g.id, []).append((w, message))
     s.outbox(w.id).append(message)
@@ -156,14 +158,21 @@ def _mark_by_numpy(g: Graph, worker: int, first: int, block: dict[int, int]) -> 
 
 def complete_all(s: Cluster) -> None:
     for graph, blanks in s.blank_orders.items():
-        _complete(s, s.graphs[graph], blanks)
+        if without := [(w, message) for w, message in blanks if not message.flags]:
+            _add_inputs(s, s.graphs[graph], without)
+        _add_units(s.graphs[graph], blanks)
     s.blank_orders = {}
 
 
-def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None:
+def _tasks_of(blanks: list[tuple[Worker, Assign]]) -> list[int]:
     tasks: list[int] = []
     for _, message in blanks:
         tasks += message.tasks
+    return tasks
+
+
+def _add_inputs(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None:
+    tasks = _tasks_of(blanks)
     if len(tasks) >= s.settings.bulk // 4 or not g.wide.isdisjoint(tasks):
         chosen = columns.ints(tasks)
         index, numbers = columns.rows(g.input_start, g.inputs, chosen)
@@ -184,7 +193,6 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
             list(map(column.__getitem__, edges)) for column in (g.assignment, g.holder, g.size)
         )
         states = bytes(map(g.state.__getitem__, edges))
-    readers, micros, due = _for_units(g, tasks) if has_units(g) else ([], [], [])
     if crowded := g.attempts.crowded:
         flags = [old | SENIOR * (task in crowded) for task, old in zip(tasks, flags, strict=True)]
     unmade = states.translate(_IS_UNMADE)
@@ -194,8 +202,6 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
     for w, message in blanks:
         rows = slice(next_task, next_task + len(message.tasks))
         message.flags, message.input_counts = flags[rows], counts[rows]
-        if readers:
-            message.readers, message.micros, message.due = readers[rows], micros[rows], due[rows]
         own = slice(next_edge, next_edge + sum(message.input_counts))
         message.inputs, message.holders, message.sizes = names[own], holders[own], sizes[own]
         next_task, next_edge = rows.stop, own.stop
@@ -204,6 +210,14 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
             _choose_sources(s, w, g, message, edges[own])
         if g.lending.imports:
             _fill_in_imports(s, w, g, message)
+
+
+def _add_units(g: Graph, blanks: list[tuple[Worker, Assign]]) -> None:
+    if has_units(g):
+        (readers, micros, due), rows = _for_units(g, _tasks_of(blanks)), slice(0)
+        for _, message in blanks:
+            rows = slice(rows.stop, rows.stop + len(message.tasks))
+            message.readers, message.micros, message.due = readers[rows], micros[rows], due[rows]
 
 
 def _for_units(g: Graph, tasks: list[int]) -> tuple[list[int], list[int], list[int]]:
