@@ -7,7 +7,8 @@ import gc
 import os
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,7 @@ from benchmarks.workloads import sharing
 from tidegraph.graph.compile.compiler import CompiledGraph, compile_graph
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.protocol.jobs import Close, Outputs, Start
+from tidegraph.protocol.wire import StatusReport
 
 _SHAPE = 32, 64
 
@@ -72,10 +74,15 @@ async def _work_by_hand(client: ScriptedClient, waits: list[float]) -> None:
         client.dialer.send([Close(graph)])
 
 
-async def _run(client: ScriptedClient, graph: int) -> None:
-    client.dialer.send([Start(graph)])
+async def _run(client: ScriptedClient, upload: Awaitable[int]) -> None:
+    client.dialer.send([Start(graph := await upload)])
     await client.expect(Outputs)
     client.dialer.send([Close(graph)])
+
+
+def _has_arrived_or_queues(upload: asyncio.Task[int], status: StatusReport) -> bool:
+    """Those that the scheduler has no memory for yet are uploaded while the clock runs."""
+    return upload.done() or any(graph.state == "queued" for graph in status.cluster.graphs)
 
 
 async def _keep_killing(rig: Rig, slots: int, gap: float, going: asyncio.Event) -> None:
@@ -98,7 +105,10 @@ async def _night(
     killing = asyncio.create_task(_keep_killing(rig, slots, gap, going))
     await watcher.until(lambda status: len(status.cluster.workers) == workers)
     clients = [ScriptedClient(rig.path) for _ in jobs]
-    graphs = [await client.upload(job, micros) for client, job in zip(clients, jobs, strict=True)]
+    graphs = []
+    for client, job in zip(clients, jobs, strict=True):
+        graphs.append(upload := asyncio.create_task(client.upload(job, micros)))
+        await watcher.until(partial(_has_arrived_or_queues, upload), 0.02)
     await watcher.until(lambda status: all(x.state != "arriving" for x in status.cluster.graphs))
     by_hand, began = asyncio.create_task(_work_by_hand(watcher, waits)), rig.clocks()
     going.set()
@@ -134,12 +144,13 @@ async def _night(
 @options.one("--users", int, "60", "Each has one graph.")
 @options.task_ms(100)
 @options.one("--gap", float, "inf", "Seconds between deaths. Progress is printed at each.")
+@options.one("--memory-budget", options.size, "12GiB", "The scheduler's. Past it, graphs queue.")
 def scripted_night(
-    tasks: int, workers: int, slots: int, users: int, task_ms: float, gap: float
+    tasks: int, workers: int, slots: int, users: int, task_ms: float, gap: float, memory_budget: int
 ) -> Iterator[Row]:
     """The scheduler's cost and pace at full size, with its state and its log on."""
     kinds = _graphs(tasks)
-    with Rig(tls=False, durable=True) as rig:
+    with Rig(tls=False, durable=True, memory_budget=memory_budget) as rig:
         rig.spread(_be_workers, workers - 1, slots, processes=len(os.sched_getaffinity(0)) * 3 // 4)
         jobs = [kinds[user % len(kinds)] for user in range(users)]
         yield from uvloop.run(_night(rig, jobs, workers, slots, round(1000 * task_ms), gap))

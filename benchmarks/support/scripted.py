@@ -26,6 +26,7 @@ from tidegraph.net.stream.dialer import client_dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol.jobs import Admitted, GraphFailed, Structure, Submit
 from tidegraph.protocol.names import CHUNK_ITEMS, OUTPUT, graph_id
+from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 
 RECIPE_WORDS = 6  # of 8 bytes, all alike
@@ -118,7 +119,9 @@ class ScriptedClient(Party):
         self.dialer.send([message])
 
 
-def _be_scheduler(folder: Path, tls: bool, durable: bool, stepping: Any) -> None:
+def _be_scheduler(
+    folder: Path, tls: bool, durable: bool, settings: dict[str, Any], stepping: Any
+) -> None:
     @contextlib.asynccontextmanager
     async def timing_steps(driver: Any) -> AsyncIterator[None]:
         step = driver.logged.step
@@ -135,6 +138,7 @@ def _be_scheduler(folder: Path, tls: bool, durable: bool, stepping: Any) -> None
     config = SchedulerConfig(
         folder / "cluster.json",
         tls=tls,
+        settings=SchedulerSettings(**settings),
         log=LogSettings(folder / "logs"),
         state_dir=folder / "state" if durable else None,
     )
@@ -159,13 +163,13 @@ def on_loop(main: Callable[..., Coroutine[Any, Any, None]], *arguments: Any) -> 
 class Rig(contextlib.ExitStack):
     """A scheduler, and other processes that are killed with it."""
 
-    def __init__(self, tls: bool, durable: bool = False) -> None:
+    def __init__(self, tls: bool, durable: bool = False, **settings: Any) -> None:
         super().__init__()
         folder = Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.path = folder / "cluster.json"
         self._stepping = SPAWN.RawValue("d")
         self._scheduler = psutil.Process(
-            self.start(_be_scheduler, folder, tls, durable, self._stepping)
+            self.start(_be_scheduler, folder, tls, durable, settings, self._stepping)
         )
 
     def start(self, target: Callable[..., None], *arguments: Any) -> int:

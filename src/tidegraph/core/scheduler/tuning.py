@@ -65,6 +65,10 @@ WINDOW_MICROS_PER_SLOT: Final = 1000
 """In a large cluster the window grows, so that refills come no faster than 2,000 a second."""
 WINDOW_SLOTS: Final = 1000
 """Past this many it grows only with the workers, since each is refilled for all its slots."""
+WINDOWS_PER_BACKLOG: Final = 8
+"""And with the work that could start, until that makes only so many windows."""
+LONGEST_WINDOW_MICROS: Final = 4_000_000
+"""A new graph that is too large to be prompt may wait half of this for a worker with room."""
 CLUSTER_RUNS: Final = 20_000
 """Unfinished assignments in all. They bound how many reports can queue at the scheduler."""
 PROMPT_CLUSTER_RUNS: Final = 3000

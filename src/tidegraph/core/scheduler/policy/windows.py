@@ -45,6 +45,9 @@ def _size_units(s: Cluster) -> None:
     pool.unit_micros = unit if unit >= tuning.WINDOW_MICROS // 2 else 0
     runs = min(tuning.UNITS_PER_WINDOW * runs // parts, tuning.UNIT_RUNS_PER_SLOT)
     pool.runs_per_slot = max(pool.runs_per_slot, runs)
+    if s.slots > tuning.WINDOW_SLOTS:
+        ample = min(brief // s.slots // tuning.WINDOWS_PER_BACKLOG, tuning.LONGEST_WINDOW_MICROS)
+        pool.window_micros = max(pool.window_micros, ample)
     pool.is_busy = s.slots >= tuning.BUSY_SLOTS and runs > 1
     at_work = [g for g in s.graphs.values() if g.profile.bulky and g.has_work]
     is_crowded = bool(pool.merging) or len(at_work) > 1
