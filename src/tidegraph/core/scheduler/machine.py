@@ -112,7 +112,7 @@ class SchedulerCore(Cluster):
     def _finish_together(self, graph: int, batch: _Reports) -> bool:
         results = Results(batch)
         g = gate.live_graph(self, graph)
-        alive = not self.gone or all(w.id in self.workers for w, _ in batch)
+        alive = all(w.id in self.workers for w, _ in batch)
         if g is None or not alive or not gate.wholly_current(self, g, results):
             return False
         _on_finished(self, g, results)

@@ -319,6 +319,7 @@ class Witness:
     def _judge_order(self, worker: int, order: control.SchedulerMessage) -> None:
         if type(order) is control.Assign:
             self.judge_resumption(order.graph)
+            self._excuse_strays(order.graph)
             self._judge_assign(worker, order)
         elif type(order) is control.Release:
             for name in order.assignments:
@@ -390,6 +391,16 @@ class Witness:
         has_effects = plan.writes or plan.at_most_once or not plan.harmless
         is_early = self.returning and graph in self._inherited and has_effects
         check(not is_early, "a graph with effects goes on before every worker has returned:", plan)
+
+    def _excuse_strays(self, graph: int) -> None:
+        """It goes on without some workers, which may have runs that a power cut has forgotten."""
+        for worker in self.returning:
+            runs, ledger = (
+                self._scheduler.workers[worker].core.runs,
+                self._scheduler.ledgers[worker],
+            )
+            strays = (x for x in runs.keys() - ledger.runs.keys() if runs[x].lane.graph == graph)
+            self.histories[graph].job.superseded.update(strays)
 
     def _judge_supersession(self, worker: int, order: control.Cancel) -> None:
         history = self.histories[order.graph]

@@ -1,0 +1,97 @@
+"""Reports that wait for a later step are neither lost nor overtaken by what must follow them."""
+
+import pickle
+
+import pytest
+
+from tests.scheduler.stepping import Stepper
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.policy import windows
+from tidegraph.core.scheduler.safety import membership
+from tidegraph.protocol import control, jobs
+from tidegraph.protocol import scheduler_io as io
+
+GRAPHS, TASKS = 4 * tuning.GRAPHS_PER_STEP, 300
+
+
+class Paced:
+    """Many graphs on a paced scheduler. Each step hears of one more task of each."""
+
+    def __init__(self, monkeypatch):
+        monkeypatch.setattr(windows, "_size_units", lambda s: setattr(s.pool, "pace", 0.025))
+        self.stepper, self.now, self.owed = Stepper(120, checkpoint_seconds=0), 0.0, {}
+        self.core, tasks = self.stepper.core, {("x", i): (abs, i) for i in range(TASKS - 1)}
+        for user in range(GRAPHS):
+            self.stepper.submit(f"user{user}", tasks | {"all": (len, list(tasks))}, "all")
+        self.step(*self.stepper.stimuli)
+        while len(self.core.unrecorded) <= 2 * tuning.GRAPHS_PER_STEP:
+            self.report()
+        self.last = self.core.graphs[next(reversed(self.core.unrecorded))]
+        self.sender, self.waiting = self.core.unrecorded[self.last.id].reports[0]
+
+    def step(self, *stimuli):
+        self.now += 0.001
+        assert self.now < 2
+        for sent in self.core.step(self.now, stimuli):
+            for order in getattr(sent, "messages", ()):
+                if isinstance(order, control.Assign):
+                    for name, task in enumerate(order.tasks, order.first):
+                        report = control.Finished(order.graph, [task], [name], [9], [1], [10**5])
+                        queue = self.owed.setdefault(order.graph, [])
+                        queue.append(io.FromWorker(sent.worker, [report]))
+
+    def report(self):
+        self.step(*[queue.pop(0) for queue in self.owed.values() if queue])
+
+    def finish(self):
+        while any(g.has_work for g in self.core.graphs.values()):
+            self.report()
+
+
+@pytest.fixture
+def paced(monkeypatch):
+    return Paced(monkeypatch)
+
+
+def test_every_report_counts_once(paced):
+    paced.finish()
+    assert paced.core.finished == GRAPHS * TASKS
+
+
+def test_the_core_asks_for_steps_until_none_waits(paced):
+    for _ in range(GRAPHS // tuning.GRAPHS_PER_STEP):
+        assert not paced.core.unrecorded or paced.core.wake_at <= paced.now + tuning.PACE_SECONDS
+        paced.step()
+    assert not paced.core.unrecorded
+
+
+def test_a_workers_other_news_follows_its_reports(paced):
+    paced.step(io.FromWorker(paced.sender.id, [control.StatusChanged(control.Status.PAUSED)]))
+    assert paced.last.state[paced.waiting.tasks[0]] == DONE
+
+
+@pytest.mark.parametrize("event", ["death", "restart"])
+def test_all_are_recorded_before(paced, event):
+    core = pickle.loads(pickle.dumps(paced.core))
+    due = core.finished + sum(batch.tasks for batch in core.unrecorded.values())
+    news = io.WorkerExited(paced.sender.id) if event == "death" else io.Restarted(core.settings)
+    core.step(paced.now, [news])
+    assert core.finished == due
+
+
+def test_the_report_of_a_worker_that_was_given_up_meanwhile_is_stale(paced):
+    membership.dismiss(paced.core, paced.sender, "its lease ended")
+    membership.broadcast_deaths(paced.core)
+    paced.step(io.WorkerExited(0))
+    assert paced.last.state[paced.waiting.tasks[0]] != DONE
+    assert paced.core.counters["stale Finished"]
+    paced.finish()
+
+
+def test_the_reports_of_a_graph_that_was_closed_meanwhile_are_stale(paced):
+    paced.step(io.FromClient(paced.last.client, [jobs.Close(paced.last.id)]))
+    assert paced.last.id in paced.core.unrecorded and paced.last.id not in paced.core.graphs
+    paced.finish()
+    assert not paced.core.unrecorded
+    assert not any(w.load.runs for w in paced.core.workers.values())
