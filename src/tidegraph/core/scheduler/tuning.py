@@ -209,7 +209,7 @@ WORKERS_PER_LOSS: Final = 100
 """And it is expected to take one worker in this many."""
 LOOK_SECONDS: Final = 0.04
 """For each graph, between looks at whether a cut is due. A look takes about a millisecond."""
-LOOK_VALUES: Final = 20_000
+LOOK_VALUES: Final = 4000
 """At a larger frontier than this, looks take longer in proportion, and so are rarer."""
 LOOKS_PER_STEP: Final = 4
 """While steps are paced. Any that are left over call for another step at once."""

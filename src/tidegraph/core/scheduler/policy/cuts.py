@@ -69,8 +69,10 @@ def tick(s: Cluster, g: Graph) -> None:
 
 
 def look(s: Cluster, g: Graph) -> None:
-    pause = tuning.LOOK_SECONDS * len(s.runnable) * g.profile.bulky
-    pause *= max(1, g.cuts.frontier / tuning.LOOK_VALUES)
+    effort = _effort(g) * len(s.runnable)
+    if effort > len(s.runnable):  # it may have the time that smaller graphs leave
+        effort = min(effort, max(_effort(g), sum(map(_effort, s.runnable.values()))))
+    pause = tuning.LOOK_SECONDS * effort * g.profile.bulky
     g.cuts.look_at = s.now + max(s.settings.checkpoint_seconds, pause)
     if g.failure is not None:
         return
@@ -88,6 +90,10 @@ def look(s: Cluster, g: Graph) -> None:
         _consider(s, g)
         if g.barriers:
             split_backups.top_up(s, g, _loss_interval(s))
+
+
+def _effort(g: Graph) -> float:
+    return max(1, g.cuts.frontier / tuning.LOOK_VALUES)
 
 
 def _mend(s: Cluster, g: Graph) -> None:
