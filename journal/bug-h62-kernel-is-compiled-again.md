@@ -8,6 +8,6 @@
 
 **Fix.** A compiler touches its lock while it lives. Others wait for as long as it does, also when compiling ahead, and one of them takes over at once if it dies, or after 5 s if it is frozen (`runtime/executor/kernels.py`). An independent tester found that on a full disk they then compiled one after another, each in vain. So one that cannot write its code still gives it to its worker, and tells the others not to wait.
 
-**Test.** `test_another_worker_compiles_if_the_first_cannot`, `test_a_slow_compiler_is_waited_for` and `test_compilers_do_not_queue_on_a_full_disk`, in `tests/worker/test_kernels.py`. `test_fault_spell.py` is unchanged.
+**Test.** `test_another_worker_compiles_ahead_if_the_first_cannot`, `test_a_slow_compiler_is_waited_for` and `test_compilers_do_not_queue_on_a_full_disk`, in `tests/worker/test_kernels.py`. `test_fault_spell.py` is unchanged.
 
 **Cost.** Each worker has a waiting process of about 20 MB until the kernel is there. A compiler that lives but never ends is waited for.

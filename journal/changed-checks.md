@@ -1512,11 +1512,6 @@ After that verdict, the audit also holds the count to the runs that the worker's
 |---|---|---|
 | `test_a_flood_of_quick_jobs…` | It demanded that `jobs` fail on a damaged history, which was N72. It now demands a warning from `jobs` and `usage`, the damaged bytes kept, and the next job listed | Not yet judged |
 
-## Nothing is compiled ahead
-
-Medians [need no kernel now](shortcuts.md), so two tests in `tests/worker/test_kernels.py` lost their subject. The one that waited for the kernel to be compiled ahead now demands that a median compiles nothing, in the executor or elsewhere.
-In the one that kills or freezes a compiler, two workers' tasks now ask for that same kernel. Its faults and its deadline are unchanged, and a task must also get the right answer. Tests no longer need the hook that spared them the compiling.
-
 ## Missing mounts that are foreseen
 
 In `tests/faults/test_missing_mounts.py`, `test_reads_go_elsewhere_and_the_worker_is_named` and `test_a_read_that_is_fused_with_a_write_goes_elsewhere` now give the sound worker a mount of its own at the data's folder.

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 
+from tests.support.kernels import pytest_runtest_setup  # noqa: F401
 from tidegraph import Client, LocalCluster
 from tidegraph.client import current
 

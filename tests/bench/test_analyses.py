@@ -116,6 +116,7 @@ def test_the_stages_of_a_run_add_up(tmp_path: Path) -> None:
 
 
 @pytest.mark.slow
+@pytest.mark.compiles_ahead
 def test_analyses_run_on_a_cluster_that_somebody_else_started(tmp_path: Path) -> None:
     with LocalCluster(2, share_memory=False) as cluster:
         files = f"--cluster-file={cluster.cluster_file} --record={tmp_path / 'runs'}"

@@ -24,6 +24,7 @@ MEMORY = 10**9
 
 @pytest.mark.slow
 @pytest.mark.own_cores(4)
+@pytest.mark.compiles_ahead
 @pytest.mark.timeout(400)
 def test_every_user_gets_the_serial_answer_after_a_fault_every_second(tmp_path, monkeypatch):
     monkeypatch.setenv("BENCHMARK_CACHE", str(tmp_path))

@@ -13,6 +13,7 @@ import dask.multiprocessing
 import dask.threaded
 import pytest
 
+from tests.support.kernels import pytest_runtest_setup  # noqa: F401
 from tidegraph import Client, LocalCluster
 
 

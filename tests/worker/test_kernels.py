@@ -18,7 +18,7 @@ from tidegraph import Client, LocalCluster
 from tidegraph.runtime.executor import kernels
 
 numbagg = pytest.importorskip("numbagg")
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.compiles_ahead]
 
 
 def reduce(fastmath=False):
@@ -50,20 +50,19 @@ def test_clients_share_kernels_but_not_a_clients_settings():
         assert first.submit(reduce).result() == (expected, False)
 
 
-def test_a_median_waits_for_no_compiler():
-    def median():
-        import numbagg
-        from numba.core import event
-
-        with event.install_recorder("numba:run_pass") as passes:
-            result = numbagg.nanmedian(np.arange(15, dtype=np.float32).reshape(5, 3), axis=0)
-        return result.tolist(), bool(passes.buffer)
-
+def test_the_slowest_kernel_is_compiled_before_any_task_asks():
+    data = np.arange(15, dtype=np.float32).reshape(5, 3)
     with LocalCluster(1, memory_limit="4GB") as cluster, Client(cluster) as first:
-        assert first.submit(median).result() == ([6, 7, 8], False)
+        folder = cluster.cluster_file.with_name("tidegraph-kernels")
+        first.submit(lambda: __import__("numbagg").__version__).result()
         with Client(cluster) as second:
-            assert second.submit(median).result() == ([6, 7, 8], False)
-        assert not cluster.cluster_file.with_name("tidegraph-kernels").exists()
+            second.submit(int).result()
+            while not (folder / "ahead").exists() or not (folder / "ahead").read_text():
+                time.sleep(0.1)
+            before = set(folder.iterdir())
+            median = second.submit(lambda: __import__("numbagg").nanmedian(data, axis=0))
+            assert median.result().tolist() == [6, 7, 8]
+            assert set(folder.iterdir()) == before
 
 
 def compilers(cluster):
@@ -80,38 +79,29 @@ def compilers(cluster):
 
 @pytest.mark.timeout(400)
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["death", "freeze"])
-def test_another_worker_compiles_if_the_first_cannot(fault, tmp_path):
+def test_another_worker_compiles_ahead_if_the_first_cannot(fault):
     with LocalCluster(2, memory_limit="4GB") as cluster, contextlib.ExitStack() as stack:
-        folder = cluster.cluster_file.with_name("tidegraph-kernels")
+        marker = cluster.cluster_file.with_name("tidegraph-kernels") / "ahead"
         clients = [stack.enter_context(Client(cluster)) for _ in range(2)]
 
         def load():
             time.sleep(0.2)
             return __import__("numbagg") and os.getppid()
 
-        def ask(arrivals):
-            """For the slowest kernel, once the other worker is about to. It takes no shortcut."""
-            (arrivals / str(os.getppid())).touch()
-            while len(os.listdir(arrivals)) < 2:
-                time.sleep(0.01)
-            return __import__("numbagg").nanquantile(np.arange(3.0), 0.5, casting="safe").item()
-
         for client in clients:
             servers = set()
             while len(servers) < 2:
                 servers.update(client.gather([client.submit(load) for _ in range(4)]))
-        medians = [client.submit(ask, tmp_path) for client in clients]
-        while not ((found := compilers(cluster)) or any(folder.glob("?" * 64))):
+        while not ((found := compilers(cluster)) or (marker.exists() and marker.read_text())):
             time.sleep(0.05)
         time.sleep(1)  # so that the other has found it at work
         for compiler in found[:1]:
             with contextlib.suppress(psutil.NoSuchProcess):
                 compiler.send_signal(fault)
         deadline = time.monotonic() + 200
-        while not (any(folder.glob("?" * 64)) and any(x.done() for x in medians)):
+        while not (marker.exists() and marker.read_text()):
             assert time.monotonic() < deadline
             time.sleep(0.1)
-        assert {median.result() for median in medians if median.done()} == {1}
 
 
 @pytest.mark.timeout(200)

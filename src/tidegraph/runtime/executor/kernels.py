@@ -38,6 +38,9 @@ _POLL_SECONDS: Final = 0.05
 _SILENT_POLLS: Final = 100  # after which another worker's compiler is taken to be frozen
 _COMPILING: Final = ("NumbaBase.gufunc", "groupndreduce.gufunc", "ndreduce.gufunc")
 
+AHEAD: Final = b"ahead"
+"""In place of a description: put in the folder what would be too slow to compile on demand."""
+
 _Code = dict[tuple[str, str], bytes]  # by the kind of cache, and the signature
 
 
@@ -70,8 +73,30 @@ def main() -> None:
     signal.alarm(_CONFINE_SECONDS)  # or hung checkpoint storage would hold up whoever asked
     confine(policy)
     signal.alarm(0)
-    code = _compile_once(Path(folder), description) if folder else _compile(description)
-    sys.stdout.buffer.write(code)
+    if not folder:
+        sys.stdout.buffer.write(_compile(description))
+    elif description == AHEAD:
+        _compile_ahead(Path(folder))
+    else:
+        sys.stdout.buffer.write(_compile_once(Path(folder), description))
+
+
+def _compile_ahead(folder: Path) -> None:
+    """The kernel of medians and quantiles takes over ten times as long as any other.
+
+    Each task that needs it would hold a slot meanwhile, so one small graph could idle them all.
+    """
+
+    def ask(description: bytes) -> bytes:
+        hooks.activate(False)
+        return _compile_once(folder, description)
+
+    def compile_all() -> bytes:
+        importlib.import_module("numbagg").nanmedian(sys.modules["numpy"].ones((2, 2)), axis=0)
+        return b"done\n"
+
+    hooks = share(ask)
+    _make_once(folder / "ahead", compile_all, is_needed=False)
 
 
 def _compile_once(folder: Path, description: bytes) -> bytes:
@@ -79,7 +104,7 @@ def _compile_once(folder: Path, description: bytes) -> bytes:
     return _make_once(path, functools.partial(_compile, description))
 
 
-def _make_once(path: Path, make: Callable[[], bytes]) -> bytes:
+def _make_once(path: Path, make: Callable[[], bytes], is_needed: bool = True) -> bytes:
     """Wait for whoever is making this file, however slowly, unless they die or are frozen.
 
     Beginning again beside a slow compiler would take twice as long. Each frozen one keeps its
@@ -90,6 +115,8 @@ def _make_once(path: Path, make: Callable[[], bytes]) -> bytes:
     while not path.exists():
         with open(f"{path}.{next(turns)}.lock", "ab", buffering=0) as lock:
             is_ours = _take(lock, path)
+            if _is_marked(lock) and not is_needed:
+                return b""
             if (is_ours or _is_marked(lock)) and not path.exists():
                 with _showing_life(lock):
                     _share(path, made := make(), lock)

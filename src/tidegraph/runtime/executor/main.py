@@ -23,7 +23,6 @@ from tidegraph.runtime.executor import (
     file_uses,
     kernels,
     libraries,
-    shortcuts,
     unused_draws,
     variants,
 )
@@ -122,7 +121,6 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     storage_errors.install()
     if start.variant == USUAL:  # or the worker's compiler would have other libraries or settings
         kernels.share(runner.kernel)
-    shortcuts.install()  # after that, so that it is tried first
     runner.absent_arrays.install()
     runner.read_ahead.install()
     runner.whole_chunks.install()

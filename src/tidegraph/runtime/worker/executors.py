@@ -533,6 +533,8 @@ class ExecutorPool:
             if e.child.pid and e.holder is not self:
                 e.subprocesses.watch(e.child.pid, now, self._census)
                 e.journal.notice[0] = e.subprocesses.judge(e.child.pid, now, self._census)
+        if "numbagg" in self.server.libraries:
+            self.kernels.compile_ahead()
         for executor in self._idle:
             executor.child.check()
             executor.rest_if_due(now)

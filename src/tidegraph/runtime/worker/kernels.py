@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tidegraph.net.spawn import folder_to_start_in, python_command
 from tidegraph.runtime.confinement import SHARED_MEMORY, Policy
+from tidegraph.runtime.executor.kernels import AHEAD
 from tidegraph.runtime.worker.forking import executor_environment
 
 _PROGRAM: Final = "tidegraph.runtime.executor.kernels"
@@ -30,6 +31,13 @@ class Kernels:
         self.pids: set[int] = set()  # of the compilers that are running
         self._folder = spill_dir / "tidegraph-kernels" if spill_dir and is_safe else None
         self._known: dict[bytes, asyncio.Task[bytes]] = {}
+        self._is_ahead = False
+
+    def compile_ahead(self) -> None:
+        """Only with a folder, so that a machine does it once."""
+        if self._folder and not self._is_ahead:
+            self._is_ahead = True
+            self.get(AHEAD, lambda _: None)
 
     def get(self, description: bytes, give: Callable[[bytes | str], None]) -> None:
         """Calls back with the code, or with why there is none."""
