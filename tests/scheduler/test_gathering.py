@@ -3,6 +3,7 @@
 import pickle
 
 import pytest
+from msgspec.structs import replace
 
 from tests.scheduler.stepping import Stepper
 from tidegraph.core.scheduler import tuning
@@ -95,3 +96,21 @@ def test_the_reports_of_a_graph_that_was_closed_meanwhile_are_stale(paced):
     paced.finish()
     assert not paced.core.unrecorded
     assert not any(w.load.runs for w in paced.core.workers.values())
+
+
+def test_a_small_graphs_output_does_not_wait_for_a_step_with_budget_to_spare(paced):
+    core, paced.stepper.stimuli = paced.core, []
+    small = paced.stepper.submit("ada", {"only": (abs, 1)}, "only")
+    paced.step(*paced.stepper.stimuli)
+    while small.id not in paced.owed:
+        paced.report()
+    core.settings = replace(core.settings, slice_size=20)
+    (taker,) = paced.owed.pop(small.id)
+    back = control.Returned(small.id, [0], taker.messages[0].assignments)
+    flood = [report for queue in paced.owed.values() for report in queue]
+    paced.step(*flood)
+    paced.now += tuning.BALANCE_SECONDS
+    small.user.share.clock = core.pool.share.front + 1e6  # so that it is not first in line
+    paced.step(io.FromWorker(taker.worker, [back]))
+    assert core.budget <= 0
+    assert small.id in paced.owed

@@ -200,6 +200,8 @@ def _fair_part(s: Cluster, w: Worker, g: Graph) -> int:
     if g.profile.quick or crews.has_lineup(s):
         rivals = -(-rivals // len(s.runnable))
     part = -(-ready // rivals) if w.id in s.pool.idle else ready // (rivals + 1)
+    if crews.has_lineup(s) and s.pool.is_busy and w.id in s.pool.idle:
+        part = max(part, w.slots)
     if g.profile.quick and w.id in s.pool.idle:
         part = max(part, tuning.MESSAGE_MICROS // g.profile.typical)
     return part

@@ -145,7 +145,7 @@ class Block:
             if usable and (careful or flags[task]):
                 inputs = g.inputs_of(task)
                 is_new = g.lending.imports or not at_hand.issuperset(inputs)
-                if s.budget <= 0 or (is_new and self._must_wait(task)):
+                if (s.budget <= 0 and not self._prompt) or (is_new and self._must_wait(task)):
                     return
                 if flags[task] and self._is_over_cap(task):
                     return

@@ -89,7 +89,8 @@ def _deal(s: Cluster, w: Worker, g: Graph, available: int) -> None:
     if peak > tuning.STREAMING_PEAK:
         count = min(count, max(tuning.FAMILY, share * peak))
     end = min(start + round(count), bisect_left(roots, roots[start] + share * len(g.state)))
-    end = _best_edge(g, start, max(start + 1, end), available)
+    least = w.slots if s.pool.is_busy else 1  # the others have work, and each needs an executor
+    end = _best_edge(g, start, max(start + least, end), available)
     g.queues.stretches[w.id] = range(start, end)
     g.queues.dealt = end
 
