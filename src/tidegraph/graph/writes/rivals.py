@@ -11,6 +11,7 @@ only when a rival asks, since ``tar`` fails if a folder's attributes change whil
 import atexit
 import contextlib
 import fcntl
+import glob
 import json
 import os
 import re
@@ -27,7 +28,7 @@ from tidegraph.protocol.targets import Box, meet
 
 IsHeld = Callable[[str], bool]  # whether the scheduler has a turn of this name
 
-CLAIM, _LOCK = "claim", "lock"  # the files in a fence
+CLAIM, LOCK = "claim", "lock"  # the files in a fence
 ALL: Final = "/"  # the name of every file in a folder
 _FENCE: Final = re.compile(r"\.tidegraph-[0-9a-f]{16}")
 _POLL_SECONDS: Final = 0.05
@@ -62,11 +63,11 @@ class Lock:
         self._closed = threading.Lock()  # once released. Ctrl-C can leave an event's own lock held
 
     def put_in(self, fence: str, owner: Owner) -> None:
-        path = os.path.join(fence, _LOCK)
+        path = os.path.join(fence, LOCK)
         for other in self._descriptors:  # a data set may have more arrays than we have descriptors
             with contextlib.suppress(OSError):
                 return os.link(other, path)
-        if not self._descriptors:
+        if self not in _locks:
             self._closed = threading.Lock()
             self._closed.acquire()
             _locks.add(self)
@@ -83,17 +84,19 @@ class Lock:
         """Give it its attributes, so that the folder can go. False if there is no room for them."""
         if fence in self._concealed:
             return True
-        record = _Record(_owner_of(fence), brief(claim_in(fence), fence), *_identity(fence))
+        record = _Record(owner_of(fence), brief(claim_in(fence), fence), *_identity(fence))
         self._concealed[fence] = record
         if not permits.grant(fence, {permits.CLAIM: json.dumps(record), permits.PULSE: 0}):
             del self._concealed[fence]
-        elif not self._anchors:
-            self._anchors[os.path.dirname(fence)] = os.open(os.path.dirname(fence), os.O_RDONLY)
         return fence in self._concealed
 
-    def retreat(self, remaining: list[str]) -> None:
+    def retreat(self, concealed: list[str], remaining: list[str]) -> None:
         """Have no file open in a concealed fence, which NFS could then not remove."""
-        for path in [x for x in self._descriptors if os.path.dirname(x) in self._concealed]:
+        if concealed and not self._anchors:
+            home = os.path.dirname(concealed[0])
+            with contextlib.suppress(FileNotFoundError):
+                self._anchors[home] = os.open(home, os.O_RDONLY)
+        for path in [x for x in self._descriptors if os.path.dirname(x) in concealed]:
             for fence in remaining:  # whose lock may be the same file
                 with contextlib.suppress(OSError):
                     os.rename(path, moved := staging.temporary(fence))
@@ -154,7 +157,7 @@ class Watch:
         self._touched: dict[str, tuple[int, float]] = {}  # a sign of life, and when that was new
 
     def must_yield(self, fence: str, own_name: str) -> bool:
-        other = _owner_of(fence)
+        other = owner_of(fence)
         theirs, ours = (other.since, os.path.basename(fence)), (self._owner.since, own_name)
         return theirs < ours and self._is_live(fence)
 
@@ -173,9 +176,9 @@ class Watch:
     def _is_live(self, fence: str) -> bool:
         if not permits.stands(fence):
             return False
-        if self._owner.cluster and _owner_of(fence).cluster == self._owner.cluster:
+        if self._owner.cluster and owner_of(fence).cluster == self._owner.cluster:
             return self._is_held(os.path.basename(fence))
-        with contextlib.suppress(OSError), open(os.path.join(fence, _LOCK)) as file:
+        with contextlib.suppress(OSError), open(os.path.join(fence, LOCK)) as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -219,7 +222,7 @@ def find(
     found = []
     for folder, boxes in wanted.items():
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-            names = *os.listdir(folder), *permits.names_in(folder)  # in the order of its two forms
+            names = *permits.entries(folder), *permits.names_in(folder)  # in the order of its forms
             for name in set(filter(_FENCE.fullmatch, names)) - own:
                 claim = claim_in(fence := os.path.join(folder, name)).items()
                 met = [claimed for claimed, box in claim if _is_wanted(claimed, box, boxes)]
@@ -263,7 +266,7 @@ def _entries(names: Iterable[str]) -> set[str]:
 
 
 def is_a_clusters(fence: str) -> bool:
-    return bool(_owner_of(fence).cluster)
+    return bool(owner_of(fence).cluster)
 
 
 def nodes(root: str) -> Iterator[str]:
@@ -282,9 +285,19 @@ def partitions(root: str) -> Iterator[str]:
 
 def claim_in(fence: str) -> dict[str, Box]:
     """Empty if it has gone, or is yet to be made: then its owner is going to see ours."""
-    with contextlib.suppress(OSError, ValueError), open(os.path.join(fence, CLAIM)) as file:
+    if claim := _read_claim(own := os.path.join(fence, CLAIM)):
+        return claim
+    if record := _record_of(fence):
+        return record.claim
+    for note in glob.glob(f".*/*.{CLAIM}", root_dir=fence):  # of each run in a bare one
+        claim |= _read_claim(os.path.join(fence, note))
+    return claim | _read_claim(own)  # which a note may have become
+
+
+def _read_claim(path: str) -> dict[str, Box]:
+    with contextlib.suppress(OSError, ValueError), open(path) as file:
         return dict(json.load(file))
-    return record.claim if (record := _record_of(fence)) else {}
+    return {}
 
 
 def show(path: str) -> str:
@@ -295,8 +308,8 @@ def show(path: str) -> str:
     return path
 
 
-def _owner_of(fence: str) -> Owner:
-    path = os.path.join(fence, _LOCK)
+def owner_of(fence: str) -> Owner:
+    path = os.path.join(fence, LOCK)
     with contextlib.suppress(OSError, ValueError, TypeError), open(path) as file:
         return Owner(*json.load(file))
     return record.owner if (record := _record_of(fence)) else Owner("", 0.0)
