@@ -110,7 +110,7 @@ With uniform mounts, another cluster waits 30 s for a client that was killed wit
 
 **What is left.**
 
-- A folder with no attributes, or no room for more, kept its fence in sight. So did a sticky one, where only its owner could revoke a permit. We argued that a claim which another cluster can see has to be a name there. The tester kept it open, and the next section closes it.
+- A folder with no attributes, or no room for more, keeps its fence in sight. So does a sticky one, where only its owner could revoke a permit. That is what T88 now means. We argued that a claim which another cluster can see has to be a name there. The tester kept it open, since a sticky or crowded folder does have attributes.
 - A save of a single file keeps its draft and the previous file in hidden folders, and an append to Zarr keeps a record in the array. Both are writes that the serial run has under way too: its listing has the half-written file, which we promise never to show. The tester accepted that.
 - `cp -a` copies the attributes. The next writer of the same names removes them from the copy, after 30 s if it is of another cluster and machine.
 
@@ -125,58 +125,3 @@ A chaos run with writers gave 206 right answers under 30 faults. It failed the c
 | One small CSV file, ms | 35, 33, 32 | 38, 42, 44 |
 | 500 Zarr chunks of 8 kB, s | 0.99, 1.33, 0.67 | 0.86, 0.92, 0.78 |
 | The same, after another write, s | 1.09, 1.35, 0.84 | 1.02, 1.63, 0.93 |
-
-### Before or between writes: folders that can have no permit
-
-**The rule.** Such a folder has no name of ours either. Its fence is *bare*: the permit is the scheduler's word that the run is current, in the same three steps.
-What is lost is the claim that another cluster could see. So the earlier graph looks for that cluster's *traces* before it writes, and fails if it finds any (`writes/traces.py`).
-
-| Question | Answer, and what was rejected |
-|---|---|
-| What is a trace? | A rival's fence, a claimed file whose `ctime` is after the call, a folder that has been replaced, or before the first write fewer chunks than there were. Names and boxes are exact, since many clusters that each fill a region are ordinary. The folder's own time would refuse those, and any unrelated file |
-| A rival that comes after the look? | The run first puts its claim in the fence, so that rival revokes it. If the fence settles, one look serves all. Its claim arrives by a rename out of the run's own folder, so a frozen run cannot vouch for a later fence |
-| How does a fence that is made again know the graph's own files? | The last six digits of their `mtime` are a hash of the graph. That needs no state, so deaths and restarts change nothing. A time on the scheduler would need a synced round trip for each write. `atime` is lost to a read. Dating all files at the call would mislead `make` and `ls -t`, so that is only for file systems that drop the digits |
-| What does each of those writes look at? | Its own file, since a task may edit one that is done. For Zarr it is the whole box, because a rival leaves fill values absent. That would be quadratic, so an executor waits 20 ms for each chunk that it found before it walks again |
-| Is it the client's folder at all? | The permit used to show that. Now the inode must agree, and for a local disk the machine too (`writes/sites.py`). A file handle tells a new folder that has an old inode. Mounts that number their own inodes are trusted |
-| Two `LocalCluster`s on one machine? | They still take turns, through a list in `/var/tmp`, as tables do through `/tmp`. A crowded folder has none, since a rival cannot know that it was crowded |
-| A graph that writes in `/tmp` itself, and to a table or a bucket too? | Its fence there is also its list, and stays, as the list of any such graph does |
-| The call that waits, such as `to_zarr`? | Its client makes an ordinary fence again, and raises if the store's metadata has been written meanwhile |
-| A dead client? | It can revoke nothing, so its graph may write until the scheduler ends it, and may leave its fence. It has the turn until then, and the next writer removes that fence |
-| One shared attribute for a crowded folder? | Attributes have no compare-and-swap, so a frozen client could write a revoked permit back. It would still fill up, and do nothing for the other two kinds |
-| A permit in a sticky folder that the client owns? | Another account's rival could neither ask for its pulse nor revoke it, and would go ahead unnoticed |
-
-**What failed.** The first version would have written into a worker's own `/tmp`, or its empty mount point, with no error. No test had that case.
-Running the existing tests with every fence bare found three more. A retry's stand-in removed the retry's fence. Times were set after the sync. And the look for rivals counted as a task's early read of another graph's files.
-A new test also showed an older hole, in any folder. Once one of Zarr's threads had raised for a lost turn and ended the call, another that started late wrote with no fence. It is now refused too.
-
-**Unusual right programs that now fail,** in such a folder and with unknown code in the graph. Each error comes before the file is replaced.
-
-- Two clusters write the same files at once, from two machines, with a detached job, or in a crowded folder. One graph fails, or both, where the later used to wait.
-- A task, or the script after `submit`, changes a file that one of the graph's writers is yet to write, or removes its old chunks by a program. `chmod` and `cp -al` count. By `mtime` they would not, but a rival's staged file is older than its commit. Removing or moving other old files is fine.
-- A task works out the path of an earlier write that was unfinished when its graph was submitted. It now fails even if that write has ended since.
-- The client mounts the worker's own disk through FUSE, so their inodes differ.
-- A retry is refused while its folder has no room for the permit that its workers expect, and if a bare fence's files have lost their digits.
-
-**What cannot be noticed.** Each needs two clusters that write the same target at once and do not share that list. The earlier call then writes over the later, as on Dask distributed. Before, they took turns.
-
-- The later one stores only fill values in the earlier one's box. If it thereby removes chunks, that is seen before a fence settles, but not by one that comes and goes. That kind may also write for a while after a rival, until its next walk.
-  To leave a trace, the rival would have to say which chunks it covered, in a folder that offers only names and a few times. Storing them would change every listing, which is this bug again. A stamp on the metadata would refuse clusters that fill separate tiles, some of them empty.
-- It ends within the tick of the call, which is a second on some file systems.
-- It writes in place in a file of another account than the worker's, whose time no run can set.
-
-**Tests.** `tests/client/test_bare_fences.py` compares counts with the serial run in all three kinds of folder, and has rivals, retries, a restart and a missing mount. `test_a_bare_fence_lets_nothing_late_through_however_its_runs_are_paused` in `tests/graph/test_fences.py` tries 240 orders of system calls, and `tests/faults/test_two_writers.py` freezes a real executor at its draft.
-We also ran seven writers on ramfs, which has no attributes, thirty graphs in one folder on ext4, and a client of another account in a sticky folder. NFS itself has not been tried.
-
-**Cost.** Two round trips to the scheduler each time that a fence is made, and five more calls for each file. While it comes and goes, each write also lists its folder, which grows with the files there.
-These are three alternate runs on five cores of a busy machine, in a sticky folder on tmpfs.
-
-| | Before | After |
-|---|---|---|
-| One small CSV file, ms | 30, 25, 25 | 26, 27, 36 |
-| 500 Zarr chunks of 8 kB, s | 0.69, 0.43, 0.64 | 0.57, 0.42, 0.85 |
-| The same, after another write, s | 0.83, 0.66, 0.83 | 1.07, 0.76, 1.27 |
-| 2,000 text files, s | 1.40, 1.02, 1.51 | 1.54, 1.28, 1.73 |
-| The same, after another write, s | 2.28, 1.63, 2.23 | 3.21, 3.15, 3.36 |
-| That last in an ordinary folder, s | 2.50, 1.88, 2.26 | 2.06, 2.20, 2.53 |
-
-On ext4, runs of one version differed twofold, and the worst pair was 2.4 s and 5.7 s for the files after another write.

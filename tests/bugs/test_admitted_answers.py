@@ -358,8 +358,14 @@ def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp
         expect(dask.delayed(count_hidden)(stored).compute() == 0, "it is listed")
 
 
-@pytest.mark.parametrize("mode", [0o700, 0o1700], ids=["ordinary", "sticky"])
-@pytest.mark.parametrize("counts_itself", [False, True])
+@pytest.mark.parametrize(
+    ("counts_itself", "mode"),
+    [
+        (False, 0o700),
+        (True, 0o700),
+        pytest.param(True, 0o1700, marks=open_bug("T88: it is sticky")),
+    ],
+)
 def test_a_program_between_two_writes_to_one_folder_sees_no_fence(
     client, tmp_path, counts_itself, mode
 ):

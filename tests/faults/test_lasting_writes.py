@@ -263,8 +263,8 @@ def test_a_repeat_of_a_finished_write_is_not_led_astray_by_links(rig, out, link)
 def test_a_staged_write_does_not_make_its_folder_again(
     client, out, tmp_path, monkeypatch, is_concealed
 ):
-    if not is_concealed:  # as for a graph with no unknown code
-        monkeypatch.setattr("tidegraph.graph.writes.claims.Claims.conceal", lambda *_: None)
+    if not is_concealed:  # as on a disk without extended attributes
+        monkeypatch.setattr(permits, "grant", lambda *_: False)
     frame(0).repartition(npartitions=2).to_parquet(out)
     held = frame(1, waits_for(gate := tmp_path / "gate")).repartition(npartitions=2)
     job = client.submit(held.to_parquet(out, write_metadata_file=True, compute=False))

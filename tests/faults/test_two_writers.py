@@ -216,20 +216,6 @@ def test_a_run_that_outlives_its_graph_changes_nothing(rig, out, name, ending, s
 
 
 @pytest.mark.slow
-def test_a_run_that_was_frozen_as_it_made_a_bare_fence_changes_nothing(rig, out):
-    """Its first rename is its draft's, for which it has the scheduler's word."""
-    out.chmod(0o1700)
-    rig.start(1, AMPLE)
-    stop = stopping_once(rig.folder / "marker", out)
-    job = rig.client.submit(frame(1, stop).to_csv(f"{out}/*.csv", compute=False))
-    executor = paused(rig.folder / "marker")
-    assert ["-draft-" in name for name in os.listdir(out)] == [True]
-    job.cancel()
-    wake(executor)
-    assert not os.listdir(out)
-
-
-@pytest.mark.slow
 @pytest.mark.parametrize("overwritten", [False, True])
 def test_a_persisted_write_that_is_lost_does_not_undo_a_later_one(rig, out, overwritten):
     rig.start(1, AMPLE)

@@ -6,16 +6,13 @@ import itertools
 import os
 import queue
 import random
-import shutil
 import threading
-import time
 from pathlib import Path
 
 import pytest
 
 from tidegraph.graph.recipes import fencing, permits
 from tidegraph.graph.writes import rivals, staging
-from tidegraph.graph.writes.claims import Claims
 from tidegraph.graph.writes.fences import Replacement
 
 
@@ -152,110 +149,6 @@ def test_a_concealed_fence_that_has_settled_is_not_made_again(tmp_path, monkeypa
     staging.discard(fence)  # by a program that empties the folder, or a rival that sees no permits
     with pytest.raises(OSError, match="emptied its folder"):
         write("b")
-
-
-def bare(monkeypatch, folder, names, *, is_chained, box=None):
-    """The claims of the running graph, in a folder that has no room for a permit."""
-    monkeypatch.setattr(permits, "grant", lambda *_: False)
-    monkeypatch.setattr("tidegraph.graph.writes.cleanup.watch", bool)
-    (claims := Claims()).is_chained = is_chained
-    os.makedirs(folder, exist_ok=True)
-    for name in names:
-        claims.add(str(folder), name, box)
-    claims.take(None)
-    claims.conceal(claims.fences)
-    claims.let_go()
-    assert not [*folder.glob(".tidegraph-*")]
-    monkeypatch.setattr(fencing, "_fences", claims.for_executors())
-    time.sleep(0.011)  # for a kernel's coarsest clock to tick
-    return claims
-
-
-def is_written(path, data=b"new"):
-    with contextlib.suppress(OSError), contextlib.closing(Replacement(str(path))) as own:
-        own.write(data)
-        own.commit()
-        return True
-    return False
-
-
-@pytest.fixture
-def stepping(monkeypatch):
-    monkeypatch.setattr(os, "fsync", bool)
-    for name in Stepped.CALLS:
-        monkeypatch.setattr(os, name, functools.partial(Stepped.call, getattr(os, name)))
-
-
-@pytest.mark.parametrize("is_chained", [False, True], ids=["settles", "goes again"])
-@pytest.mark.parametrize("happens", ["the graph ends", "another cluster writes"])
-def test_a_bare_fence_lets_nothing_late_through_however_its_runs_are_paused(
-    tmp_path, monkeypatch, stepping, is_chained, happens
-):
-    def require_current():
-        if ended:
-            raise InterruptedError
-
-    def end():
-        ended.append(True)
-        claims.release()
-
-    def overtake():
-        for name in "abc":
-            rival.add(str(out), name)
-        rival.take(None)
-        for name in "abc":
-            (out / name).write_bytes(b"theirs")
-        rival.close()
-
-    monkeypatch.setattr(fencing, "_require_current", require_current)
-    counts = set()
-    for seed in range(60):
-        claims = bare(monkeypatch, out := tmp_path / str(seed), "abc", is_chained=is_chained)
-        ended, rival, done, draw = [], Claims(), [], random.Random(seed)
-        runs = [Stepped(lambda x=out / x, done=done: done.append(is_written(x))) for x in "abc"]
-        other = Stepped(end if happens == "the graph ends" else overtake)
-        for _ in range(seed or 1000):
-            draw.choice(runs).advance(draw.randrange(4))
-        while not other.is_done:
-            draw.choice([*runs[seed % 4 :], other, other]).advance(draw.randrange(4))
-        written = {path: path.read_bytes() for path in out.glob("[abc]")}
-        for _ in range(1000):
-            draw.choice(runs).advance(draw.randrange(4))
-        assert len(done) == 3 and (seed or all(done))
-        assert {path: path.read_bytes() for path in out.iterdir()} == written, seed
-        assert ended or set(written.values()) == {b"theirs"}
-        counts.add(sum(done))
-    assert counts >= {0, 3}  # a rival's steps depend on what else is in the folders above
-
-
-@pytest.mark.parametrize(
-    ("is_chained", "trace"),
-    [*itertools.product([False, True], ["chunk", "folder"]), (False, "absence")],
-)
-def test_a_chunk_that_another_cluster_left_as_fill_stays_so(
-    tmp_path, monkeypatch, is_chained, trace
-):
-    os.makedirs((out := tmp_path / "store/a") / "c/1")
-    (other := out / "c/1/1").write_bytes(b"old")
-    bare(monkeypatch, out, [""], is_chained=is_chained, box=[(1, 1), (0, 1)])
-    if trace == "folder":
-        shutil.move(out.parent, tmp_path / "old")
-        os.makedirs(out)
-    else:
-        other.write_bytes(b"theirs") if trace == "chunk" else other.unlink()
-    assert not is_written(out / "c/1/0") and not (out / "c/1/0").exists()
-
-
-@pytest.mark.parametrize("tick", [1, 10**9], ids=["nanoseconds", "seconds"])
-def test_a_graph_tells_its_own_file_from_anothers(tmp_path, monkeypatch, tick):
-    def utime(path, *, ns, original=os.utime):
-        original(path, ns=tuple(x if x == since else x // tick * tick for x in ns))
-
-    (since,) = (x.since for x in bare(monkeypatch, tmp_path, "a", is_chained=True).bare.values())
-    monkeypatch.setattr(os, "utime", utime)
-    assert is_written(tmp_path / "a", b"first") and is_written(tmp_path / "a", b"second")
-    (tmp_path / "a").write_bytes(b"theirs")
-    assert not is_written(tmp_path / "a") and (tmp_path / "a").read_bytes() == b"theirs"
 
 
 def test_a_brief_claim_covers_every_name_and_spares_other_kinds_of_file():

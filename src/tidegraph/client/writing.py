@@ -60,11 +60,7 @@ class WritingJob(Job):
     @interrupts.guarded
     def _go_on(self, failed: GraphFailed) -> None:
         with self._turn_again(failed.marks) as files, files.beginning():
-            if full := files.claims.conceal_again():
-                raise CannotRetry(
-                    f"job {self.id} cannot be retried while {full} has no room for extended "
-                    "attributes. Let other graphs that write there finish, or submit it again"
-                )
+            files.claims.conceal(list(files.claims.concealed))
             self._holds += filter(None, [hold() for hold in self._former_holds])
             interrupts.on_failure(self._done.set)
             self._done.clear()
@@ -160,7 +156,7 @@ class WritingJob(Job):
             self._files.end(succeeded=failed is None and self._error is None)
             return
         uses = marks.last_uses(claims) if remote.detached else {}
-        ousted = self._files.ousted() or None in map(claims.last_use, claims.fences)
+        ousted = self._files.ousted()
         self._files.end(succeeded=False)
         if not remote.detached:
             self._marks = {} if ousted else marks.of_now(claims)

@@ -20,15 +20,6 @@ class Following(NamedTuple):
     fused: tuple[Span, ...]  # those, and the ones whose last write is their own
 
 
-class Bare(NamedTuple):
-    """A concealed folder whose permit is the scheduler's word. See ``writes.traces``."""
-
-    user: int  # the client's
-    since: int = 0  # when it went, by its file system's clock. These three are only for a fence
-    settles: bool = False  # it stays once it has been made
-    details: bytes = b""
-
-
 class Fences(NamedTuple):
     by_folder: dict[str, str]
     has_zarr: bool
@@ -38,9 +29,8 @@ class Fences(NamedTuple):
     following: tuple[Following, ...] = ()  # ascending
     caution: Caution = Caution()
     lifts_early: bool = False  # a follower does not wait until it starts a program
-    # The folders that runs must make. One with the text of a claim stays once it has been made.
+    # The folders that have ``permits``. One with the text of a claim stays once it has been made.
     concealed: dict[str, str] = {}
-    bare: dict[str, Bare] = {}  # those of them that have no attributes
 
 
 _fences: Fences | None = None  # the running graph's
@@ -88,9 +78,7 @@ def is_permitted(folder: str) -> bool:
     """Whether this folder may be made. Where its permit cannot be read, the scheduler says."""
     if permits.read(folder, permits.PERMIT) is not None:
         return True
-    if _is_late or folder not in current().concealed:
-        return False
-    if not (folder in current().bare or permits.are_unreadable(folder)):
+    if _is_late or folder not in current().concealed or not permits.are_unreadable(folder):
         return False
     if current().lifts_early and folder in served():
         return False

@@ -10,8 +10,7 @@ needs the folder makes it in three steps::
     3. rename the draft                3. discard the folder
 
 A draft that passes step 2 existed before the permit went, so it is removed under one name or the
-other. Hence a revoked folder never comes back, wherever its makers were frozen. Where the parent
-cannot have a permit, the scheduler's word that the run is current serves as one.
+other. Hence a revoked folder never comes back, wherever its makers were frozen.
 
 ``writes.cleanup`` runs this file without the package, so it imports nothing of Tidegraph's.
 """
@@ -72,12 +71,6 @@ def names_in(parent: str) -> set[str]:
     return set()
 
 
-def entries(parent: str) -> list[str]:
-    """By descriptor, or an executor would take it for a task's listing, and filter or refuse it."""
-    with _afresh(parent) as opened:
-        return os.listdir(opened)
-
-
 def stands(folder: str) -> bool:
     """Whether it exists, or may be made. Its maker may use up the permit meanwhile."""
     return os.path.isdir(folder) or read(folder, PERMIT) is not None or os.path.isdir(folder)
@@ -109,20 +102,18 @@ def revoking(folder: str) -> Iterator[None]:
     is_concealed = name in names_in(parent)
     remove(folder, PERMIT)
     if is_concealed:
-        remove_drafts(folder)
+        _remove_drafts(parent, name)
     yield
     if is_concealed:
         remove(folder, PULSE, CLAIM)
 
 
-def remove_drafts(folder: str) -> None:
-    """Another user's may be out of reach in a sticky folder, where it never passes step 2."""
-    parent, name = os.path.split(folder)
-    with contextlib.suppress(FileNotFoundError):
-        for entry in entries(parent):
+def _remove_drafts(parent: str, name: str) -> None:
+    with contextlib.suppress(FileNotFoundError), _afresh(parent) as opened:
+        for entry in os.listdir(opened):  # by its path, ``unlisted`` would leave them out
             if entry.startswith(name + _DRAFT):
-                with contextlib.suppress(FileNotFoundError, PermissionError):
-                    os.rmdir(os.path.join(parent, entry))
+                with contextlib.suppress(FileNotFoundError):
+                    os.rmdir(entry, dir_fd=opened)
 
 
 def _name(folder: str, kind: str) -> str:

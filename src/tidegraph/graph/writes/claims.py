@@ -5,8 +5,7 @@ The scheduler grants each turn, and ends it with its graph. Whoever has one then
 
 A scheduler knows nothing of other clusters, nor of two mounts of one folder. So each fence also
 lists what will be written in its folder, and ``rivals`` waits for any that is in use. What is not a
-folder that we can write (a bucket, a table) is listed in this machine's temporary folder. So are
-the files of a folder in which a concealed fence would be bare (``traces``).
+folder that we can write (a bucket, a table) is listed in this machine's temporary folder.
 """
 
 import contextlib
@@ -25,16 +24,8 @@ from typing import Final, Protocol
 
 from tidegraph.errors import GraphLost, SchedulerUnavailable
 from tidegraph.graph.recipes import permits
-from tidegraph.graph.recipes.fencing import Bare, Fences, Following
-from tidegraph.graph.writes import (
-    addresses,
-    cleanup,
-    interrupts,
-    rivals,
-    skeletons,
-    staging,
-    traces,
-)
+from tidegraph.graph.recipes.fencing import Fences, Following
+from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
 from tidegraph.graph.writes.fences import restore
 from tidegraph.protocol.targets import Box, Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk
@@ -44,7 +35,7 @@ _POLL_SECONDS: Final = 0.02
 LOST: Final = "this call lost its turn to write to another writer: check its target"
 _WHAT_IS_CLAIMED: Final = (
     *("name", "has_zarr", "_exposed", "_emptied", "_of_runs", "_of_granted"),
-    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "_listed", "concealed", "bare"),
+    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "concealed"),
 )
 
 _held: Final[set["Claims"]] = set()
@@ -78,7 +69,6 @@ class Claims:
         self.has_unknown = self.lifts_early = False  # as in ``Fences``
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
         self.concealed: dict[str, str] = {}  # likewise
-        self.bare: dict[str, Bare] = {}  # likewise
         self.is_chained = False  # one of its writes comes after another
         self.stays_in_sight = False  # it is never concealed for the graphs that it encloses
         self.is_sent = False  # or is about to be
@@ -94,9 +84,7 @@ class Claims:
         self._data_sets: set[str] = set()
         self._wanted: dict[str, dict[str, Box]] = defaultdict(dict)  # by folder, then by name
         self._unfenced: dict[str, Box] = {}
-        self._listed: dict[str, dict[str, Box]] = defaultdict(dict)  # by ``_list_for``, and by hash
-        # Real paths, where fences go, and where else their claims do.
-        self._homes: dict[str, tuple[str, str | None, str | None]] = {}
+        self._homes: dict[str, tuple[str, str | None]] = {}  # real paths, and where fences go
         self._lock = rivals.Lock()
         self._temporary = "/tmp" if _is_writable("/tmp") else tempfile.gettempdir()
         self._lingering: threading.Timer | None = None
@@ -111,17 +99,14 @@ class Claims:
     def add(self, folder: str, name: str, box: Box | None = None) -> None:
         """Claim a file in a folder of this machine, or with no name a box of the array there."""
         if folder not in self._homes:
-            home = _home_for(folder)
-            self._homes[folder] = os.path.realpath(folder), home, home and _list_for(home)
-        real, home, listing = self._homes[folder]
+            self._homes[folder] = os.path.realpath(folder), _home_for(folder)
+        real, home = self._homes[folder]
         address = os.path.join(real, name) if name else real
         if home is None:
             self.add_unfenced(address, box)
             return
         _widen(self._boxes, address, box)
         _widen(self._wanted[home], name if home == folder else os.path.relpath(address, home), box)
-        if listing:
-            _widen(self._listed[listing], f"{addresses.hashed(address):x}", box)
 
     def add_unfenced(self, address: str, box: Box | None = None) -> None:
         """Claim what no fence can keep a run from writing."""
@@ -208,74 +193,33 @@ class Claims:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
         fences = Fences(by_folder, *kinds, *self.followed, self.caution, self.lifts_early)
-        return fences._replace(concealed=self.concealed, bare=self.bare)
+        return fences._replace(concealed=self.concealed)
 
     def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
-        """Take away these fences and staging folders, none of them in use, for runs to make.
+        """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.
 
-        Each gets a permit if it can, and is otherwise bare. One that is also a list must stay.
+        In a sticky folder, only the owner could revoke a permit, and only its maker a folder.
         """
-        fresh = [x for x in fences if x not in self.bare]
-        plain = [x for x in fresh if not staging.is_sticky(os.path.dirname(x))]
-        done = list(filter(self._lock.conceal, plain))
+        done = [x for x in fences if not _is_sticky(x) and self._lock.conceal(x)]
         settling = [] if self.is_chained else [x for x in done if not _has_another_group(x)]
         briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in settling}
-        done += [x for x in _beside(others, done) if permits.grant(x, {})]
+        beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
+        for folder in (x for x in others if os.path.dirname(x) in beside):
+            done += [folder] * permits.grant(folder, {})
         staging.sync(*set(map(os.path.dirname, done)))
-        lists = {os.path.join(folder, self.name) for folder in self._lists()}
-        for fence in set(fresh).difference(done, lists):
-            with contextlib.suppress(FileNotFoundError):  # it was revoked during a pause
-                self.bare[fence] = traces.begin(fence, self._exposed, settles=not self.is_chained)
-        done += [x for x in fences if x in self.bare]
-        for folder in set(_beside(others, done)).difference(done):
-            with contextlib.suppress(FileNotFoundError):
-                self.bare[folder] = Bare(os.stat(folder).st_uid)
-                done.append(folder)
         self.concealed = {x: briefs.get(x, "") for x in done}
-        if self._listed:  # a run would give way to the fence of one who is only waiting
-            self._lock.insist()
-        self._lock.retreat(done, sorted(lists.union(self.fences).difference(done)))
+        lasting = {*self.fences, os.path.join(self._temporary, self.name)}.difference(done)
+        self._lock.retreat(sorted(lasting))
         for folder in reversed(done):
             staging.discard(folder)
             permits.note_absence(folder)
 
-    def conceal_again(self) -> str | None:
-        """For a retry, whose workers expect each fence as it was. Gives a folder where it is not.
-
-        A bare one that has been written through had settled, and could not do so again.
-        """
-        settled = {
-            x for x, own in self.bare.items() if own.settles and self.last_use(x) != own.since
-        }
-        self.bare = dict(former := self.bare)  # which the plan has too
-        self.conceal([x for x in self.concealed if x not in settled])
-        return next(map(os.path.dirname, self.bare.keys() - former), None)
-
-    def last_use(self, fence: str) -> int | None:
-        """As in ``traces``, or zero if it is not bare."""
-        return traces.Traces(fence, self.bare[fence]).last_use() if fence in self.bare else 0
-
-    def stands(self, fence: str) -> bool:
-        return fence in self.bare or permits.stands(fence)
-
     def show(self, fence: str) -> bool:
         """This process is about to write through it. False if it has been revoked."""
-        if fence not in self.bare and os.path.exists(fence):
+        if os.path.exists(fence):
             return True
         with _guard:  # or one thread's might replace another's
-            if fence in self.bare:
-                self._come_back(fence)
             return os.path.exists(fence) or restore(fence)
-
-    def _come_back(self, fence: str) -> None:
-        """Make a bare fence an ordinary one, unless another writer has had a turn meanwhile."""
-        known, folder = traces.Traces(fence, self.bare[fence]), os.path.dirname(fence)
-        self._declare(folder, self._wanted[folder], known.owner)
-        if self.scheduler is not None:
-            self.scheduler.require(self.name, is_fenced=True)
-        if known.has_rival() or known.has_new_layout(filter(addresses.is_local, self._trees)):
-            skeletons.close_folder(fence)
-        del self.bare[fence]
 
     def take(
         self,
@@ -326,7 +270,7 @@ class Claims:
     def require_held(self) -> None:
         """Raise if another writer may have had a turn since, as when this process was paused."""
         is_held = self.scheduler is None or self.scheduler.is_held(self.name)
-        if not (is_held and all(map(self.stands, self.fences))):
+        if not (is_held and all(map(permits.stands, self.fences))):
             raise GraphLost(LOST)
 
     @interrupts.contextmanager
@@ -350,9 +294,6 @@ class Claims:
             for fence in map(os.path.realpath, self.fences):
                 if fence.startswith(old) and permits.stands(moved := new + fence[len(old) :]):
                     staging.revoke(moved)
-        for folder in self.bare:
-            permits.remove_drafts(folder)
-            staging.discard(folder)
         for fence in self.fences:
             skeletons.close_folder(fence)
         if may_yet_write and self.is_sent and self._unfenced and self.scheduler is not None:
@@ -372,8 +313,6 @@ class Claims:
     def close(self) -> None:
         """Release and let go, for claims under which no graph was sent."""
         try:
-            with _guard:
-                self.bare = {}  # so that no thread can ``show`` one again
             self.release()
         finally:
             self.let_go()
@@ -403,21 +342,17 @@ class Claims:
     def _withdraw(self, *, only_unfenced: bool = False) -> None:
         for fence in () if only_unfenced else self.fences:
             skeletons.close_folder(fence)
-        for folder in self._lists():
-            if not (only_unfenced and folder in self._wanted):
-                skeletons.close_folder(os.path.join(folder, self.name))
+        if self._unfenced and not (only_unfenced and self._temporary in self._wanted):
+            skeletons.close_folder(os.path.join(self._temporary, self.name))
         self._lock.close()
-
-    def _lists(self) -> dict[str, dict[str, Box]]:
-        """What it shows to this machine's other clients, by temporary folder."""
-        unfenced = {self._temporary: self._unfenced} if self._unfenced else {}
-        return _joined(self._listed, unfenced)
 
     def _outlast_rivals(
         self, owner: rivals.Owner, is_held: rivals.IsHeld, outer: list["Claims"]
     ) -> None:
         """Of two that see each other, the younger withdraws, and the older waits where it is."""
-        wanted = _joined(self._wanted, self._lists())
+        wanted = dict(self._wanted)
+        if self._unfenced:
+            wanted[self._temporary] = wanted.get(self._temporary, {}) | self._unfenced
         data_sets = filter(addresses.is_local, self._data_sets)
         watched = self._around(wanted, [x for own in data_sets for x in rivals.partitions(own)])
         watch = rivals.Watch(owner, is_held, self.scheduler.lease if self.scheduler else None)
@@ -435,8 +370,7 @@ class Claims:
 
     def _require_unclaimed(self, own: set[str]) -> None:
         trees = filter(addresses.is_local, self._trees)
-        wanted = _joined(self._wanted, self._listed)
-        watched = self._around(wanted, [x for tree in trees for x in rivals.nodes(tree)])
+        watched = self._around(self._wanted, [x for tree in trees for x in rivals.nodes(tree)])
         is_claimed = any(map(rivals.is_a_clusters, rivals.find(watched, own)))
         if is_claimed or any(map(addresses.is_remote, self.addresses)):
             raise SchedulerUnavailable(
@@ -502,23 +436,10 @@ def _is_writable(folder: str) -> bool:
     return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
 
 
-def _beside(folders: Sequence[str], fences: list[str]) -> list[str]:
-    homes = {os.path.realpath(os.path.dirname(x)) for x in fences} if folders else set()
-    return [x for x in folders if os.path.dirname(x) in homes]
-
-
-def _joined(
-    one: dict[str, dict[str, Box]], other: dict[str, dict[str, Box]]
-) -> dict[str, dict[str, Box]]:
-    return dict(one) | {folder: one.get(folder, {}) | other[folder] for folder in other}
-
-
-def _list_for(home: str) -> str | None:
-    """If it can have no permits, a folder of this machine's that it is not in."""
-    if not (staging.is_sticky(home) or permits.are_unreadable(f"{home}/.tidegraph-")):
-        return None
-    folder = "/tmp" if f"{os.path.realpath(home)}/".startswith("/var/tmp/") else "/var/tmp"
-    return folder if _is_writable(folder) else None
+def _is_sticky(fence: str) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(os.stat(os.path.dirname(fence)).st_mode & stat.S_ISVTX)
+    return False
 
 
 def _has_another_group(fence: str) -> bool:

@@ -162,9 +162,6 @@ def _disown() -> None:
 def _serve() -> None:
     permits = runpy.run_path(os.path.join(os.path.dirname(__file__), "../recipes/permits.py"))
     latest = dict(json.loads(line) for line in sys.stdin if line.endswith("\n"))
-    for folder in filter(latest.get, latest):  # a bare one has no permit to show that it stands
-        with contextlib.suppress(OSError):
-            permits["remove_drafts"](folder)
     left = {folder: own for folder, own in latest.items() if own and permits["stands"](folder)}
     for folder in sorted(left, key=lambda folder: left[folder][0] is None):  # fences go last
         path, skeleton = left[folder]

@@ -74,7 +74,6 @@ def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
             replacement = stack.enter_context(contextlib.closing(fences.Replacement(target)))
             steps.append(functools.partial(_replace, replacement, target))
             return _open_for(replacement.file, target)
-        stack.enter_context(fences.changing([target]))
         fences.require_turn(target)
         steps.append(functools.partial(durability.sync_in_place, target))
         is_plain = mode in ("wb", "ab") and os.path.isdir(os.path.dirname(target))
@@ -145,9 +144,8 @@ def assemble(folder: str, *stages: Any) -> list[Piece]:
 def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
     """This is the only step that changes the targets, and it must run at most once."""
     try:
-        with fences.changing([piece.target for piece in pieces]):
-            for piece in pieces:
-                _put_in_place(piece, piece.target in held_open)
+        for piece in pieces:
+            _put_in_place(piece, piece.target in held_open)
         for target in {os.path.dirname(piece.target): piece.target for piece in pieces}.values():
             durability.sync_name(target, fence_over(target))
     finally:

@@ -5,7 +5,6 @@ removes (``claims``). A run changes a file only by a rename out of the fence or 
 fence has gone no run can, wherever it was frozen. This module is the executor's side of that.
 
 A fence that is concealed is made by the run that needs it, as ``recipes.permits`` explains.
-If it is bare, the run then looks for the ``traces`` of another cluster's write.
 """
 
 import contextlib
@@ -15,25 +14,20 @@ import os
 import shutil
 import stat
 import tempfile
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable
 from typing import Final
 
 import xxhash
 
 from tidegraph.graph.recipes import fencing, permits
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
-from tidegraph.graph.writes import durability, rivals, staging, traces
+from tidegraph.graph.writes import durability, rivals, staging
 
 _ENDED: Final = (
     "was not written, because its graph has ended, or something else has since taken over or "
     "emptied its folder"
 )
 _FOLLOWED: Final = ", or a fault has changed its data after a task that follows it began"
-_OVERTAKEN: Final = (
-    ", or another cluster or program has changed this graph's files there since the call (the "
-    "folder is sticky or can take no extended attributes, so they could not take turns)"
-)
 _UNSEEN: Final = ", or this worker lacks the mount on which the client sees that folder"
 
 
@@ -44,10 +38,10 @@ def has_ended(target: str) -> bool:
 
 
 def refusal(target: str) -> OSError:
-    if is_late() or (fence := fence_over(target)) is None:
-        return OSError(f"{target} {_ENDED}")
-    others = _FOLLOWED * (fence in current().followed) + _OVERTAKEN * (fence in current().bare)
-    return OSError(f"{target} {_ENDED}{others}{_UNSEEN}")
+    may_be_unseen = not is_late() and fence_over(target) is not None
+    if may_be_unseen and fence_over(target) in current().followed:
+        return OSError(f"{target} {_ENDED}{_FOLLOWED}{_UNSEEN}")
+    return OSError(f"{target} {_ENDED}{_UNSEEN * may_be_unseen}")
 
 
 def require_turn(target: str) -> None:
@@ -57,55 +51,13 @@ def require_turn(target: str) -> None:
     await_lease()
 
 
-@contextlib.contextmanager
-def changing(targets: Sequence[str]) -> Iterator[None]:
-    """Around changes that are no ``Replacement``, so that a bare fence stands while they last."""
-    by_fence = defaultdict[str, list[str]](list)
-    for target in targets if current().bare else ():
-        if fence := fence_over(target):  # if it is not bare, its staging folder may be
-            by_fence[fence].append(target)
-    with contextlib.ExitStack() as stack:
-        for first, *others in by_fence.values():
-            own = stack.enter_context(contextlib.closing(Replacement(first, others=others)))
-            if own.is_late:
-                raise refusal(first)
-        yield
-        for fence, changed in by_fence.items():
-            _sign(fence, changed)
-            staging.sync(*filter(os.path.isfile, changed))
-
-
-def _sign(fence: str | None, files: list[str]) -> None:
-    if known := _traces_of(fence):
-        for file in files:
-            known.sign(file)
-
-
-def _traces_of(fence: str | None) -> traces.Traces | None:
-    bare = current().bare.get(fence or "")
-    return traces.of(fence, bare) if bare and bare.details else None
-
-
-def _belongs(folder: str) -> bool:
-    """Whether a bare fence or staging folder would be where the client had it."""
-    known = _traces_of(fence := fence_over(folder))
-    return known.has_folder() if known else fence is not None and fencing.stands(fence)
-
-
 def restore(folder: str) -> bool:
     """Make a concealed folder, unless it has been revoked. While it is empty, it may go again."""
-    if (bare := current().bare.get(folder)) and not _belongs(folder):
-        return False
     if not fencing.is_permitted(folder):
         return False
     try:
         staging.create(draft := permits.draft_of(folder))
-        if bare and bare.details:
-            rivals.show(draft)
-        if bare and staging.is_sticky(os.path.dirname(folder)):
-            os.chown(draft, bare.user, -1)  # or the client could not revoke it
-        else:
-            staging.give_away(draft, os.stat(os.path.dirname(folder)))  # for the client to empty
+        staging.give_away(draft, os.stat(os.path.dirname(folder)))  # for the client to empty
         if is_permitted := fencing.is_permitted(folder):
             _moved(draft, folder)
         return is_permitted
@@ -151,15 +103,14 @@ class Replacement:
     where any later change to the file takes it.
     """
 
-    def __init__(self, target: str, home: str | None = None, others: Sequence[str] = ()) -> None:
-        """``home`` is a staging folder that is to serve as the fence. See ``changing`` too."""
+    def __init__(self, target: str, home: str | None = None) -> None:
+        """``home`` is a staging folder that is to serve as the fence."""
         self._target, self._fence = target, home or fence_over(target)
         home = self._fence or os.path.dirname(target)
         self._folder = _folder_for(target, home)
         await_lease()
-        self._note: str | None = None  # its claim, in a bare fence
-        self.is_late = is_late() or not (self._take_folder() and self._is_admitted(others))
-        if self.is_late:
+        self._is_late = is_late() or not self._take_folder()
+        if self._is_late:
             # A lost value of a finished graph is being made again. That is harmless only if the
             # file is already what this run would make it.
             self._folder = tempfile.mkdtemp()
@@ -172,18 +123,16 @@ class Replacement:
         with open(self.file, "wb") as file:
             file.write(data)
             file.flush()
-            _sign(self._fence, [self.file])
             staging.sync_opened(file.fileno())
         self._is_synced = True
 
     def commit(self) -> None:
-        if self.is_late:
+        if self._is_late:
             exists = os.path.exists(self._target)
             self._require(exists and filecmp.cmp(self.file, self._target, shallow=False))
             return
         try:
             if not self._is_synced:
-                _sign(self._fence, [self.file])
                 staging.sync(self.file)
             await_lease()  # a run that replaces this one from now on will find its folder
             os.replace(self.file, self._target)
@@ -193,7 +142,7 @@ class Replacement:
         durability.sync_name(self._target, self._fence)
 
     def remove(self) -> None:
-        if not self.is_late:
+        if not self._is_late:
             await_lease()
             with contextlib.suppress(FileNotFoundError):
                 os.rename(self._target, self.file)
@@ -208,20 +157,6 @@ class Replacement:
         if not self._is_in_place:
             with contextlib.suppress(FileNotFoundError):
                 os.unlink(self.file)
-        self._leave()
-
-    def _is_admitted(self, others: Sequence[str]) -> bool:
-        if (known := _traces_of(self._fence)) is None:
-            return True
-        self._note = staging.temporary(self._folder, f".{rivals.CLAIM}")
-        if not (is_admitted := known.admit(self._note, [self._target, *others])):
-            self._leave()
-        return is_admitted
-
-    def _leave(self) -> None:
-        if self._note:
-            with contextlib.suppress(FileNotFoundError):
-                os.unlink(self._note)
         with contextlib.suppress(OSError):
             os.rmdir(self._folder)
             if self._fence in current().concealed:

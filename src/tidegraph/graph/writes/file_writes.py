@@ -11,7 +11,7 @@ import numpy as np
 
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
-from tidegraph.graph.recipes import listings
+from tidegraph.graph.recipes import listings, permits
 from tidegraph.graph.writes import (
     addresses,
     caches,
@@ -150,7 +150,7 @@ class FileWrites:
     def ousted(self) -> set[str]:
         """The folders in which another writer has had a turn, as when this process was paused."""
         lasting = set(self.claims.fences).difference(self.claims.followed[0])
-        return {os.path.dirname(x) for x in lasting if not self.claims.stands(x)}
+        return {os.path.dirname(x) for x in lasting if not permits.stands(x)}
 
     def conclude(self, began: float) -> None:
         """The client has made the last of its writes, and later tasks are to see only those."""

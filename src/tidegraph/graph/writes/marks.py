@@ -39,9 +39,7 @@ def last_uses(claims: Claims) -> dict[str, int]:
     for fence in claims.fences:
         with contextlib.suppress(OSError):
             permit, is_concealed = (permits.read(fence, x) for x in (permits.PERMIT, permits.CLAIM))
-            if (last := claims.last_use(fence)) is None:
-                continue
-            used = max([last, int(permit or 0), *_times_in(fence)]) + _SLACK
+            used = max([int(permit or 0), *_times_in(fence)]) + _SLACK
             parent = os.stat(os.path.dirname(fence))  # whose ``ctime`` our attributes change too
             if (parent.st_mtime_ns if is_concealed else parent.st_ctime_ns) <= used:
                 uses[fence] = used

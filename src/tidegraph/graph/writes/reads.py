@@ -48,7 +48,7 @@ def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
     allowed = {address for x in besides for address in x.addresses}
     return tuple(
         Unfinished(
-            "" if x.has_unfenced or x.bare else x.name,
+            "" if x.has_unfenced else x.name,
             zlib.compress(os.fsencode(listed), 1),
             bool(x.concealed),
         )

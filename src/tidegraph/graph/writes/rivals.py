@@ -11,7 +11,6 @@ only when a rival asks, since ``tar`` fails if a folder's attributes change whil
 import atexit
 import contextlib
 import fcntl
-import glob
 import json
 import os
 import re
@@ -28,7 +27,7 @@ from tidegraph.protocol.targets import Box, meet
 
 IsHeld = Callable[[str], bool]  # whether the scheduler has a turn of this name
 
-CLAIM, LOCK = "claim", "lock"  # the files in a fence
+CLAIM, _LOCK = "claim", "lock"  # the files in a fence
 ALL: Final = "/"  # the name of every file in a folder
 _FENCE: Final = re.compile(r"\.tidegraph-[0-9a-f]{16}")
 _POLL_SECONDS: Final = 0.05
@@ -63,11 +62,11 @@ class Lock:
         self._closed = threading.Lock()  # once released. Ctrl-C can leave an event's own lock held
 
     def put_in(self, fence: str, owner: Owner) -> None:
-        path = os.path.join(fence, LOCK)
+        path = os.path.join(fence, _LOCK)
         for other in self._descriptors:  # a data set may have more arrays than we have descriptors
             with contextlib.suppress(OSError):
                 return os.link(other, path)
-        if self not in _locks:
+        if not self._descriptors:
             self._closed = threading.Lock()
             self._closed.acquire()
             _locks.add(self)
@@ -84,19 +83,17 @@ class Lock:
         """Give it its attributes, so that the folder can go. False if there is no room for them."""
         if fence in self._concealed:
             return True
-        record = _Record(owner_of(fence), brief(claim_in(fence), fence), *_identity(fence))
+        record = _Record(_owner_of(fence), brief(claim_in(fence), fence), *_identity(fence))
         self._concealed[fence] = record
         if not permits.grant(fence, {permits.CLAIM: json.dumps(record), permits.PULSE: 0}):
             del self._concealed[fence]
+        elif not self._anchors:
+            self._anchors[os.path.dirname(fence)] = os.open(os.path.dirname(fence), os.O_RDONLY)
         return fence in self._concealed
 
-    def retreat(self, concealed: list[str], remaining: list[str]) -> None:
+    def retreat(self, remaining: list[str]) -> None:
         """Have no file open in a concealed fence, which NFS could then not remove."""
-        if concealed and not self._anchors:
-            home = os.path.dirname(concealed[0])
-            with contextlib.suppress(FileNotFoundError):
-                self._anchors[home] = os.open(home, os.O_RDONLY)
-        for path in [x for x in self._descriptors if os.path.dirname(x) in concealed]:
+        for path in [x for x in self._descriptors if os.path.dirname(x) in self._concealed]:
             for fence in remaining:  # whose lock may be the same file
                 with contextlib.suppress(OSError):
                     os.rename(path, moved := staging.temporary(fence))
@@ -157,7 +154,7 @@ class Watch:
         self._touched: dict[str, tuple[int, float]] = {}  # a sign of life, and when that was new
 
     def must_yield(self, fence: str, own_name: str) -> bool:
-        other = owner_of(fence)
+        other = _owner_of(fence)
         theirs, ours = (other.since, os.path.basename(fence)), (self._owner.since, own_name)
         return theirs < ours and self._is_live(fence)
 
@@ -176,9 +173,9 @@ class Watch:
     def _is_live(self, fence: str) -> bool:
         if not permits.stands(fence):
             return False
-        if self._owner.cluster and owner_of(fence).cluster == self._owner.cluster:
+        if self._owner.cluster and _owner_of(fence).cluster == self._owner.cluster:
             return self._is_held(os.path.basename(fence))
-        with contextlib.suppress(OSError), open(os.path.join(fence, LOCK)) as file:
+        with contextlib.suppress(OSError), open(os.path.join(fence, _LOCK)) as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -222,7 +219,7 @@ def find(
     found = []
     for folder, boxes in wanted.items():
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-            names = *permits.entries(folder), *permits.names_in(folder)  # in the order of its forms
+            names = *os.listdir(folder), *permits.names_in(folder)  # in the order of its two forms
             for name in set(filter(_FENCE.fullmatch, names)) - own:
                 claim = claim_in(fence := os.path.join(folder, name)).items()
                 met = [claimed for claimed, box in claim if _is_wanted(claimed, box, boxes)]
@@ -266,7 +263,7 @@ def _entries(names: Iterable[str]) -> set[str]:
 
 
 def is_a_clusters(fence: str) -> bool:
-    return bool(owner_of(fence).cluster)
+    return bool(_owner_of(fence).cluster)
 
 
 def nodes(root: str) -> Iterator[str]:
@@ -285,19 +282,9 @@ def partitions(root: str) -> Iterator[str]:
 
 def claim_in(fence: str) -> dict[str, Box]:
     """Empty if it has gone, or is yet to be made: then its owner is going to see ours."""
-    if claim := _read_claim(own := os.path.join(fence, CLAIM)):
-        return claim
-    if record := _record_of(fence):
-        return record.claim
-    for note in glob.glob(f".*/*.{CLAIM}", root_dir=fence):  # of each run in a bare one
-        claim |= _read_claim(os.path.join(fence, note))
-    return claim | _read_claim(own)  # which a note may have become
-
-
-def _read_claim(path: str) -> dict[str, Box]:
-    with contextlib.suppress(OSError, ValueError), open(path) as file:
+    with contextlib.suppress(OSError, ValueError), open(os.path.join(fence, CLAIM)) as file:
         return dict(json.load(file))
-    return {}
+    return record.claim if (record := _record_of(fence)) else {}
 
 
 def show(path: str) -> str:
@@ -308,8 +295,8 @@ def show(path: str) -> str:
     return path
 
 
-def owner_of(fence: str) -> Owner:
-    path = os.path.join(fence, LOCK)
+def _owner_of(fence: str) -> Owner:
+    path = os.path.join(fence, _LOCK)
     with contextlib.suppress(OSError, ValueError, TypeError), open(path) as file:
         return Owner(*json.load(file))
     return record.owner if (record := _record_of(fence)) else Owner("", 0.0)

@@ -183,13 +183,6 @@ def is_replaceable(path: str) -> bool:
     return os.path.isfile(path) and os.access(path, os.R_OK | os.W_OK)
 
 
-def is_sticky(folder: str) -> bool:
-    """Then only its owner may set its attributes, and remove what others have made in it."""
-    with contextlib.suppress(OSError):
-        return bool(os.stat(folder).st_mode & stat.S_ISVTX)
-    return False
-
-
 def has_other_names(path: str) -> bool:
     """Hard links, which a rename would leave with the old content."""
     return os.path.exists(path) and os.stat(path).st_nlink > 1

@@ -10,16 +10,19 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any, Final
 
+import psutil
+
 from tidegraph.graph.dask.calls import Call, name_of
 from tidegraph.graph.dask.editing import Edits, wrapped
 from tidegraph.graph.recipes.fencing import current, refuse_if_silent
-from tidegraph.graph.writes import addresses, durability, fences, locks, sites, writers
+from tidegraph.graph.writes import addresses, durability, fences, locks, writers
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.turns import Risk
 
 _COMMITS_ITSELF: Final = re.compile(r"\s*(DROP|CREATE) (TABLE|INDEX)")  # in Python's SQLite
 _DROPS: Final = re.compile(r"\s*DROP TABLE (.+)")
 _HOLDS_DROPS: Final = ("sqlite", "postgres", "mssql", "duckdb")  # until their transaction ends
+_KEEPS_LOCKS: Final = {"ext3", "ext4", "xfs", "btrfs", "zfs", "tmpfs", "overlay"}
 
 
 def plan_tables(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
@@ -59,7 +62,8 @@ def _is_in_transaction(call: Call) -> bool:
 
 def _keeps_locks(path: str) -> bool:
     """A shared file system may have none, or take them from a silent machine."""
-    return sites.kind_of(path) in sites.LOCAL
+    kinds = {mount.mountpoint: mount.fstype for mount in psutil.disk_partitions(all=True)}
+    return next((kinds[x] for x in addresses.above(path) if x in kinds), "") in _KEEPS_LOCKS
 
 
 def _write(paths: list[str], cwd: str | None, function: Any, /, *args: Any, **named: Any) -> Any:
@@ -73,8 +77,7 @@ def _write(paths: list[str], cwd: str | None, function: Any, /, *args: Any, **na
     refuse_if_silent(current().caution)
     if name_of(function) == writers.HDF:
         args = functools.partial(_to_hdf, check, args[0]), *args[1:]
-    place = contextlib.chdir(cwd) if cwd else contextlib.nullcontext()
-    with place, fences.changing(paths), _checking(function, check):
+    with contextlib.chdir(cwd) if cwd else contextlib.nullcontext(), _checking(function, check):
         result = function(*args, **named)
     for path in paths:
         durability.sync_in_place(path)
