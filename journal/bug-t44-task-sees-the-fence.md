@@ -110,7 +110,7 @@ With uniform mounts, another cluster waits 30 s for a client that was killed wit
 
 **What is left.**
 
-- A folder with no attributes, or no room for more, keeps its fence in sight. So does a sticky one, where only its owner could revoke a permit. That is what T88 now means. We argued that a claim which another cluster can see has to be a name there. The tester kept it open, since a sticky or crowded folder does have attributes.
+- A folder with no attributes, or no room for more, keeps its fence in sight. So does a sticky one, where only its owner could revoke a permit. That is what T88 now means. We argued that a claim which another cluster can see has to be a name there. The tester kept it open, since a sticky or crowded folder does have attributes. The next section tried to close it.
 - A save of a single file keeps its draft and the previous file in hidden folders, and an append to Zarr keeps a record in the array. Both are writes that the serial run has under way too: its listing has the half-written file, which we promise never to show. The tester accepted that.
 - `cp -a` copies the attributes. The next writer of the same names removes them from the copy, after 30 s if it is of another cluster and machine.
 
@@ -125,3 +125,51 @@ A chaos run with writers gave 206 right answers under 30 faults. It failed the c
 | One small CSV file, ms | 35, 33, 32 | 38, 42, 44 |
 | 500 Zarr chunks of 8 kB, s | 0.99, 1.33, 0.67 | 0.86, 0.92, 0.78 |
 | The same, after another write, s | 1.09, 1.35, 0.84 | 1.02, 1.63, 0.93 |
+
+### Folders that can have no permit: built, and rejected
+
+The code and its tests are in the commit "Conceal fences in folders that can have no permit", which the next one reverts. T88 stays open.
+
+**The rule.** Such a folder had no name of ours either. Its fence was *bare*: the permit was the scheduler's word that the run is current, in the same three steps.
+Another cluster could not see the claim. So a run that made the fence put the claim in it, and failed if it found that cluster's *traces*: a rival's fence, a claimed file whose `ctime` was after the call, fewer chunks than before, or a replaced folder.
+A graph knew its own files by a hash in the last six digits of their `mtime`, which no death or restart could lose. Open clients on one machine still took turns, through a list in `/var/tmp`.
+
+**What held.** Programs and compiled code counted what they would serially, for seven writers on ramfs, thirty graphs in one folder on ext4, and another account's client in a sticky folder. No late run changed anything in 240 orders of system calls, nor did any frozen executor. NFS itself was not tried.
+
+**Why it was rejected.** It made right answers silently wrong, where two clusters write one target and do not share that list. An independent tester reproduced the first two on real clusters.
+
+| Case | Outcome | Could it be mended? |
+|---|---|---|
+| The later write stores only fill values in the earlier graph's chunks | It leaves no trace. Both succeed, and the earlier one's data prevails | We found no way: see the next table |
+| A fence that comes and goes is overtaken midway | Both succeeded, and the array was half of each. Executors walked the chunks only every so often | By a walk for every write, which is quadratic |
+| An append from memory passes a `to_zarr` whose own fence is bare. This one is by reading | The earlier graph could rewrite the last chunk, and raise only afterwards | By looking for claims in every array of the store, in each call |
+
+It also refused programs that are right today: a colleague's `chmod -R` during an overwrite, and tasks that log in the SQLite file of their `to_sql`. On NFS 3 that is every folder.
+Without Zarr, tables and calls that empty a folder first, it would still have covered plain files, for most of its 470 lines and with T88 still open. We did not keep that.
+
+| To give the later write a trace | Why not |
+|---|---|
+| Store its chunks of fill values | Every listing and copy would differ from the serial one, which is this bug again |
+| Heed the folder's own time | Any other region's writer changes it, and so do new attributes |
+| Stamp the time of the array's metadata | A time cannot hold every writer's box. Without boxes, it refuses clusters that fill separate tiles, some of them empty. Only the owner can set it |
+| Have the earlier client lock a range of that file | It reaches other machines on NFS 3, but a detached job has no client |
+| Flag that file, so that a later writer leaves a note with its box | Not built, and the best lead. The note is in sight only beside another graph's write. But only the owner can set the flag, and a dead graph's would leave notes for ever |
+
+One shared attribute would not do for a crowded folder either. Attributes have no compare-and-swap, so a frozen client could write a revoked permit back, and it would still fill up.
+Nor would a permit in a sticky folder that the client owns, since another account's rival could not revoke it.
+
+**For another try.** The permit also shows that a worker has the client's folder. Without it, a worker would write in its own `/tmp` or an empty mount point, so that commit compares inodes and machines.
+
+**What was kept.** One of its tests showed an older hole, in any folder. Once one of Zarr's threads had raised for a lost turn and ended the call, another that started late wrote with no fence. It is now refused too: `test_a_thread_that_outlives_a_call_that_lost_its_turn_writes_nothing` in `tests/faults/test_turns.py`.
+
+**Its cost** was two round trips to the scheduler each time that a fence was made, and a listing for each write while it came and went. These are three alternate runs on five cores of a busy machine, in a sticky folder on tmpfs.
+
+| | In sight | Bare |
+|---|---|---|
+| One small CSV file, ms | 30, 25, 25 | 26, 27, 36 |
+| 500 Zarr chunks of 8 kB, s | 0.69, 0.43, 0.64 | 0.57, 0.42, 0.85 |
+| The same, after another write, s | 0.83, 0.66, 0.83 | 1.07, 0.76, 1.27 |
+| 2,000 text files, s | 1.40, 1.02, 1.51 | 1.54, 1.28, 1.73 |
+| The same, after another write, s | 2.28, 1.63, 2.23 | 3.21, 3.15, 3.36 |
+
+On ext4, runs of one version differed twofold, and the worst pair was 2.4 s and 5.7 s for the last row.

@@ -1,6 +1,7 @@
 """A turn at writing lasts as long as its graph, whatever becomes of its client."""
 
 import contextlib
+import contextvars
 import os
 import sqlite3
 import sys
@@ -23,7 +24,7 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
 from tidegraph.client.holding import holding
-from tidegraph.graph.writes import rivals
+from tidegraph.graph.writes import rivals, staging
 from tidegraph.graph.writes.claims import Claims, _held
 
 APPEND = {"append": True, "ignore_divisions": True}
@@ -274,6 +275,20 @@ def test_a_call_that_was_paused_while_another_wrote_its_target_raises(rig, out, 
     first.thaw()
     assert first.process.wait(PATIENCE) == 0
     assert xr.open_zarr(path, chunks=None).n.values.tolist() == [2] * 4
+
+
+def test_a_thread_that_outlives_a_call_that_lost_its_turn_writes_nothing(client, out):
+    """Zarr makes several writes at once, and raises as soon as the first one does."""
+    with pytest.raises(GraphLost), holding(trees=[f"{out}/a"], store=f"{out}/a"):
+        group, late = zarr.open_group(out / "a", mode="w"), contextvars.copy_context()
+        (fence,) = out.glob(".tidegraph-*")
+        staging.revoke(str(fence))
+        group.attrs["first"] = 1
+    with pytest.raises(GraphLost):
+        late.run(group.attrs.update, second=2)
+    assert not zarr.open_group(out / "a").attrs
+    zarr.open_group(out / "a").attrs["third"] = 3  # the script's own writes are not refused
+    assert dict(zarr.open_group(out / "a").attrs) == {"third": 3}
 
 
 def test_a_call_is_not_kept_waiting_by_one_who_waits_for_it(out):

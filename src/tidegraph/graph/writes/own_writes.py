@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import IO, Any, Final, NamedTuple
 
+from tidegraph.errors import GraphLost
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import (
@@ -46,6 +47,9 @@ def under(claims: Claims, require: Callable[[str], None], roots: list[str]) -> I
     token = _turns.set((*_turns.get(), _Turn(claims, require, own := list(roots))))
     try:
         yield
+    except GraphLost:
+        own = []  # the library's other writes may be on their way, and must be refused too
+        raise
     finally:
         own.clear()  # a thread may have kept a copy of the context
         _turns.reset(token)
