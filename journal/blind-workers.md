@@ -97,7 +97,10 @@ Two mistakes showed in the tests. Of two workers each doubts the other, so leavi
 
 In the last column, each run asked one question, and nobody was set aside. A join with 26 mounts costs the scheduler 106 µs among 100 workers, and 135 µs among 10,000.
 
-The costs: a string that only happens to match a name in a missing working folder sets that worker aside. If the mount hangs on the others, a task that names it waits 15 s on the worker that lacks it, though it may never touch it. Each executor pays that once in five minutes.
+The costs: a string that only happens to match a name in a missing working folder keeps its graph off that worker. If the mount hangs on the others, a task that names it waits 15 s on the worker that lacks it, though it may never touch it. Each executor pays that once in five minutes.
+
+**At first such a worker was set aside for everyone.** An independent tester then idled healthy ones. A GPU node had its own `/scratch` where the others had NFS, and one user's temporary folders there made another's GPU calls take 60 s each.
+Sparing only workers with resources would still have idled a pool that lacks a home folder. Now only the graph that was refused keeps away, from all doubted workers at once, by the environments that pinned graphs use. It returns to them if it has no other worker for some task.
 
 Not covered, and so as before, which for `glob` and `exists` means silently:
 

@@ -168,6 +168,21 @@ def test_a_worker_that_lacks_a_mount_runs_all_that_need_not_or_cannot_move(rig, 
     repeat_until_found_out(rig, sick, patterns, data)
 
 
+@pytest.mark.slow
+def test_a_doubted_worker_serves_other_graphs_and_what_only_it_can_run(rig):
+    data = fill(rig.folder / "data")
+    rig.start()
+    sick = rig.add_worker("--resources=GPU=1", within=mounting(f"-t tmpfs none {data}"))
+    rig.add_worker()
+    for _ in range(3):
+        repeat_until_found_out(rig, sick, patterns, data)
+        assert rig.client.submit(abs, -1, resources={"GPU": 1}).result(PATIENCE) == 1
+        found = [dask.delayed(os.path.isdir)(data / "days") for _ in DAYS]
+        with dask.annotate(resources={"GPU": 1}):
+            total = dask.delayed(lambda *each: sum(each))(*found)
+        assert rig.client.submit(total).result(PATIENCE) == len(DAYS)
+
+
 def machine(kernel, **mounts):
     named = {"": "sda /", **mounts}
     return {f"/{x}": disk and f"{kernel} {disk}" for x, disk in named.items()}

@@ -372,7 +372,7 @@ def _condition(s: Cluster, w: Worker) -> str:
         return "slow"
     if w.status == Status.ACTIVE and w.id in s.pool.unsteady and w.isolated:
         return "unsteady"
-    if w.blind_ticks and w.status == Status.ACTIVE:
+    if w.is_blind and w.status == Status.ACTIVE:
         return "blind"
     if w.isolated and w.status == Status.ACTIVE:
         return "isolated"

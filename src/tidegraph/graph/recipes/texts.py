@@ -69,9 +69,9 @@ class Texts:
         with contextlib.suppress(Exception):
             pending += self._in_recipe(recipe)
         while len(met) + len(found) < _MOST_ITEMS and (pending or self._add_globals(pending)):
-            if isinstance(item := pending.pop(), str | PurePath):
+            if issubclass(type(item := pending.pop()), str | PurePath):  # a proxy may be dead
                 found.add(str(item))
-            elif not isinstance(item, int | float) and id(item) not in met:
+            elif not issubclass(type(item), int | float) and id(item) not in met:
                 met[id(item)] = item
                 with contextlib.suppress(Exception):
                     pending += self._parts(item)

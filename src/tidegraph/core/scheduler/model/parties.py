@@ -44,6 +44,7 @@ class Worker:
     isolated: bool = False  # it is given nothing; see ``policy.isolating``
     blind_ticks: int = 0  # for so many more it is given nothing; see ``safety.blindness``
     blind_to: int = 0  # the graph whose data it could not see
+    doubted_ticks: int = 0  # likewise, but only by graphs that name what it seems to lack
     silent_ticks: int = 0
     peers_known: int = 0  # it has been told of every live worker up to this one
     load: Load = field(default_factory=Load)
@@ -66,6 +67,10 @@ class Worker:
     retraction: int = 0  # the ticket of an unanswered ``Retract``
     retracted_at: float = -NEVER  # when it answered the last one
     returned_at: float = -NEVER  # when it last handed tasks back
+
+    @property
+    def is_blind(self) -> bool:
+        return bool(self.blind_ticks or self.doubted_ticks)
 
 
 @dataclass

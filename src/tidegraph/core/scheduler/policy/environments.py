@@ -90,7 +90,14 @@ def _end_if_split(s: Cluster, g: Graph) -> None:
 
 def reconsider(s: Cluster, g: Graph) -> None:
     queues = g.queues
-    _widen(s, g, equipped := pinning.environments(s, g))
+    wanted = equipped = pinning.environments(s, g)
+    if queues.wary_ticks:
+        others = [w for w in s.pool.members if w.environment in queues.environments]
+        can_do_without = others and not suiting.lacks_worker(g, others)
+        queues.wary_ticks = queues.wary_ticks - 1 if can_do_without else 0
+    if queues.wary_ticks:
+        wanted = [x for x in equipped if not pinning.is_doubted(s, x)]
+    _widen(s, g, wanted)
     if queues.needy:
         s.unblocked[g.id] = g
         if not any(load.runs for load in g.loads.values()) and resources.unmet(s, g):

@@ -4,15 +4,21 @@ Every policy knows already how to keep a graph to some environments. So those wo
 environments of their own, with the same libraries as before, and the graph then runs there like any
 other. They are told apart only by the resources that graphs have been pinned by, so that there are
 few environments even if each worker has a resource that no other has.
+
+Workers that seem to lack a mount are told apart in the same way, for the graphs that name it.
 """
+
+from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.policy import affinity, resources
+from tidegraph.core.scheduler.policy import affinity, resources, stretches
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import PINNED_TASKS
+from tidegraph.core.scheduler.tuning import BLIND_TICKS, PINNED_TASKS
 from tidegraph.protocol.resources import covers
+
+_DOUBTED: Final = ""  # in place of a resource's name
 
 
 def environments(s: Cluster, g: Graph) -> list[int]:
@@ -24,7 +30,7 @@ def environments(s: Cluster, g: Graph) -> list[int]:
         return s.pool.environments
     if (need := tuple(g.pin.items())) not in s.pool.suited:
         suited = [w for w in s.pool.members if covers(w.resources, g.pin)]
-        if sum([_tell_apart(s, w, g.pin) for w in suited]):
+        if sum([_tell_apart(s, w, {x: w.resources.get(x, 0.0) for x in g.pin}) for w in suited]):
             affinity.make_rings(s)
             s.unblocked[g.id] = g
         s.pool.suited[need] = list(dict.fromkeys(w.environment for w in suited))
@@ -38,11 +44,11 @@ def _is_worth_pinning(s: Cluster, g: Graph) -> bool:
     return len(g.state) >= PINNED_TASKS and all(covers(w.resources, g.pin, w.slots) for w in suited)
 
 
-def _tell_apart(s: Cluster, w: Worker, need: dict[str, float]) -> bool:
+def _tell_apart(s: Cluster, w: Worker, amounts: dict[str, float]) -> bool:
     """Whether it has had to move. All in its new environment have as much of these as it has."""
     kinds, before = s.pool.kinds, w.environment
     original, known = kinds.get(before, (before, {}))
-    kind = original, known | {name: w.resources.get(name, 0.0) for name in need}
+    kind = original, known | amounts
     if kind == (original, known):
         return False
     commands.set_environment(s, w, next((x for x in kinds if kinds[x] == kind), None))
@@ -53,8 +59,32 @@ def _tell_apart(s: Cluster, w: Worker, need: dict[str, float]) -> bool:
     return True
 
 
+def is_doubted(s: Cluster, environment: int) -> bool:
+    return environment in s.pool.kinds and bool(s.pool.kinds[environment][1].get(_DOUBTED))
+
+
+def sort_doubted(s: Cluster) -> None:
+    moved = [w for w in s.workers.values() if bool(w.doubted_ticks) != is_doubted(s, w.environment)]
+    for w in moved:
+        _tell_apart(s, w, {_DOUBTED: float(w.doubted_ticks > 0)})
+    if moved:
+        affinity.make_rings(s)
+
+
+def avoid_doubted(s: Cluster, g: Graph) -> None:
+    """All of them at once, or a small graph would try each of a pool in turn."""
+    sort_doubted(s)
+    if others := tuple(x for x in g.queues.environments if not is_doubted(s, x)):
+        g.queues.environments, g.queues.wary_ticks = others, BLIND_TICKS
+        for w in filter(None, map(s.workers.get, list(g.queues.stretches))):
+            if w.doubted_ticks:
+                stretches.give_up(g, w.id)
+
+
 def is_alone_with_its_work(s: Cluster, w: Worker) -> bool:
     """Whether no idle worker could take any of its queue, so that asking for that is no use."""
     idle = {other.environment for other in s.pool.idle.values()}
     own = (g for g in s.graphs.values() if (load := g.loads.get(w.id)) and load.runs)
-    return all(g.pin and idle.isdisjoint(g.queues.environments) for g in own)
+    return all(
+        (g.pin or g.queues.wary_ticks) and idle.isdisjoint(g.queues.environments) for g in own
+    )

@@ -22,6 +22,7 @@ from tidegraph.core.scheduler.policy import (
     links,
     load_control,
     moving,
+    pinning,
     profile,
     replication,
     reserving,
@@ -97,6 +98,8 @@ def choose(s: Cluster, ticking: bool) -> None:
 
 def _take_news(s: Cluster, g: Graph) -> None:
     fairness.settle(s, g)
+    if commands.take_held_back(g):
+        pinning.avoid_doubted(s, g)
     if g.fresh:
         affinity.queue_fresh(s, g)
     if g.copies.exposed:
@@ -112,6 +115,8 @@ def _take_news(s: Cluster, g: Graph) -> None:
 
 def _tick(s: Cluster) -> None:
     moving.tick(s)
+    if s.pool.kinds:
+        pinning.sort_doubted(s)
     lateness.reconsider(s)
     crews.tick(s)
     fairness.bill_running(s)

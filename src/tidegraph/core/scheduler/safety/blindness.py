@@ -3,9 +3,11 @@
 The data may just as well be missing everywhere, and only another try can tell. So the worker is
 *blind* for a while: it is given nothing, and the task goes elsewhere. Unknown code is presumed
 to have had effects, so that takes one of its retries. If another worker has seen the data, this
-one is set aside even though the task may not run again. A task that was held back before it
-started always goes elsewhere.
+one is set aside even though the task may not run again.
 If too many cannot see it, the fault is the task's, and they are all used again at once.
+
+A task that was held back before it started always goes elsewhere. That rests on a guess, so its
+worker is only *doubted*: this graph keeps away from it (``policy.pinning``), and others do not.
 """
 
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -22,7 +24,8 @@ def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: lis
     if unseen == Unseen.BEFOREHAND:
         g.attempts.granted.discard(task)
         if can_spare(s, w, g, task, suited):
-            _set_aside(s, w, g)
+            s.counters["workers found blind"] += not w.is_blind
+            w.doubted_ticks, g.attempts.held_back, s.stirred[g.id] = BLIND_TICKS, True, g
         return True
     if unseen in (Unseen.ONLY_HERE, Unseen.ONLY_HERE_MIDWAY):
         is_free = unseen == Unseen.ONLY_HERE or g.may_be_stopped(task)
@@ -39,7 +42,7 @@ def can_spare(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker]) 
     """Whether a task that has not started on this worker would find another."""
     size = g.attempts.needs_memory.get(task, 0)
     staying = [x for x in suited if not s.leaving[x.id] and x is not w]
-    able = any(size <= x.memory_limit and not (x.blind_ticks or x.isolated) for x in staying)
+    able = any(size <= x.memory_limit and not (x.is_blind or x.isolated) for x in staying)
     return able and _is_minority(w, staying)
 
 
@@ -47,18 +50,14 @@ def _is_minority(w: Worker, others: list[Worker]) -> bool:
     return w.blind_ticks > 0 or 2 * sum([not x.blind_ticks for x in others]) > len(others)
 
 
-def _set_aside(s: Cluster, w: Worker, g: Graph) -> None:
-    s.counters["workers found blind"] += not w.blind_ticks
-    w.blind_to = g.id
-    membership.set_blind(s, w, BLIND_TICKS)
-
-
 def _blames(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker], again: bool) -> bool:
     machines = g.attempts.unseen_on.setdefault(task, set())
     machines.add(w.peer.host)
     is_minority = _is_minority(w, [x for x in suited if not s.leaving[x.id] and x is not w])
     if again and g.failure is None and is_minority and len(machines) <= MOST_BLIND_MACHINES:
-        _set_aside(s, w, g)
+        s.counters["workers found blind"] += not w.is_blind
+        w.blind_to = g.id
+        membership.set_blind(s, w, BLIND_TICKS)
         return True
     for other in s.workers.values():
         if other.blind_ticks and other.blind_to == g.id:
@@ -68,5 +67,6 @@ def _blames(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker], ag
 
 def tick(s: Cluster) -> None:
     for w in s.workers.values():
+        w.doubted_ticks -= w.doubted_ticks > 0
         if w.blind_ticks:
             membership.set_blind(s, w, w.blind_ticks - 1)

@@ -85,6 +85,11 @@ def take_fresh(g: Graph, most: int) -> list[int]:
     return taken
 
 
+def take_held_back(g: Graph) -> bool:
+    held_back, g.attempts.held_back = g.attempts.held_back, False
+    return held_back
+
+
 def complete_barrier(s: Cluster, g: Graph, task: int) -> None:
     """A barrier is not assigned. Its merges will come through ``fresh``, or else it will again."""
     if g.state[task] == READY and not exchanges.complete(s, g, task):
