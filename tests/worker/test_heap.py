@@ -27,9 +27,9 @@ assert kept_after() < 10
 heap.allow(1 << 20)
 assert kept_after(*[8] * 20) < 42
 heap.allow(400 << 20)
-assert kept_after(60) < 42
-assert kept_after(*[30] * 5) > 140
-assert kept_after(*[30] * 8) < 210
+assert kept_after(45) < 42
+assert kept_after(*[30] * 4) > 110
+assert kept_after(*[30] * 8) < 138
 heap.trim()
 assert kept_after() < 10
 """

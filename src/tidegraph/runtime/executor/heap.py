@@ -9,7 +9,7 @@ _IS_GLIBC: Final = hasattr(_libc, "malloc_trim")
 
 _TRIM_THRESHOLD, _MMAP_THRESHOLD, _ARENA_MAX = -1, -3, -8  # for ``mallopt``
 _KEPT: Final = 32 << 20
-_MOST_KEPT: Final = 512 << 20
+_MOST_KEPT: Final = 128 << 20
 
 HUGE_PAGES: Final = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 """An environment in which ``malloc`` asks for huge pages, as numpy does for its own arrays.
@@ -34,12 +34,11 @@ def tune() -> None:
 def allow(workspace: int) -> None:
     """Keep more until the next ``trim``, if this slot has a large share of memory.
 
-    The kernel zeroes each new page, which takes about as long as simple arithmetic on it.
+    The kernel zeroes each new page, which takes about as long as simple arithmetic on it. Larger
+    blocks still go back at once, since they would leave large holes.
     """
-    kept = max(_KEPT, min(workspace // 2, _MOST_KEPT))
     if _IS_GLIBC:
-        _libc.mallopt(_MMAP_THRESHOLD, max(_KEPT, kept // 4))  # larger ones would leave large holes
-        _libc.mallopt(_TRIM_THRESHOLD, kept)
+        _libc.mallopt(_TRIM_THRESHOLD, max(_KEPT, min(workspace // 2, _MOST_KEPT)))
 
 
 def trim() -> None:
