@@ -12,6 +12,7 @@ import contextlib
 import ctypes
 import fcntl
 import functools
+import gc
 import hashlib
 import importlib
 import itertools
@@ -66,6 +67,7 @@ def share(ask: Callable[[bytes], bytes | None]) -> Hooks:
 def main() -> None:
     """Read a policy and a description, and write its code. Other workers share the folder."""
     ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+    gc.disable()  # which saves a tenth of the time, for 60 MB
     request, folder = sys.stdin.buffer.read(), sys.argv[1]
     policy, description = msgspec.msgpack.decode(request, type=tuple[Policy, bytes])
     if policy != Policy():

@@ -423,6 +423,8 @@ class ExecutorPool:
             with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
                 named = unpack_preamble(preamble.data)[1].libraries.split()
                 self.server.anticipate(set(named), self._is_dense)
+                if len(self._scripts) > 1 and "xarray" in named:  # without waiting for the imports
+                    self.kernels.compile_ahead()
 
     def note_imports(self, executor: Executor, news: Imported) -> None:
         if executor.variant.prefix:
