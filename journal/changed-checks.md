@@ -1510,7 +1510,7 @@ After that verdict, the audit also holds the count to the runs that the worker's
 
 | Check | The change | Verdict |
 |---|---|---|
-| `test_a_flood_of_quick_jobs…` | It demanded that `jobs` fail on a damaged history, which was N72. It now demands a warning from `jobs` and `usage`, the damaged bytes kept, and the next job listed | Not yet judged |
+| `test_a_flood_of_quick_jobs…` | It demanded that `jobs` fail on a damaged history, which was N72. It now demands a warning from `jobs` and `usage`, the damaged bytes kept, and the next job listed | [Stricter](#verdicts-after-0a7b5722) |
 
 ## Missing mounts that are foreseen
 
@@ -1520,3 +1520,21 @@ Otherwise their tasks would [move before they started](blind-workers.md#looking-
 ## A smaller heap
 
 `tests/worker/test_heap.py` demanded that an executor keep 140 MB of freed memory, and allowed 210. It now [keeps 128 MB at most](pages-of-values.md#the-heap), so those bounds are 110 and 138. A block of 45 MB must go back at once, where one of 60 had to.
+
+Otherwise their tasks would [move before they started](blind-workers.md#looking-before-a-task-starts), and the rerun after a failure would go untested. Their assertions are unchanged.
+
+## Verdicts after 0a7b5722
+
+An independent tester, a model that wrote none of these changes, judged them.
+
+| Change | Was the old check wrong? | Verdict |
+|---|---|---|
+| The witness excuses runs that a power cut forgot (F17) | Yes. It demanded that the scheduler know of an assignment that was never synced, or else hold up harmless graphs, which by design go on | As strict for any graph with effects, which the line before it still forbids to go on. In 143 seeds with restarts, it excused runs only in -919531, which fails without it. The three planted bugs about strays are still caught. It is a little wider than its reason: it asks neither for a power cut nor whether the graph allows speculation |
+| `test_a_flood_of_quick_jobs…` | Yes, it demanded N72 | Stricter |
+| Two tests of missing mounts give the sound worker its own mount | No, but they would have stopped testing the rerun | As strict. The old arrangement is now in `test_foreseen_mounts.py` |
+| N72's and N88's tests must pass; every known issue needs an expected failure, and the reverse | No | Stricter |
+| Tests of undeclared folders are skipped if the home folder is a temporary one | Only there, since tasks may rightly use such a folder | Unchanged elsewhere. On such a machine they prove nothing |
+| The drivers' virtual cluster reports no mounts | No | As strict. So only real processes test `Mounts` and `Doubts` |
+| The test queue's own tests call `take` | No | The same assertions, and two more tests |
+| A planted bug's seeds change order, and an old seed is added | No | As strict |
+| `test_heap.py` has the smaller heap's limits | No, the limit changed | As strict: the same 10 MB of slack on each side, and lower ceilings |
