@@ -1515,13 +1515,11 @@ After that verdict, the audit also holds the count to the runs that the worker's
 ## Missing mounts that are foreseen
 
 In `tests/faults/test_missing_mounts.py`, `test_reads_go_elsewhere_and_the_worker_is_named` and `test_a_read_that_is_fused_with_a_write_goes_elsewhere` now give the sound worker a mount of its own at the data's folder.
-Otherwise their tasks would [move before they started](blind-workers.md#looking-before-a-task-starts), and the rerun after a failure would go untested. Their assertions are unchanged. No independent tester has judged this yet.
+Otherwise their tasks would [move before they started](blind-workers.md#looking-before-a-task-starts), and the rerun after a failure would go untested. Their assertions are unchanged.
 
 ## A smaller heap
 
 `tests/worker/test_heap.py` demanded that an executor keep 140 MB of freed memory, and allowed 210. It now [keeps 128 MB at most](pages-of-values.md#the-heap), so those bounds are 110 and 138. A block of 45 MB must go back at once, where one of 60 had to.
-
-Otherwise their tasks would [move before they started](blind-workers.md#looking-before-a-task-starts), and the rerun after a failure would go untested. Their assertions are unchanged.
 
 ## Verdicts after 0a7b5722
 

@@ -175,6 +175,40 @@ Seed 134 also passes with one transfer at a time, but that proves little: the ot
 |---|---|
 | F17 | The simulator's seed -919531 fails, as it does on 507c7265. A power cut loses an assignment, its worker is slow to return, and the harmless task starts elsewhere while it still runs there. That is by design, so the fault seems to be the check's: it excuses only the runs that it saw taken from a silent worker |
 
+## After 0a7b5722
+
+An independent tester, a model, tried only what had changed. The whole check of the promises was not repeated. F17's mended check is [judged with the others](changed-checks.md#verdicts-after-0a7b5722).
+
+**Reports that wait.** Neither reading nor these runs found one lost, or a graph that starved.
+
+| Run | Result |
+|---|---|
+| Twice, 18 graphs at a time on 132 real slots, with retries, unseeded values and 64 cancellations. The 21 faults were kills, drains, freezes and restarts | 218 answers, all right, the last 8 s after the last fault. Reports waited after 822 of 8,354 steps. Nothing was left, and the logs replayed |
+| Chaos on a copy in which every report that may wait does, for 30 to 150 ms | Passed, with 355 submissions and 41 faults |
+| 507 simulated seeds on such a copy, which is also called behind for a third of the time | No wrong answer, crash or stall. The simulator takes a report for recorded on arrival, so its audits were skipped while any waited, its check of stale messages was off, and the witness's objections were only counted. Thirteen wanted a changed value synced as it arrived. One seed stopped at a repeat of a run that had been cancelled while its report waited, as on a slow link |
+
+No real scheduler fell behind, so only the simulator has tried that.
+
+**Mounts.** Workers had their own mount namespaces, and reported their own kernels, and bind mounts as NFS. Real NFS and automounters were not tried.
+These held: a folder of 11,000 long names, an effect just before a refused task, several cores, imports that hang or crash, pinned graphs, futures on the doubted worker, kills, drains, and all witnesses frozen for 8 s.
+
+**Writers.** A save that lost its turn at a random moment went on writing in 10 tries of 40 before 25879569, and in none after.
+The fix of T88 was [withdrawn](bug-t44-task-sees-the-fence.md) for F19 and F20, so **the known wrong answers are not empty.** It had also refused a `chmod -R` during a write, and tasks that log to the SQLite file that their graph fills.
+
+**N72 and N88.** Of 600 randomly damaged histories, 593 went on recording, and none lost a job without the warning. Damage under a running scheduler was mended too.
+A worker with 600 folders and 300 descriptors wrote in all of them, and in none of five that it must not.
+
+| | Finding | State |
+|---|---|---|
+| F18 | A GPU node had its own `/scratch` where the others had NFS. One client's temporary folders there made another's GPU calls take 60 s each. Four ordinary jobs of eight likewise idled a worker that only lacked the working folder | Mended: the calls take 0.2 s. Such a job still keeps off that worker itself, which `status` calls blind |
+| F19 | With the fix of T88, two clusters stored one array on ramfs. Both succeeded, and it had half of each | Withdrawn |
+| F20 | Likewise in a sticky folder, an earlier job wrote over a later one's fill values | Withdrawn |
+| F21 | After a restart, tasks that were queued on a worker which lacks their mount start there unchecked. `exists` was true for 998 paths of 1,200, with no error | Open |
+| F22 | If every other worker that suits a task is doubted, even for another mount and client, it starts where its mount is missing. `exists` was true 6 times of 12 | Open |
+| F23 | A graph that keeps off the only GPU worker warns that none has a GPU, and took 19 s for 12 | Open |
+| F24 | A history stays unreadable, loudly, if a bit has changed its format's number or a column's name. That was the other 7 of 600 | Open |
+| F25 | On a worker with doubts, a module of the analyst's whose import raises is imported twice | Open |
+
 ## What e273d4d stored
 
 That release wrote fresh folders, with no identity file, and cdcd0113 opened them with no workers, and again after a kill.
