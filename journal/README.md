@@ -147,6 +147,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [The baseline](baseline.md)
 - [The yardstick: real analyses against their own arithmetic](yardstick.md)
 - [The real night](real-night.md)
+- [Where the nights on one machine lose their time](cold-nights.md)
 - [What the fixes of the `bug-` files cost in time](costs-of-the-fixes.md)
 - [What the rules against wrong answers cost the night](cost-of-the-rules.md)
 - [Timings beside e273d4d](beside-e273d4d.md)
