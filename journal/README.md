@@ -88,6 +88,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [The shared night: sixty users' jobs, with rechunks among them](shared-night.md)
 - [Exchanges are split evenly](even-splits.md)
 - [What a graph waits for goes first](crowded-links.md)
+- [Reports gather by graph](gathered-reports.md)
 - [Fair shares when an estimate was wrong](debts.md)
 - [A large graph of quick tasks in a crowd](crowds.md)
 - [Admitting graphs by the room that they need](room.md)
