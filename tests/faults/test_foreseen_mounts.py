@@ -183,6 +183,22 @@ def test_a_doubted_worker_serves_other_graphs_and_what_only_it_can_run(rig):
         assert rig.client.submit(total).result(PATIENCE) == len(DAYS)
 
 
+@pytest.mark.slow
+def test_a_task_moves_to_a_worker_that_is_doubted_for_another_mount(rig):
+    data, other = fill(rig.folder / "data"), fill(rig.folder / "other" / "data")
+    rig.start()
+    lacking = [mounting(f"-t tmpfs none {x}") for x in (data, other)]
+    sick, second = (rig.add_worker("--resources=GPU=1", within=x) for x in lacking)
+    rig.add_worker()
+    repeat_until_found_out(rig, second, patterns, other)
+
+    def on_gpus(client, days):
+        calls = client.map(lambda _: os.path.isdir(days), DAYS, resources={"GPU": 1})
+        return sum(client.gather(calls))
+
+    repeat_until_found_out(rig, sick, on_gpus, data)
+
+
 def machine(kernel, **mounts):
     named = {"": "sda /", **mounts}
     return {f"/{x}": disk and f"{kernel} {disk}" for x, disk in named.items()}

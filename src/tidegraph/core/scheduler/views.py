@@ -336,7 +336,9 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         cuts.exposed_seconds(g),
         g.cuts.too_costly,
         g.collecting,
-        unmet_needs=fit_to_show(resources.unmet(s, g)) if g.submit.needs else [],
+        unmet_needs=fit_to_show(resources.unmet(s, g))
+        if g.submit.needs and not g.queues.wary_ticks
+        else [],
         saved=g.shelf.saved,
         unsaved=g.shelf.problem,
         failed_tasks=len(g.setback.failures),

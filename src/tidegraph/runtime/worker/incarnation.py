@@ -202,7 +202,7 @@ class Incarnation:
         self._packs.root = Path(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
-        self._mounts, self._executors.doubts = {}, []
+        self._mounts = {}
         for _, upload in self._uploads:
             self._send(upload)
         self._stimuli.insert(0, io.Rejoined())

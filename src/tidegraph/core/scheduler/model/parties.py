@@ -72,6 +72,11 @@ class Worker:
     def is_blind(self) -> bool:
         return bool(self.blind_ticks or self.doubted_ticks)
 
+    @property
+    def company(self) -> int:
+        """Doubted ones with no resources are avoided together, or a small graph would try each."""
+        return self.id if self.resources else -1
+
 
 @dataclass
 class Share:

@@ -66,18 +66,18 @@ def is_doubted(s: Cluster, environment: int) -> bool:
 def sort_doubted(s: Cluster) -> None:
     moved = [w for w in s.workers.values() if bool(w.doubted_ticks) != is_doubted(s, w.environment)]
     for w in moved:
-        _tell_apart(s, w, {_DOUBTED: float(w.doubted_ticks > 0)})
+        _tell_apart(s, w, {_DOUBTED: w.company * (w.doubted_ticks > 0)})
     if moved:
         affinity.make_rings(s)
 
 
-def avoid_doubted(s: Cluster, g: Graph) -> None:
-    """All of them at once, or a small graph would try each of a pool in turn."""
+def avoid(s: Cluster, g: Graph, refusers: set[int]) -> None:
     sort_doubted(s)
-    if others := tuple(x for x in g.queues.environments if not is_doubted(s, x)):
+    avoided = {s.workers[x].environment for x in refusers & s.workers.keys()}
+    if others := tuple(x for x in g.queues.environments if x not in avoided):
         g.queues.environments, g.queues.wary_ticks = others, BLIND_TICKS
         for w in filter(None, map(s.workers.get, list(g.queues.stretches))):
-            if w.doubted_ticks:
+            if w.environment in avoided:
                 stretches.give_up(g, w.id)
 
 

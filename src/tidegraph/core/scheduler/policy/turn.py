@@ -98,8 +98,8 @@ def choose(s: Cluster, ticking: bool) -> None:
 
 def _take_news(s: Cluster, g: Graph) -> None:
     fairness.settle(s, g)
-    if commands.take_held_back(g):
-        pinning.avoid_doubted(s, g)
+    if g.attempts.refusers:
+        pinning.avoid(s, g, commands.take_refusers(g))
     if g.fresh:
         affinity.queue_fresh(s, g)
     if g.copies.exposed:

@@ -25,7 +25,8 @@ def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: lis
         g.attempts.granted.discard(task)
         if can_spare(s, w, g, task, suited):
             s.counters["workers found blind"] += not w.is_blind
-            w.doubted_ticks, g.attempts.held_back, s.stirred[g.id] = BLIND_TICKS, True, g
+            w.doubted_ticks, s.stirred[g.id] = BLIND_TICKS, g
+            g.attempts.refusers.add(w.id)
         return True
     if unseen in (Unseen.ONLY_HERE, Unseen.ONLY_HERE_MIDWAY):
         is_free = unseen == Unseen.ONLY_HERE or g.may_be_stopped(task)
@@ -42,7 +43,8 @@ def can_spare(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker]) 
     """Whether a task that has not started on this worker would find another."""
     size = g.attempts.needs_memory.get(task, 0)
     staying = [x for x in suited if not s.leaving[x.id] and x is not w]
-    able = any(size <= x.memory_limit and not (x.is_blind or x.isolated) for x in staying)
+    apart = (x for x in staying if not (x.doubted_ticks and x.company == w.company))
+    able = any(size <= x.memory_limit and not (x.blind_ticks or x.isolated) for x in apart)
     return able and _is_minority(w, staying)
 
 

@@ -85,9 +85,9 @@ def take_fresh(g: Graph, most: int) -> list[int]:
     return taken
 
 
-def take_held_back(g: Graph) -> bool:
-    held_back, g.attempts.held_back = g.attempts.held_back, False
-    return held_back
+def take_refusers(g: Graph) -> set[int]:
+    refusers, g.attempts.refusers = g.attempts.refusers, set()
+    return refusers
 
 
 def complete_barrier(s: Cluster, g: Graph, task: int) -> None:

@@ -125,7 +125,8 @@ class WorkerSession(Party):
         )
         self._looking: asyncio.Task[None] | None = None
         self._disk_wait = DiskWait(context.graphs)
-        self._doubts: list[str] = []  # as it was last told
+        # As it was last told, unless that was by a predecessor.
+        self._doubts: list[str] | None = None if self.id in context.core.returning else []
         context.mounts.note(self.id, hello.mounts)
 
     # From the worker.
@@ -289,7 +290,8 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    if (doubts := self._context.mounts.doubts(self.id)) != self._doubts:
+                    doubts = self._context.mounts.doubts(self.id)
+                    if doubts != self._doubts and (doubts or not self._context.core.returning):
                         self._doubts = doubts
                         outgoing.append(Doubts(doubts))
                     outgoing += self._context.files.heirs_in(message, data.user)
