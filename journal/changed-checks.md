@@ -1536,3 +1536,7 @@ An independent tester, a model that wrote none of these changes, judged them.
 | The test queue's own tests call `take` | No | The same assertions, and two more tests |
 | A planted bug's seeds change order, and an old seed is added | No | As strict |
 | `test_heap.py` has the smaller heap's limits | No, the limit changed | As strict: the same 10 MB of slack on each side, and lower ceilings |
+
+## Workers that were silent before a restart
+
+The simulator's witness forbade a graph with effects to go on while any worker had yet to return. It now [excepts those](restart-cores.md#nor-for-those-that-were-silent-already) that it had itself counted as silent, and demands that the end of a silence be synced. It excuses no stray run on them. Not yet judged.

@@ -76,3 +76,15 @@ Graphs of unknown code still wait: after a power cut, the missing worker could b
 proof that the log is whole would free those too. That was not built, since lapses, mirrors and old copies all bear on it. Persisted and detached graphs run, but are announced only at the end.
 
 The first version gave work to a worker whose link had come up before its inventory, and the order was dropped with everything else for it. Seed -788 found that.
+
+### Nor for those that were silent already
+
+On 30 machines, six were destroyed 9 s into the night, and the scheduler was killed 12 s later. It was back in 4 s, but the night's graphs have the user's own code. So they stood for 17 s more, while six leases began afresh, and the night took 64 s for 31.
+
+| Option | Verdict |
+|---|---|
+| Go on counting a silence through the restart | Not built. If the scheduler's own link was the cause, sound workers would have only seconds to return before their data was given up |
+| Prove that the log is whole | Still not built, for the reasons above. It would also cover deaths during the outage, which still cost a lease |
+| **Sync the end of every silence** | Taken. A worker that the state has as silent has then been given nothing since, so no graph need wait for it. It costs one sync for each silence that ends |
+
+Persisted and detached graphs are still announced only once every worker has returned or been given up. The night has not been run on many machines with this.

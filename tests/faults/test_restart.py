@@ -82,7 +82,6 @@ def test_detached_and_persisted_graphs_and_usage_survive():
 
 
 @slow
-@slow
 def test_an_array_graph_does_not_wait_for_a_worker_that_is_missing_after_a_restart(rig):
     rig.start(2, 20 * PATIENCE)
     ones = da.ones(40, chunks=2)
@@ -93,6 +92,23 @@ def test_an_array_graph_does_not_wait_for_a_worker_that_is_missing_after_a_resta
     rig.await_state(rig.workers[1], "active")
     assert rig.client.submit((ones + 1).sum()).result(PATIENCE) == 80
     assert rig.view(rig.workers[0]).state == "silent"
+
+
+@slow
+def test_no_graph_waits_for_a_worker_that_was_silent_before_the_restart(rig, diary):
+    rig.start(2, 45)
+    rig.workers[0].freeze()
+    rig.await_state(rig.workers[0], "silent")
+    job = rig.client.submit({"first": (diary.wait, "open", -9), "second": (abs, "first")}, "second")
+    rig.started("first")
+    rig.scheduler.kill()
+    rig.start_scheduler()
+    diary.open("open")
+    assert job.result(PATIENCE) == 9
+    assert rig.view(rig.workers[0]).state == "silent"
+    rig.workers[0].thaw()
+    rig.await_state(rig.workers[0], "active")
+    assert not diary.repeats()
 
 
 def test_futures_survive(rig, diary):

@@ -218,8 +218,8 @@ class SchedulerCore(Cluster):
                 policy.tend_drains(self)
             lifecycle.settle(self)
             return
-        if self.resume_at != -NEVER and not self.returning:
-            restart.end(self)
+        if self.resume_at != -NEVER:
+            restart.go_on(self)
         if self.reachability_changed:
             self.reachability_changed = False
             for g in self.graphs.values():

@@ -57,6 +57,7 @@ class Witness:
         self.returning: set[int] = set()  # workers not heard from since a restart
         self.unattended: set[int] = set()  # graphs from before it, until their clients rejoin
         self._inherited: set[int] = set()  # those graphs, for good
+        self._known_silent: set[int] = set()  # workers that were silent before it
         self._strays: dict[tuple[int, int], set[int]] = {}  # to release in this step, by graph
         self._returned: set[int] = set()  # in this step
         self.irrevocable = ""  # something in this step that a restart could not undo
@@ -210,6 +211,8 @@ class Witness:
             case control.Pong(sent=sent):
                 self.heard[worker] = sent
                 self.pongs[worker] += 1
+                if self._unanswered[worker] > _FEWEST_UNANSWERED:
+                    self.irrevocable = "the end of a silence"
                 self._unanswered[worker] = 0
                 self.trickling.update([worker] * (report.disk_lag > 0))
                 for peer, reached in report.links_tried.items():
@@ -233,6 +236,8 @@ class Witness:
     def note_restart(self) -> None:
         for history in self.histories.values():
             history.shelving = 0
+        silent = {x for x, pings in self._unanswered.items() if pings > _FEWEST_UNANSWERED}
+        self._known_silent |= silent - self.returning
         self.returning, self.irrevocable = set(self._scheduler.ledgers), "a restart"
         sessions = self._scheduler.sessions
         self.unattended = {x for x in self.histories if split_graph_id(x)[0] in sessions}
@@ -271,6 +276,9 @@ class Witness:
         self._unanswered[worker] = -1  # it is greeted with a ping
         self.note_status(worker, inventory.status)
         self.returning.remove(worker)
+        if worker in self._known_silent:
+            self._known_silent.remove(worker)
+            self.irrevocable = "the end of a silence"
         self.unlinked.discard(worker)
         self._returned.add(worker)
 
@@ -389,12 +397,12 @@ class Witness:
     def judge_resumption(self, graph: int) -> None:
         plan = self.histories[graph].job.plan
         has_effects = plan.writes or plan.at_most_once or not plan.harmless
-        is_early = self.returning and graph in self._inherited and has_effects
+        is_early = self.returning - self._known_silent and graph in self._inherited and has_effects
         check(not is_early, "a graph with effects goes on before every worker has returned:", plan)
 
     def _excuse_strays(self, graph: int) -> None:
         """It goes on without some workers, which may have runs that a power cut has forgotten."""
-        for worker in self.returning:
+        for worker in self.returning - self._known_silent:
             runs, ledger = (
                 self._scheduler.workers[worker].core.runs,
                 self._scheduler.ledgers[worker],

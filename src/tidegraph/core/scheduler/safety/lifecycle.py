@@ -330,7 +330,7 @@ def settle(s: Cluster) -> None:
         elif s.is_on_hold:
             postponed[g.id] = g
         elif s.returning and (g.unaccounted or g.submit.persist or g.submit.keep_seconds):
-            continue  # until ``restart.end``, when all who could take a copy are here
+            continue  # until ``restart.go_on``, when all who could take a copy are here
         elif g.setback.failures:
             suspending.settle(s, g)
         elif g.running and not g.tally.outputs_left and not g.repairs.fenced and g.announce:

@@ -66,6 +66,7 @@ def _reassess(s: Cluster, w: Worker) -> None:
 
 def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     silence, w.silent_ticks = w.silent_ticks, 0
+    s.must_sync |= silence > SILENT_TICKS  # see ``restart``
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
     w.gathering, w.disk = pong.gathering, pong.disk

@@ -11,6 +11,9 @@ What the workers have *said* is not lost, since each says its recent reports aga
 Until every worker has returned or been dismissed, one of them could be running a write that this
 state knows nothing of. So graphs that may have effects wait for that. The others go on once workers
 have stopped arriving, and take the rest for silent. What those miss, their inventories make good.
+
+No graph waits for a worker that this state has as silent. It has been given nothing since, because
+the end of a silence waits for a ``Sync``.
 """
 
 from array import array
@@ -26,6 +29,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.core.scheduler.safety import copies, membership, repair, reports, rollback
+from tidegraph.core.scheduler.tuning import SILENT_TICKS
 from tidegraph.protocol.control import (
     Cancel,
     Copied,
@@ -57,8 +61,9 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.must_sync = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
     s.drains_at = s.resume_at = NEVER
-    s.returning = {worker: {} for worker in s.workers}
+    away, s.returning = s.returning, {worker: {} for worker in s.workers}
     for w in s.workers.values():
+        w.is_accounted |= w.id not in away and w.silent_ticks > SILENT_TICKS
         w.silent_ticks, w.running, w.retraction = 0, [], 0
         membership.on_link_changed(s, w, LinkChanged(w.id, up=False))
     detached = _detached_and_their_sources(s)
@@ -74,12 +79,15 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
         _list_by_worker(s, g)
 
 
-def end(s: Cluster) -> None:
-    """Every worker has returned or been dismissed."""
-    s.resume_at = -NEVER
-    for g in s.graphs.values():
-        g.unaccounted = False
-        s.changed[g.id] = s.unblocked[g.id] = g
+def go_on(s: Cluster) -> None:
+    """With whatever no longer has to wait for workers to return or be dismissed."""
+    if not s.returning:
+        s.resume_at = -NEVER
+    if all(s.workers[x].is_accounted for x in s.returning):
+        for g in s.graphs.values():
+            if g.unaccounted or not s.returning:
+                g.unaccounted = False
+                s.changed[g.id] = s.unblocked[g.id] = g
 
 
 def _list_by_worker(s: Cluster, g: Graph) -> None:
@@ -113,6 +121,7 @@ def on_inventory(s: Cluster, w: Worker, inventory: Inventory) -> None:
     s.counters["workers that returned with reports missing"] += not trusted
     s.note_arrival()
     expected = s.returning.pop(w.id)
+    s.must_sync, w.is_accounted = s.must_sync or w.is_accounted, False
     w.heard, w.silent_ticks, w.retraction = max(w.heard, inventory.sent), 0, 0
     w.peers_known = max(inventory.peers, default=0)
     outbox = s.outbox(w.id)
