@@ -209,10 +209,10 @@ class Witness:
             case control.Inventory():
                 self._note_inventory(worker, report)
             case control.Pong(sent=sent):
+                if self._is_silent(worker):
+                    self.irrevocable = "the end of a silence"
                 self.heard[worker] = sent
                 self.pongs[worker] += 1
-                if self._unanswered[worker] > _FEWEST_UNANSWERED:
-                    self.irrevocable = "the end of a silence"
                 self._unanswered[worker] = 0
                 self.trickling.update([worker] * (report.disk_lag > 0))
                 for peer, reached in report.links_tried.items():
@@ -236,7 +236,7 @@ class Witness:
     def note_restart(self) -> None:
         for history in self.histories.values():
             history.shelving = 0
-        silent = {x for x, pings in self._unanswered.items() if pings > _FEWEST_UNANSWERED}
+        silent = set(filter(self._is_silent, self._scheduler.ledgers))
         self._known_silent |= silent - self.returning
         self.returning, self.irrevocable = set(self._scheduler.ledgers), "a restart"
         sessions = self._scheduler.sessions
@@ -430,6 +430,10 @@ class Witness:
         straggler = self._may_speculate(order.assignment) and task not in history.preempted
         check(straggler or len(users) > 1, "a run is preempted for nobody:", order)
         history.preempted.add(task)
+
+    def _is_silent(self, worker: int) -> bool:
+        """The ping that greets a newcomer comes with no tick."""
+        return self._unanswered[worker] > _FEWEST_UNANSWERED + (not self.pongs[worker])
 
     def _is_suspect(self, worker: int) -> bool:
         return self._unanswered[worker] > _FEWEST_UNANSWERED or worker in self.returning
