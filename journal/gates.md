@@ -21,7 +21,8 @@ Each figure is the latest, and may be of older code than today's: its entry name
 | The real night at a quarter of its size, calm; with faults | Time it beside e273d4d and Dask | 1.09; 0.97 of e273d4d's time. 1.5x; over 7x Dask's speed | Measured | [Beside e273d4d](beside-e273d4d.md#the-nights) |
 | 80 GB on 24 slots, over e273d4d's time | 0.65 with units; 0.4 in all | 0.77, 0.83, and on a busy host 1.41 | **Missed** | The same |
 | ... speed beside Dask distributed | 4.5x | 4.2x and 4.6x, at a third of the size | Not shown | [The data path](limits-of-the-data-path.md#the-night) |
-| 750 GB on 30 machines | 35 s | 36 and 29 s | Met by one run of two | [Crowded links](crowded-links.md#the-question-for-100-machines) |
+| 750 GB on 30 machines | 35 s | 31, 29 and 34 s | Met | [Gathered reports](gathered-reports.md#the-question-for-30-machines) |
+| ... with a fifth destroyed, a slow link, and the scheduler killed within their lease | 1.4x | 2.1x, of which 17 s was a wait that has since been removed | **Missed** | The same |
 | ... the scheduler's core | 25% used | 56% | **Missed** | [The night](night-on-units.md#the-second-question-for-30-machines) |
 | ... with a slow link, a pausing worker and a kill every 5 s | 1.3x the calm time | 44 s against 35 to 42 | Met | The same |
 | 2.5 TB on 100 machines | 50 s | 48, 56 and 58 s. On slower machines, 64 to 76 | **Missed** by all runs but one | [Crowded links](crowded-links.md#the-question-for-100-machines) |
@@ -36,9 +37,9 @@ Each figure is the latest, and may be of older code than today's: its entry name
 
 | What | Target | Figure | Verdict | Entry |
 |---|---|---|---|---|
-| 60 graphs on 10,000 scripted slots | 100,000 tasks a second on half a core; 1.25x the ideal | 36,300 on a whole core; 2.76x | **Missed** | [The night](night-on-units.md#the-scheduler-under-10000-slots) |
-| ... a small graph meanwhile; the longest stall | p99 of 250 ms; 100 ms | 2.7 s; no figure | **Missed** | The same |
-| ... with 2 million tasks each, and deaths | 1.3x; 4 GB | 4.5x; 7.1 GB, with 1.2 million each, and stopped before the end | **Missed** | [Sixty large graphs](crowded-links.md#sixty-large-graphs-on-10000-scripted-slots) |
+| 60 graphs on 10,000 scripted slots | 100,000 tasks a second on half a core; 1.25x the ideal | 39,000 on a whole core; 2.5x | **Missed** | [Gathered reports](gathered-reports.md#what-was-tried) |
+| ... a small graph meanwhile; the longest stall | p99 of 250 ms; 100 ms | 2.3 s; 140 ms | **Missed** | The same |
+| ... with 2 million tasks each, and deaths | 1.3x; 4 GB | 2.05x; 3.1 GB if graphs queue for `--memory-budget 3GB`, and about 11 by default | **Missed** | [Sixty large graphs](gathered-reports.md#sixty-graphs-of-2-million-tasks) |
 | The stencil on 800 workers | 25 µs a task | 237 µs, against 176 on e273d4d | **Missed** | [The night](night-on-units.md#the-scheduler-under-10000-slots) |
 | One task's round trip | No slower than e273d4d | 4.9, 6.8 and 4.4 ms against 3.2, 5.0 and 3.3 | **Missed** | [Beside e273d4d](beside-e273d4d.md) |
 | 2 million xarray tasks, to the first | 3 s | 1.8 to 2.7 s for two graphs, and 7.4 s for an anomaly | **Missed** by one of three | [Starting at once](starting-at-once.md) |
@@ -73,7 +74,7 @@ Each figure is the latest, and may be of older code than today's: its entry name
 | A slow processor; a slow spill disk | 1.3x | 1.15x; 1.02x at worst. One simulated stencil takes 1.35x | Met on real processes | [Processors and disks](sick-machines.md#slow-processors-and-disks) |
 | A death at the end of two passes | 25% redone | 12% at worst | Met | [Deaths at the end](deaths-at-the-end.md) |
 | S3 throttles for 30 s | Waited out | For Zarr and Parquet | Met | [Passing errors](passing-errors-of-storage.md) |
-| A worker lacks the data's mount | Reads go elsewhere | For Zarr, netCDF, Parquet and CSV. A user's own reader needs a retry | Met for known readers | [Blind workers](blind-workers.md) |
+| A worker lacks the data's mount | Reads go elsewhere | For libraries' readers, and for own code that names the path. Not for a path from a file or the environment | Met, but for those | [Blind workers](blind-workers.md) |
 | A subprocess exhausts memory | Its task is named | It is | Met | [Subprocesses](memory-outside-the-executor.md) |
 | Maps stored into shards that span the record | Through an exchange | They are | Met | [Shards](stores-into-shards.md) |
 | A client is cut off or asleep | Its calls carry on | Answered after 120 and 180 s | Met | [Absent clients](absent-clients.md) |
