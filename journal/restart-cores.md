@@ -88,3 +88,6 @@ On 30 machines, six were destroyed 9 s into the night, and the scheduler was kil
 | **Sync the end of every silence** | Taken. A worker that the state has as silent has then been given nothing since, so no graph need wait for it. It costs one sync for each silence that ends |
 
 Persisted and detached graphs are still announced only once every worker has returned or been given up. The night has not been run on many machines with this.
+
+That night's small graph of 33 s probably had all its tasks on a destroyed machine; the log of that epoch was not kept. A run is taken from a silent worker only once another of its kind has returned, even if its graph is known to be harmless.
+Lifting that answered a lone task within 7 s in the simulator, in place of a lease. But five scripted races demand the wait, so it was not kept. It is in the commit "Try superseding the first run of its kind in a harmless graph".

@@ -69,14 +69,3 @@ def test_failed_tries_count_for_nothing_while_fetches_trickle_all_over(pairs, is
         world.run_for(0.2)
     world.run_for(1.0)
     assert bool(world.scheduler.core.counters["workers isolated"]) == isolated
-
-
-@pytest.mark.parametrize("harmless", [True, False])
-def test_the_first_run_of_its_kind_waits_out_a_lease_only_if_it_may_have_effects(harmless):
-    world, workers = cluster(3)
-    world.run_for(1.0)
-    job = world.add_client().submit(flat("only", 1, 1.0, harmless=harmless))
-    world.run_for(0.5)
-    next(worker for worker in workers if worker.core.runs).freeze()
-    world.run_for(7.0)
-    assert (job.outcome == "answered") == harmless

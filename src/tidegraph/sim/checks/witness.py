@@ -368,7 +368,7 @@ class Witness:
             is_silent = (
                 self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
             )
-            if is_silent and all(self._may_speculate(x, True) for x in order.assignments):
+            if is_silent and all(map(self._may_speculate, order.assignments)):
                 self._judge_supersession(worker, order)
             else:
                 history = self.histories[order.graph]
@@ -438,13 +438,12 @@ class Witness:
     def _is_suspect(self, worker: int) -> bool:
         return self._unanswered[worker] > _FEWEST_UNANSWERED or worker in self.returning
 
-    def _may_speculate(self, name: int, is_silent: bool = False) -> bool:
+    def _may_speculate(self, name: int) -> bool:
         """Its graph allows it, it is no known write, and no task of its kind has returned None."""
         history, task, _ = self.runs[name]
         plan = history.job.plan
         kin = [x for x in history.fingerprints if plan.groups[x] == plan.groups[task]]
-        is_known = kin or (is_silent and plan.harmless)
-        harmless = is_known and all(plan.sizes[x] != NONE_SIZE for x in kin)
+        harmless = kin and all(plan.sizes[x] != NONE_SIZE for x in kin)
         return bool(plan.speculate and harmless) and task not in plan.writes | plan.at_most_once
 
     def _judge_assign(self, worker: int, assign: control.Assign) -> None:

@@ -355,7 +355,7 @@ def _supersede_runs(s: Cluster, g: Graph, suspects: set[int]) -> None:
         return
     state, by_worker = view(g.state), defaultdict(list)
     for task in ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0].tolist():
-        if g.holder[task] in suspects and may_speculate(g, task, seen=not g.harmless):
+        if g.holder[task] in suspects and may_speculate(g, task):
             by_worker[g.holder[task]].append(task)
     for worker, tasks in by_worker.items():
         commands.supersede(s, s.workers[worker], g, tasks)
