@@ -205,7 +205,7 @@ A worker with 600 folders and 300 descriptors wrote in all of them, and in none 
 | F20 | Likewise in a sticky folder, an earlier job wrote over a later one's fill values | Withdrawn |
 | F21 | After a restart, tasks that were queued on a worker which lacks their mount start there unchecked. `exists` was true for 998 paths of 1,200, with no error | Mended afterwards |
 | F22 | If every other worker that suits a task is doubted, even for another mount and client, it starts where its mount is missing. `exists` was true 6 times of 12 | Mended afterwards |
-| F23 | A graph that keeps off the only GPU worker warns that none has a GPU, and took 19 s for 12 | Mended afterwards |
+| F23 | A graph that keeps off the only GPU worker warns that none has a GPU, and took 19 s for 12 | The warning is mended, but not the time |
 | F24 | A history stays unreadable, loudly, if a bit has changed its format's number or a column's name. That was the other 7 of 600 | Open |
 | F25 | On a worker with doubts, a module of the analyst's whose import raises is imported twice | Open |
 

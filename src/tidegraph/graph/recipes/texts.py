@@ -21,6 +21,7 @@ from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import Blob
+from tidegraph.values import codec
 from tidegraph.values.codec import decode
 
 _PICKLE: Final = re.compile(rb"\x80\x05\x95")
@@ -192,6 +193,8 @@ def _module(name: str) -> Any:
         if top not in sys.modules and importlib.util.find_spec(top) is None:
             return _keep([os.path.join(folder, f"{top}*") for folder in sys.path])
         if _is_own(name):
+            if codec.before_lookup:  # the module may make quantities as it is imported
+                codec.before_lookup(name, "")
             return _keep(importlib.import_module(name))
     return _Inert
 
