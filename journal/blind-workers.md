@@ -102,9 +102,11 @@ The costs: a string that only happens to match a name in a missing working folde
 **At first such a worker was set aside for everyone.** An independent tester then idled healthy ones. A GPU node had its own `/scratch` where the others had NFS, and one user's temporary folders there made another's GPU calls take 60 s each.
 Sparing only workers with resources would still have idled a pool that lacks a home folder. Now only the graph that was refused keeps away, from all doubted workers at once, by the environments that pinned graphs use. It returns to them if it has no other worker for some task.
 
-Not covered, and so as before, which for `glob` and `exists` means silently:
+Not covered, and so as before, which for `glob` and `exists` means silently (T91):
 
-- a path from a file, the environment, an installed package, an import inside the function, or a large input, and one that first appears after a list's 256th item;
+- a path from a file, an installed package, an import inside the function, or a large input, and one that first appears after a list's 256th item;
 - a blind worker that is alone, is in the majority, or is the only one that suits the task;
 - a mount that is missing inside another remote mount, or went within the last second or two;
 - a new file with a relative name, directly in the working folder.
+
+We also weighed failing a task afterwards, if its `stat` or listing had missed something that others have. But libraries look for optional files in a home folder, so that would fail right programs on every worker that has none.

@@ -7,7 +7,7 @@ Each figure is the latest, and may be of older code than today's: its entry name
 
 | What | Target | Figure | Verdict | Entry |
 |---|---|---|---|---|
-| Known ways to a wrong answer or a lost file, with no error | None | One, T88, on folders that take no extended attributes or are sticky | **Missed** | [Fences in sight](bug-t44-task-sees-the-fence.md) |
+| Known ways to a wrong answer or a lost file, with no error | None | Two: T88, on folders that take no extended attributes or are sticky, and T91, on workers that lack a mount | **Missed** | [Fences in sight](bug-t44-task-sees-the-fence.md) |
 | The promises, checked by an independent tester under faults | All kept | No wrong answer in 1,196 operations and 254 faults. Crowded runs miss promise 4 (K15) | **Missed** for promise 4 | [The closing check](closing-check.md#after-the-long-soaks-fixes) |
 | What e273d4d stored | Opens whole, or is refused untouched | Whole in seven cases, and refused untouched in four | Met | [The closing check](closing-check.md#what-e273d4d-stored) |
 | The soak | 300 million transitions | It passed at cec01945, after five fixes to the system and four to checks. One seed beyond them still fails | Met | [The long soak](the-long-soak.md) |
@@ -74,7 +74,7 @@ Each figure is the latest, and may be of older code than today's: its entry name
 | A slow processor; a slow spill disk | 1.3x | 1.15x; 1.02x at worst. One simulated stencil takes 1.35x | Met on real processes | [Processors and disks](sick-machines.md#slow-processors-and-disks) |
 | A death at the end of two passes | 25% redone | 12% at worst | Met | [Deaths at the end](deaths-at-the-end.md) |
 | S3 throttles for 30 s | Waited out | For Zarr and Parquet | Met | [Passing errors](passing-errors-of-storage.md) |
-| A worker lacks the data's mount | Reads go elsewhere | For libraries' readers, and for own code that names the path. Not for a path from a file or the environment | Met, but for those | [Blind workers](blind-workers.md) |
+| A worker lacks the data's mount | Reads go elsewhere | For libraries' readers, and for own code that names the path. Not for a path from a file (T91) | **Missed** for those | [Blind workers](blind-workers.md) |
 | A subprocess exhausts memory | Its task is named | It is | Met | [Subprocesses](memory-outside-the-executor.md) |
 | Maps stored into shards that span the record | Through an exchange | They are | Met | [Shards](stores-into-shards.md) |
 | A client is cut off or asleep | Its calls carry on | Answered after 120 and 180 s | Met | [Absent clients](absent-clients.md) |

@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.network import require_namespaces
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
@@ -113,6 +114,10 @@ def from_other_tasks(client, days):
     return sum(client.submit(found).result(PATIENCE))
 
 
+def from_a_variable(client, _):
+    return sum(client.gather(client.map(lambda _: os.path.isdir(os.environ["DAYS_IN"]), DAYS)))
+
+
 def new_files(client, days):
     paths = [days.parent / f"{day}.new" for day in DAYS]
     client.gather(client.map(Path.touch, paths))
@@ -135,13 +140,14 @@ def repeat_until_found_out(rig, sick, job, data):
     [
         *(delayed_loads, futures, relative_paths, patterns, blocks, through_a_link, from_above),
         *(by_a_program, in_a_module, skipping_what_exists, only_once, new_files),
-        from_other_tasks,
+        *(from_other_tasks, from_a_variable),
     ],
 )
 def test_own_code_goes_elsewhere_with_no_retry(rig, job, monkeypatch):
     monkeypatch.chdir(".")
     monkeypatch.syspath_prepend(rig.folder)
     data = fill(rig.folder / "data")
+    monkeypatch.setenv("DAYS_IN", str(data / "days"))
     rig.start()
     sick, sound = rig.add_worker(within=mounting(f"-t tmpfs none {data}")), rig.add_worker()
     repeat_until_found_out(rig, sick, job, data)
@@ -197,6 +203,22 @@ def test_a_task_moves_to_a_worker_that_is_doubted_for_another_mount(rig):
         return sum(client.gather(calls))
 
     repeat_until_found_out(rig, sick, on_gpus, data)
+
+
+@pytest.mark.slow
+@open_bug("T91: a path that a task reads from a file is not foreseen")
+def test_a_task_that_reads_its_path_from_a_file_does_not_find_it_empty(rig):
+    def look(diary, own, other, note):
+        diary.open(own)
+        return diary.wait(other, os.path.isdir(note.read_text()))
+
+    data, note = fill(rig.folder / "data"), rig.folder / "note"
+    note.write_text(str(data / "days"))
+    rig.start()
+    rig.add_worker(within=mounting(f"-t tmpfs none {data}"))
+    rig.add_worker()
+    both = {"a": (look, rig.diary, "x", "y", note), "b": (look, rig.diary, "y", "x", note)}
+    expect(all(rig.client.submit(both, ["a", "b"]).result(PATIENCE)), "one found nothing")
 
 
 def machine(kernel, **mounts):

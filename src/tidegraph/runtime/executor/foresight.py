@@ -64,6 +64,7 @@ class Foresight:
         self._passed |= texts
         wanted: dict[str, set[str]] = {}
         named = set()  # by more than a word
+        texts |= {_expanded(text) for text in texts if text.isprintable()}
         paths = {path for text in texts for path in self._paths_in(text)}
         for path in sorted(paths, key=os.path.isabs, reverse=True):
             for folder, name in self._entries(path):
@@ -132,6 +133,12 @@ class Foresight:
         except OSError:  # the task will hear of it, if it matters
             return False
         return True
+
+
+def _expanded(text: str) -> str:
+    """As a task may use it: as the name of a variable, or with variables or a home folder in it."""
+    text = os.environ.get(text) or os.path.expandvars(text)
+    return os.path.expanduser(text) if text.startswith("~/") else text
 
 
 def _names_in(folder: str) -> set[str]:
