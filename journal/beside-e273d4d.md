@@ -1,6 +1,7 @@
 # Timings beside e273d4d
 
 The two versions took turns for three rounds, on a virtual machine of 32 cores that ran nothing else. Every answer was checked, and right.
+[The last section](#after-the-work-on-cold-starts) has the newest code.
 
 ## Tasks that do no work
 
@@ -68,3 +69,27 @@ The new code's third round waited for its host's processors for a fifth of its p
 A quarter of the size was chosen so that Dask could finish. In a trial on another machine it took 47 and 230 s, and 2adef4ce 30 and 34.
 One pair at full size, calm and with faults, took 34.4 and 40.7 s at e942f55a, and 42.2 s both times on e273d4d. That pair took 27.0 and 31.9 s for 80 GB.
 On a slower machine, 80 GB had taken e273d4d 53 to 62 s, and Dask 94 to 121 s.
+
+## After the work on cold starts
+
+34d825ef has [the late import of pint's registry, the earlier kernel](cold-nights.md) and [the smaller heap](pages-of-values.md#the-heap). It lacks the last fixes to restarts and to the search for mounts. The commands were the same, and Dask was not run again.
+
+| | 34d825ef | e273d4d | Ratio of medians |
+|---|---|---|---|
+| 80 GB on 24 slots, seconds | 25.7, 27.0, 25.2 | 34.7, 31.8, 30.6 | 0.81 |
+| ... the median wait | 5.8, 5.2, 5.7 | 10.2, 7.8, 7.8 | 0.72 |
+| The real night at a quarter of its size, calm | 25.0, 24.1, 19.3 | 33.6, 31.1, 25.1 | 0.77 |
+| ... the median wait | 16.3, 15.3, 9.4 | 17.0, 13.8, 11.4 | 1.11 |
+| With faults | 28.5, 23.8, 23.7 | 28.6, 27.6, 45.6 | 0.83 |
+| ... the median wait | 14.4, 8.5, 15.6 | 15.1, 12.8, 13.3 | 1.08 |
+| Tree, thousands of tasks a second | 185, 207, **137** | 182, 187, 198 | 0.99 |
+| Stencil | 95, 113, **77** | 81, 110, 109 | 0.87 |
+| Shuffle | 116, 126, **91** | 104, 142, 140 | 0.83 |
+| Random, with values of 1 kB | 71, 87, **66** | 76, 93, 87 | 0.82 |
+| One task's round trip, ms | 3.8, 4.8, **6.4** | 4.4, 4.0, 4.4 | 1.09 |
+| Processor seconds of waiting for the host, in the round | 59, 3, 34 | 85, 15, 16 | |
+
+The calm real night was quicker in each pair, by 23 to 26%, though e273d4d's own runs differ by as much. Under faults the ranges overlap. Its median wait has not improved, and 80 GB is as it was.
+Nothing was changed for tiny tasks or the round trip, so their difference from the first section is [noise](cold-nights.md#the-round-trip).
+
+With 50 MB chunks, eleven analyses now peak 1 to 10% above e273d4d. **`median` still peaks 30% higher,** at 3.56 GB against 2.73, and takes 0.83 of the time. We suspect [splits that stay in memory](pages-of-values.md#splits), but did not test that.

@@ -13,12 +13,12 @@ With 24 users on six workers it took 25.5 s, or 153 slot-seconds:
 | Waiting for numbagg's kernels, three quarters of it for the median's | 40 |
 | Waiting for fork servers to import libraries, 4 to 5 s on each worker | 30 |
 | Idle, mostly while `hot-spells` ended | 30 |
-| Importing xclim, 2.5 s for each executor. In three other runs it was 24 | 11 |
+| Importing xclim, 2.5 s for each executor | 11 |
 | Compiling one function of xclim's | 6 |
 | The tasks, with storing their results and some imports | 31 |
 | Between batches | 5 |
 
-Clients took about a processor second in all to compile and submit their graphs. Building one `hot-spells` takes its client 5 s, in which xclim compiles that same function.
+Clients took under two processor seconds in all to compile and submit their graphs. Building one `hot-spells` takes its client 5 s, in which xclim compiles that same function.
 
 **We had blamed xclim's kernels, and its import cost more.** xclim sets pint's application registry, so [the rule that carries a registry](bug-v16-pint.md) imported it in each of such a client's executors. Only one task in those graphs names any code beyond NumPy, Dask, xarray and Zarr.
 
@@ -26,15 +26,17 @@ Clients took about a processor second in all to compile and submit their graphs.
 |---|---|
 | Import the registry when it is first touched | Not built. That may be in the middle of its own import, or in two threads at once |
 | Preload xclim | Not built. It would change every user's registry |
-| **Import it just before the first unpickling of anything but plain arithmetic and data** | Kept. By itself, the night went from 23.7 s to 13.0 |
-| Idle veterans go before cold workers in any graph that has had a slow task | No gain on top of that: 15.9, 16.5 and 17.7 s against 16.4, 15.3 and 15.5, with sixty users |
-| ... in any graph, and with imports left out of tasks' times | 20.9 s against 18.5 for the row above, both without the late import |
+| **Import it just before the first unpickling of anything but plain arithmetic and data** | Kept. Opening graphs fell from 11 slot-seconds to 0.4. One executor still imports it |
+| Idle veterans go before cold workers in any graph that has had a slow task | No gain on top of that, in three pairs with sixty users |
+| ... in any graph, and with imports left out of tasks' times | No better, in one run |
 | [Replace the median's kernel, and other reductions](shortcuts.md) | Taken out: libraries' arithmetic is left as it is |
 | **Begin that kernel as soon as a second client names xarray** | Kept. It began 1 s into the night, where it had begun at up to 3 |
 | **No garbage collection in the compiler** | Kept. 11.4 and 12.1 processor seconds against 12.8 and 13.7, for 57 MB |
 | A task that waits for a kernel gives up its slot | Not built. It needs both cores to know of such runs |
 
-The nights in the third to fifth rows had the shortcuts in, so they compare only with each other. The names that count as plain are in `graph/recipes/known_code.py`. Any function sent by value, any other module and any quantity brings the registry first.
+With the three that were kept, that night took 17.5 s. The two rules for veterans were tried only with the shortcuts in, so their times are left out. The names that count as plain are in `graph/recipes/known_code.py`. Any function sent by value, any other module and any quantity brings the registry first.
+
+**The late import first gave wrong units, with no error (F26).** We took unpickling to be the only way into an analyst's code, but the search for missing mounts imports modules too. 49c8a47f mends that. Anything else that comes to import them must apply the registry first.
 
 ## The night of 80 GB is tasks and new pages
 
@@ -55,7 +57,7 @@ With 27 GB on two workers of four slots, it took 12.6 s:
 Tasks and the pages for what they store are 65 of the 100. So with no other cost and no idle slot, this night would take 0.64 of its time. A target of half its time is out of reach while tasks stay as they are.
 
 On one worker of seven slots, batches filled 87% of the slots' time. Between a batch's end and the next one's start lay 3.9 ms, or 9%. Executors' starts took 2%, and 2% was idle.
-Sending a slot its next batch ahead would hide that 9%, and was not built. Batches of 50 ms in place of 15 gave 20.2, 29.6 and 25.4 s for 80 GB, against 25.1, 26.6 and 30.5, both with the shortcuts. That is within the noise, so they were not kept.
+Sending a slot its next batch ahead would hide that 9%, and was not built. Batches of 50 ms in place of 15 won two pairs of three and lost one, with the shortcuts in, and were not kept.
 
 ## The round trip
 
