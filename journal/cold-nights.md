@@ -34,7 +34,7 @@ Clients took under two processor seconds in all to compile and submit their grap
 | **No garbage collection in the compiler** | Kept. 11.4 and 12.1 processor seconds against 12.8 and 13.7, for 57 MB |
 | A task that waits for a kernel gives up its slot | Not built. It needs both cores to know of such runs |
 
-With the three that were kept, that night took 17.5 s. The two rules for veterans were tried only with the shortcuts in, so their times are left out. The names that count as plain are in `graph/recipes/known_code.py`. Any function sent by value, any other module and any quantity brings the registry first.
+With the three that were kept, that night took 17.5 s, on a less busy machine. [Alternating runs](beside-e273d4d.md#after-the-work-on-cold-starts) are the better measure. The two rules for veterans were tried only with the shortcuts in, so their times are left out. The names that count as plain are in `graph/recipes/known_code.py`. Any function sent by value, any other module and any quantity brings the registry first.
 
 **The late import first gave wrong units, with no error (F26).** We took unpickling to be the only way into an analyst's code, but the search for missing mounts imports modules too. 49c8a47f mends that. Anything else that comes to import them must apply the registry first.
 

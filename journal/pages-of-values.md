@@ -37,16 +37,8 @@ Faults on the heap's huge pages fell from 3.1% of the small night to 1.9% and 1.
 its arithmetic, and now 0.009, for 4 MB; 0.019 and 0.007 for 33 MB. We had guessed that this was the largest cost left, but glibc's
 huge pages had already taken most of it: without them it is 0.14 for 4 MB. The price is that a busy executor stays near its peak.
 
-**That price was too high,** so the limit is now 128 MB, and blocks over 32 MB always go back at once. Peaks are GB with 50 MB chunks, in two runs.
-
-| Most kept | `vorticity` | `regrid` | `netcdf-files` |
-|---|---|---|---|
-| e273d4d | 1.89, 2.07 | 1.50, 1.40 | 1.35, 1.37 |
-| 512 MB | 2.17, 2.47 | 1.76, 1.76 | 1.81, 1.84 |
-| **128 MB** | 2.05, 1.94 | 1.52, 1.32 | 1.56, 1.43 |
-| 32 MB | 2.10, 2.00 | 1.32, 1.19 | 1.42, 1.43 |
-
-With 32 MB, each of three nights of 80 GB spent longer in the kernel than any with 128. Those had [the shortcuts](shortcuts.md) in, so their times are left out.
+**That price was too high,** so the limit is now 128 MB, and blocks over 32 MB always go back at once. With 50 MB chunks, eleven analyses had peaked 4 to 25% above e273d4d, and [now peak 1 to 10% above it](beside-e273d4d.md#after-the-work-on-cold-starts).
+Keeping only 32 MB saved little more, and each of three nights of 80 GB then spent longer in the kernel than any with 128. Those runs had [the shortcuts](shortcuts.md) in, so their figures are left out.
 
 ## Splits
 
