@@ -1539,4 +1539,17 @@ An independent tester, a model that wrote none of these changes, judged them.
 
 ## Workers that were silent before a restart
 
-The simulator's witness forbade a graph with effects to go on while any worker had yet to return. It now [excepts those](restart-cores.md#nor-for-those-that-were-silent-already) that it had itself counted as silent, and demands that the end of a silence be synced. It excuses no stray run on them. Not yet judged.
+The simulator's witness forbade a graph with effects to go on while any worker had yet to return. It now [excepts those](restart-cores.md#nor-for-those-that-were-silent-already) that it had itself counted as silent, and demands that the end of a silence be synced. It excuses no stray run on them.
+
+## Verdicts from a4f4b24d to 9924baf3
+
+An independent tester, a model that wrote none of these changes, judged them. Nothing in `chaos/` changed.
+
+| Change | Was the old check wrong? | Verdict |
+|---|---|---|
+| The witness lets effects go on without workers that were silent already | Yes, given the change: it demanded the wait itself, though no lost step can have given such a worker work | As strict about the hazard. It counts the silence itself, newly demands the syncs that the rule rests on, and excuses fewer strays. But 100 seeds caught only four of eight planted bugs, and a run of 800 was cut short |
+| It allows a newcomer one more ping before it counts as silent | Yes, since the greeting comes with no tick | As strict: where it no longer demands a sync, it demands the wait |
+| `test_accounted_workers.py` is new | No old check | It catches each of the other four: a mark that is never cleared, silence while away, a tick too early, and `any` for `all` |
+| New tests of a restart, mounts and pint's registry, and a new planted bug | No old check | Stricter. The registry's test fails without its fix. Its file was skipped without pint, which the test extra now has |
+| T91's expected failure | No old check | Strict, and admits only the bug's own failure. The entry [omits some cases](closing-check.md#on-9924baf3) |
+| A doubled `@slow` goes, and a planted bug's seeds change order | No | As strict |

@@ -1,6 +1,6 @@
 # The closing check
 
-An independent tester, a model that wrote none of the product, listed the promises and checked them against records of real clusters. The latest results are [the final check](#the-final-check) and [its repeat](#after-the-long-soaks-fixes).
+An independent tester, a model that wrote none of the product, listed the promises and checked them against records of real clusters. The latest result is [on 9924baf3](#on-9924baf3).
 
 ## How
 
@@ -208,6 +208,23 @@ A worker with 600 folders and 300 descriptors wrote in all of them, and in none 
 | F23 | A graph that keeps off the only GPU worker warns that none has a GPU, and took 19 s for 12 | The warning is mended, but not the time |
 | F24 | A history stays unreadable, loudly, if a bit has changed its format's number or a column's name. That was the other 7 of 600 | Open |
 | F25 | On a worker with doubts, a module of the analyst's whose import raises is imported twice | Open |
+
+## On 9924baf3
+
+An independent tester, a model, repeated the shorter check once, with a new seed. A run on 49c8a47f was stopped after a minute, unjudged, when the last change came.
+Thirteen clusters on 18 cores had 1,271 operations and 246 faults. **It failed, with one silently wrong answer (F27).** The checker had no other objection, in 755 other answers, 281 lasting files and 196 replayed logs.
+It caught all 17 kinds of planted damage, and the 46 loops over half-written files and five upgrades passed. The overfilled cluster took 65 s by the checker's count, so promise 4's 60 s is again not shown. The others took 18 s at most.
+It excused 38 refusals, 14 reads of lost unseeded datasets, four unfinished files, three changed values and two `at_most_once` tasks.
+
+**Restarts beside a silent worker.** In 27 scenes with effects, up to three restarts and truncated logs, nothing was wrong or stuck. Three `at_most_once` jobs failed as documented, and one job met F30. An earlier tester's 18 scenes found no fault either.
+
+| | Finding | State |
+|---|---|---|
+| F26 | **Wrong units.** A worker with doubts imported the analyst's module before pint's registry was applied | Mended: all 14 ways of calling are right, where 8 were wrong |
+| F27 | **Wrong data.** A Zarr writer that is killed or frozen within a chunk leaves its draft, so the concealed fence stays in sight. A program between two chained writes counted 3 hidden entries for 0. So did one before them that was run again, in four tries of four, and on 0a7b5722 too. The folder takes attributes, so this is not T88 | Open |
+| F28 | **Wrong data.** On a worker that lacks the home folder's mount, `Path.home()`, a bare `~`, and `~/` within a shell command are not foreseen: `exists` was true 12 times of 18. T91 does not list them. Six other uses of variables and `~/` were right | Open |
+| F29 | Since 9924baf3, a worker with doubts whose encoding is not UTF-8 fails a task, loudly, that has text which it cannot encode | Open |
+| F30 | While a client's threads made their first submissions, one raised `AttributeError` for the half-imported `graph.exchange.pieces`. It came once | Open |
 
 ## What e273d4d stored
 
