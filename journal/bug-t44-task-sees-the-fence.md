@@ -173,3 +173,8 @@ Nor would a permit in a sticky folder that the client owns, since another accoun
 | The same, after another write, s | 2.28, 1.63, 2.23 | 3.21, 3.15, 3.36 |
 
 On ext4, runs of one version differed twofold, and the worst pair was 2.4 s and 5.7 s for the last row.
+
+### After a writer is lost: open
+
+[The closing check](closing-check.md#on-9924baf3) found that a lost run's draft keeps the fence in sight, in any folder. A listing that is recomputed for the same loss runs before the write that would clear it.
+Sealing every value that precedes a write would end that case, and was not built. It is listed under T88, whose expected failure does not show it.

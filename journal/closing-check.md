@@ -221,10 +221,10 @@ It excused 38 refusals, 14 reads of lost unseeded datasets, four unfinished file
 | | Finding | State |
 |---|---|---|
 | F26 | **Wrong units.** A worker with doubts imported the analyst's module before pint's registry was applied | Mended: all 14 ways of calling are right, where 8 were wrong |
-| F27 | **Wrong data.** A Zarr writer that is killed or frozen within a chunk leaves its draft, so the concealed fence stays in sight. A program between two chained writes counted 3 hidden entries for 0. So did one before them that was run again, in four tries of four, and on 0a7b5722 too. The folder takes attributes, so this is not T88 | Open |
-| F28 | **Wrong data.** On a worker that lacks the home folder's mount, `Path.home()`, a bare `~`, and `~/` within a shell command are not foreseen: `exists` was true 12 times of 18. T91 does not list them. Six other uses of variables and `~/` were right | Open |
-| F29 | Since 9924baf3, a worker with doubts whose encoding is not UTF-8 fails a task, loudly, that has text which it cannot encode | Open |
-| F30 | While a client's threads made their first submissions, one raised `AttributeError` for the half-imported `graph.exchange.pieces`. It came once | Open |
+| F27 | **Wrong data.** A Zarr writer that is killed or frozen within a chunk leaves its draft, so the concealed fence stays in sight. A program between two chained writes counted 3 hidden entries for 0. So did one before them that was run again, in four tries of four, and on 0a7b5722 too. The folder takes attributes, so this is not T88 | Open, and now listed under T88 |
+| F28 | **Wrong data.** On a worker that lacks the home folder's mount, `Path.home()`, a bare `~`, and `~/` within a shell command are not foreseen: `exists` was true 12 times of 18. T91 does not list them. Six other uses of variables and `~/` were right | Mended afterwards |
+| F29 | Since 9924baf3, a worker with doubts whose encoding is not UTF-8 fails a task, loudly, that has text which it cannot encode | Mended afterwards |
+| F30 | While a client's threads made their first submissions, one raised `AttributeError` for the half-imported `graph.exchange.pieces`. It came once | Mended afterwards |
 
 ## What e273d4d stored
 

@@ -118,6 +118,10 @@ def from_a_variable(client, _):
     return sum(client.gather(client.map(lambda _: os.path.isdir(os.environ["DAYS_IN"]), DAYS)))
 
 
+def from_home(client, _):
+    return sum(client.gather(client.map(lambda _: (Path.home() / "days").is_dir(), DAYS)))
+
+
 def new_files(client, days):
     paths = [days.parent / f"{day}.new" for day in DAYS]
     client.gather(client.map(Path.touch, paths))
@@ -140,7 +144,7 @@ def repeat_until_found_out(rig, sick, job, data):
     [
         *(delayed_loads, futures, relative_paths, patterns, blocks, through_a_link, from_above),
         *(by_a_program, in_a_module, skipping_what_exists, only_once, new_files),
-        *(from_other_tasks, from_a_variable),
+        *(from_other_tasks, from_a_variable, from_home),
     ],
 )
 def test_own_code_goes_elsewhere_with_no_retry(rig, job, monkeypatch):
@@ -148,6 +152,8 @@ def test_own_code_goes_elsewhere_with_no_retry(rig, job, monkeypatch):
     monkeypatch.syspath_prepend(rig.folder)
     data = fill(rig.folder / "data")
     monkeypatch.setenv("DAYS_IN", str(data / "days"))
+    if job is from_home:
+        monkeypatch.setenv("HOME", str(data))
     rig.start()
     sick, sound = rig.add_worker(within=mounting(f"-t tmpfs none {data}")), rig.add_worker()
     repeat_until_found_out(rig, sick, job, data)

@@ -8,6 +8,7 @@ import functools
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Hashable
+from importlib import import_module
 from numbers import Integral
 from typing import Any, Final, NamedTuple
 
@@ -56,7 +57,7 @@ def plain_merges(scan: Scan, nodes: Indexes, wanted: Wanted) -> tuple[list[Merge
         return [], nodes
     from dask._task_spec import GraphNode, Task, TaskRef
 
-    take, merges = sys.modules[_MODULE].take, []
+    take, merges = import_module(_MODULE).take, []  # which waits for another thread's import
     is_node = functools.cache(lambda form: issubclass(form, GraphNode | TaskRef))
 
     def as_merge(node: int, task: Any) -> Merge | None:

@@ -5,6 +5,7 @@ doubt alone moves nothing: another worker must list something that the task name
 here. Remote storage is never touched, since it may hang.
 """
 
+import contextlib
 import fnmatch
 import os
 import re
@@ -20,6 +21,7 @@ _STALE_SECONDS: Final = 300.0
 _LONGEST: Final = 1000
 _MOST_STEPS: Final = 100
 _EMBEDDED: Final = re.compile(r"""(?:(?<=file://)|(?<=[\s'"=]))/[^\s'"]+""")
+_HOME: Final = re.compile(r"^~$|(?<![^\s=])~(?=/)")
 _BLANK: Final = re.compile(r"\{[^/]*?\}|%\d*[a-zA-Z]")  # in a template
 _ENDING: Final = re.compile(r"([_-]\w*)?\.\w{1,8}")  # as an f-string leaves it
 _WORD: Final = re.compile(r"[^./*]*|[^/]*<[^/]*")
@@ -60,7 +62,10 @@ class Foresight:
 
     def lacking(self, recipe: bytes, inputs: list[Any]) -> str:
         """A folder that is not the same here, if the task names any. Then use this no more."""
-        texts = self._texts.of(recipe, inputs) - self._passed
+        texts = self._texts.of(recipe, inputs)
+        if "home" in self._texts.names:  # as in ``Path.home()``
+            texts.add("~")
+        texts -= self._passed
         self._passed |= texts
         wanted: dict[str, set[str]] = {}
         named = set()  # by more than a word
@@ -137,8 +142,9 @@ class Foresight:
 
 def _expanded(text: str) -> str:
     """As a task may use it: as the name of a variable, or with variables or a home folder in it."""
-    text = os.environ.get(text) or os.path.expandvars(text)
-    return os.path.expanduser(text) if text.startswith("~/") else text
+    with contextlib.suppress(UnicodeError):
+        text = os.environ.get(text) or os.path.expandvars(text)
+    return _HOME.sub(lambda _: os.path.expanduser("~"), text)
 
 
 def _names_in(folder: str) -> set[str]:
