@@ -7,10 +7,10 @@ Each figure is the latest, and may be of older code than today's: its entry name
 
 | What | Target | Figure | Verdict | Entry |
 |---|---|---|---|---|
-| Known ways to a wrong answer or a lost file, with no error | None | Two: T88, on folders that take no extended attributes or are sticky, and T91, on workers that lack a mount | **Missed** | [Fences in sight](bug-t44-task-sees-the-fence.md) |
-| The promises, checked by an independent tester under faults | All kept | No wrong answer in 1,196 operations and 254 faults. Crowded runs miss promise 4 (K15) | **Missed** for promise 4 | [The closing check](closing-check.md#after-the-long-soaks-fixes) |
+| Known ways to a wrong answer or a lost file, with no error | None | Two: T88, after a writer is lost or on folders that take no extended attributes or are sticky, and T91, on workers that lack a mount | **Missed** | [Fences in sight](bug-t44-task-sees-the-fence.md) |
+| The promises, checked by an independent tester under faults | All kept | One wrong answer (T88) in 1,271 operations and 246 faults. Crowded runs miss promise 4 (K15) | **Missed** for promises 1 and 4 | [The closing check](closing-check.md#on-9924baf3) |
 | What e273d4d stored | Opens whole, or is refused untouched | Whole in seven cases, and refused untouched in four | Met | [The closing check](closing-check.md#what-e273d4d-stored) |
-| The soak | 300 million transitions | It passed at cec01945, after five fixes to the system and four to checks. One seed beyond them still fails | Met | [The long soak](the-long-soak.md) |
+| The soak | 300 million transitions | It passed at 15302e16 | Met | [The long soak](the-long-soak.md) |
 | What the rules against wrong answers cost the night | Measure it | 9% when calm, by medians whose ranges overlap | Measured | [Cost of the rules](cost-of-the-rules.md) |
 | Dask's own suites | As many pass as on e273d4d | 7,870 of 7,887. The same 17 fail there | Met | [Dask's tests](dask-compatibility.md#counts-after-the-scheduler-was-rebuilt) |
 
@@ -18,8 +18,8 @@ Each figure is the latest, and may be of older code than today's: its entry name
 
 | What | Target | Figure | Verdict | Entry |
 |---|---|---|---|---|
-| The real night at a quarter of its size, calm; with faults | Time it beside e273d4d and Dask | 1.09; 0.97 of e273d4d's time. 1.5x; over 7x Dask's speed | Measured | [Beside e273d4d](beside-e273d4d.md#the-nights) |
-| 80 GB on 24 slots, over e273d4d's time | 0.65 with units; 0.4 in all | 0.77, 0.83, and on a busy host 1.41 | **Missed** | The same |
+| The real night at a quarter of its size, calm; with faults | Time it beside e273d4d and Dask | 0.77; 0.83 of e273d4d's time, within its spread. Earlier code had 1.5x; over 7x Dask's speed | Measured | [Beside e273d4d](beside-e273d4d.md#after-the-work-on-cold-starts) |
+| 80 GB on 24 slots, over e273d4d's time | 0.65 with units; 0.4 in all | 0.81 | **Missed** | The same |
 | ... speed beside Dask distributed | 4.5x | 4.2x and 4.6x, at a third of the size | Not shown | [The data path](limits-of-the-data-path.md#the-night) |
 | 750 GB on 30 machines | 35 s | 31, 29 and 34 s | Met | [Gathered reports](gathered-reports.md#the-question-for-30-machines) |
 | ... with a fifth destroyed, a slow link, and the scheduler killed within their lease | 1.4x | 2.1x, of which 17 s was a wait that has since been removed | **Missed** | The same |
@@ -41,7 +41,7 @@ Each figure is the latest, and may be of older code than today's: its entry name
 | ... a small graph meanwhile; the longest stall | p99 of 250 ms; 100 ms | 2.3 s; 140 ms | **Missed** | The same |
 | ... with 2 million tasks each, and deaths | 1.3x; 4 GB | 2.05x; 3.1 GB if graphs queue for `--memory-budget 3GB`, and about 11 by default | **Missed** | [Sixty large graphs](gathered-reports.md#sixty-graphs-of-2-million-tasks) |
 | The stencil on 800 workers | 25 µs a task | 237 µs, against 176 on e273d4d | **Missed** | [The night](night-on-units.md#the-scheduler-under-10000-slots) |
-| One task's round trip | No slower than e273d4d | 4.9, 6.8 and 4.4 ms against 3.2, 5.0 and 3.3 | **Missed** | [Beside e273d4d](beside-e273d4d.md) |
+| One task's round trip | No slower than e273d4d | 3.8, 4.8 and 6.4 ms against 4.4, 4.0 and 4.4 | **Missed** | [Beside e273d4d](beside-e273d4d.md#after-the-work-on-cold-starts) |
 | 2 million xarray tasks, to the first | 3 s | 1.8 to 2.7 s for two graphs, and 7.4 s for an anomaly | **Missed** by one of three | [Starting at once](starting-at-once.md) |
 | ... to the answer, over e273d4d's time | 0.4 | 0.8, on four cores | **Missed** | The same |
 | 10 million tasks | Right, and in proportion | Right, in 5.1 times the time and 3.7 times the client's memory of 2 million | Met | The same |
@@ -86,7 +86,7 @@ Each figure is the latest, and may be of older code than today's: its entry name
 |---|---|---|---|---|
 | A retry of a job that failed at 95% | A tenth redone | 5 loads of 100 | Met | [Going on](going-on-after-a-failure.md) |
 | A graph pinned with `resources=` | No slower | 4.5 to 6.1 s against 5.4 to 6.6 | Met | [Pinned graphs](pinned-graphs.md) |
-| All of CI on 32 cores | 15 minutes; the same verdict three times running | 13 min 14 s. One run in the last five failed by a race, since mended | Met for time; three running not shown | [The queue](test-queue.md) |
+| All of CI on 32 cores | 15 minutes; the same verdict three times running | 13 min 47 s, 13 min 52 s and 14 min 15 s, passed running, on two versions | Met | [The queue](test-queue.md) |
 | The code of confinement | About half | 1,457 lines, from 1,367 | **Missed** | [Confinement](confine-by-what-is-allowed.md) |
-| Lines of code | 58,300 | 70,500 | **Missed** | [One of each](one-of-each.md#a-third-search) |
+| Lines of code | 58,300 | 71,200 | **Missed** | [One of each](one-of-each.md#a-third-search) |
 | The manual | About 15,000 words | 15,100 with the README, or 16,400 if tables' bars and other marks count as words | Met | [A short manual](short-manual.md) |
