@@ -86,7 +86,7 @@ Each figure is the latest, and may be of older code than today's: its entry name
 |---|---|---|---|---|
 | A retry of a job that failed at 95% | A tenth redone | 5 loads of 100 | Met | [Going on](going-on-after-a-failure.md) |
 | A graph pinned with `resources=` | No slower | 4.5 to 6.1 s against 5.4 to 6.6 | Met | [Pinned graphs](pinned-graphs.md) |
-| All of CI on 32 cores | 15 minutes; the same verdict three times running | 13 min 47 s, 13 min 52 s and 14 min 15 s, passed running, on two versions | Met | [The queue](test-queue.md) |
+| All of CI on 32 cores | 15 minutes; the same verdict three times running | 13 min 47 s, 13 min 52 s and 14 min 15 s, passed running, on two versions. The next run had a test that varied | Met for time; **missed** for the same verdict | [The queue](test-queue.md) |
 | The code of confinement | About half | 1,457 lines, from 1,367 | **Missed** | [Confinement](confine-by-what-is-allowed.md) |
 | Lines of code | 58,300 | 71,200 | **Missed** | [One of each](one-of-each.md#a-third-search) |
 | The manual | About 15,000 words | 15,100 with the README, or 16,400 if tables' bars and other marks count as words | Met | [A short manual](short-manual.md) |

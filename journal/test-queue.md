@@ -45,7 +45,7 @@ Both were from a fresh clone, while other work took about 14 of the 32 cores. Ne
 | `test_a_failure_in_persisted_work_names_its_own_task` | The scheduler's. A reader's failure overtook its source's, so the client raised `GraphLost`. With an error of 100 kB it did so 10 times of 10. It now waits (`sessions/outbox.py`). A chain of 2,000 readers fails in 0.18 s, up from 0.08. Searching all deliveries, which was tried first, took 0.97 s |
 | N61's script | [N75](bug-n75-class-looks-random.md), already fixed |
 | `test_fault_spell.py` | Probably [H62](bug-h62-kernel-is-compiled-again.md), already fixed. It now has four cores of its own |
-| `dashboard/test_causes.py` | [One cause](bug-k-tests-that-assumed-a-quick-machine.md) was already fixed. No other was found: six copies passed on three busy cores. It now has four of its own |
+| `dashboard/test_causes.py` | [One cause](bug-k-tests-that-assumed-a-quick-machine.md) was already fixed. No other was found: six copies passed on three busy cores. It now has four of its own. A later failure was probably of sampling: the few pings came in the job's own turns, so its waits were put down to overhead. Its measured time now corrects that |
 
 ## Sleeps
 

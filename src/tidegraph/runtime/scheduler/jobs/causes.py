@@ -40,6 +40,7 @@ class Causes:
         self._seconds = 0.0  # for which it ran
         self._capacity = 0.0  # the cluster's slot seconds in that time
         self._cap = 0
+        self._contested = 0.0  # slot time that seemed its own, while other jobs had runs assigned
         self._unequipped = 0.0  # the part of ``SHARE`` that was for want of resources
 
     def observe(self, seconds: float, graph: GraphView, watch: GraphWatch, survey: Survey) -> float:
@@ -65,6 +66,8 @@ class Causes:
     ) -> float:
         wanted = min(survey.slots, watch.runnable(graph.ready))
         own = len(survey.running.get(graph.graph, ()))
+        if graph.busy_seconds > 5 * _TINY_SECONDS * graph.done:
+            self._contested += seconds * min(own, max(0, survey.assigned - watch.runnable(0)))
         unmet = max(0, wanted - own)
         if cap := watch.slot_cap():
             self._cap = cap
@@ -90,6 +93,9 @@ class Causes:
         slots[RECOMPUTATION] += recomputed
         slots[TRANSFER] += scale * sum([operation.fetch_waits for operation in operations])
         slots[SPILLING] += scale * sum([operation.disk_waits for operation in operations])
+        # Pings are few, and may all have come in its turns. It had only as much as it used.
+        unexplained = self._capacity - sum(slots.values())
+        slots[SHARE] += max(0.0, min(unexplained, self._contested - busy))
         slots[OVERHEAD] = max(0.0, self._capacity - sum(slots.values()))
         causes, total = self._whole.copy(), sum(slots.values()) or 1.0
         for cause, amount in slots.items():

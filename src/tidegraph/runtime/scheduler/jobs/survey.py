@@ -36,6 +36,7 @@ class Survey:
                 aged = Running(run.graph, run.task, run.assignment, run.seconds + since_ping)
                 self.running[run.graph].append((w.id, aged))
         self.busy = sum(map(len, self.running.values()))
+        self.assigned = sum([w.load.runs - w.load.ahead for w in workers])
         percents = [min(100 * w.memory // w.memory_limit, 999) for w in workers]
         self.reading = _Reading(
             now,
