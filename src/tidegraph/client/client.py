@@ -19,6 +19,7 @@ from tidegraph.client import (
     calls,
     current,
     dask_defaults,
+    finishing,
     kept_classes,
     notices,
     retrying,
@@ -156,6 +157,7 @@ class Client(Publishing):
         self._dispatcher = Dispatcher(self._connection)
         parts = self._connection, own, self._writing, self._dispatcher
         self._close = weakref.finalize(self, _close, *parts)
+        finishing.connections.add(self._connection)
         current.enter(self._connection, self)
         # Collections choose how to shuffle when they are built, which may be outside any block.
         dask_defaults.claim(self._connection, dask_defaults.TASK_BASED)
@@ -681,6 +683,7 @@ def _close(
 ) -> None:
     try:
         dispatcher.finish_awaited()
+        finishing.before_closing(connection)
     finally:
         current.leave(connection)
         dask_defaults.withdraw(connection)

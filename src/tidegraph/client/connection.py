@@ -128,6 +128,13 @@ class Connection:
     def is_forked(self) -> bool:
         return os.getpid() != self._pid
 
+    def has_work_beside_a_failure(self) -> bool:
+        """And this thread could wait for it. See ``finishing``."""
+        if self._closed or self.is_forked or threading.current_thread() is self._thread:
+            return False
+        session = self._session
+        return session is not None and any(x <= session.beside_failure for x in [*session.graphs])
+
     def refuse_forks(self) -> None:
         """A forked process has no background thread, so it would wait for ever."""
         if self.is_forked:

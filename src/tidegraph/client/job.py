@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
-from tidegraph.client import notices
+from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.endings import explain, together
@@ -37,6 +37,7 @@ from tidegraph.protocol.wire import AskProgress, AskSaved
 from tidegraph.values import computed_text, decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
+_QUIET_TICKS: Final = 2  # of the scheduler, for which a failure is held back without a word
 _COPY_SECONDS: Final = 10.0
 _NOT_KEPT: Final = (
     "its work is not kept. That is so if no task's own error ended it, if an at_most_once task had "
@@ -294,7 +295,7 @@ class Job:
         remote, began = self._remote, time.monotonic()
         left = float("inf") if timeout is None else timeout
         bar: Bar | None = None
-        bar_due = True
+        bar_due, has_said_why = True, False
         try:
             while True:
                 ended = self._done.wait(max(0.0, min(TICK, left)))
@@ -305,6 +306,9 @@ class Job:
                     left = timeout - waited
                 if ended or left <= 0:
                     return ended
+                if remote.failing and remote.ticks_failing > _QUIET_TICKS and not has_said_why:
+                    finishing.say_why(f"Job {self.id} is failing: {self._explain(remote.failing)}")
+                    has_said_why = True
                 if bar_due and waited >= _BAR_DELAY:
                     bar, bar_due = open_bar(self._client.progress), False
                 if bar is not None:
@@ -332,6 +336,7 @@ class Job:
             return failure
         with self._lock:
             if self._error is None:
+                self._remote.session.note_failure()
                 self._error = together(list(map(self._explain, [failure, *failure.others])))
             return self._error
 

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, Final, Self
 from dask.utils import parse_bytes
 
 from tidegraph import unsupported
-from tidegraph.client import notices
+from tidegraph.client import finishing, notices
 from tidegraph.client.connection import Connection
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.net import shape
@@ -157,7 +157,11 @@ class LocalCluster:
         self.scheduler_pid: int = self._supervisor.ask("start_scheduler", http)
 
     def close(self) -> None:
-        self._close()
+        try:
+            if self._close.alive and self._supervisor.folder is not None:
+                finishing.before_closing_cluster(self.cluster_file)
+        finally:
+            self._close()
 
     def _await_joining(self, pids: list[int]) -> None:
         deadline, waiting = time.monotonic() + _START_SECONDS, set(pids)

@@ -61,6 +61,8 @@ class RemoteGraph:
         self.shared = False  # by several handles, each of which decodes its own copy of those
         self.failure: GraphFailed | Exception | None = None  # a persisted graph may fail later
         self.is_kept = False  # it has failed, and the scheduler keeps it for a retry
+        self.failing: GraphFailed | None = None  # what it will fail with, once its runs have ended
+        self.ticks_failing = 0
         self._retried = 0  # the last suspension that this has ended
         self._is_disowned = False
         self.refusal: ClusterError | None = None  # to keep a detached one, even if it has settled
@@ -165,7 +167,9 @@ class RemoteGraph:
 
         self.session.send(AskSaved(self.session.expect(answered), self.graph))
 
-    def received(self, message: Admitted | Outputs | GraphFailed | Uploaded | Printed) -> None:
+    def received(
+        self, message: Admitted | Outputs | GraphFailed | Failing | Uploaded | Printed
+    ) -> None:
         if isinstance(message, Uploaded):
             self.blobs.update(zip(message.assignments, message.values, strict=True))
         elif isinstance(message, Outputs):
@@ -174,6 +178,8 @@ class RemoteGraph:
             self.notices.append(message)
         elif isinstance(message, Admitted):
             self.upload.admit()
+        elif isinstance(message, Failing):
+            self.failing, self.ticks_failing = message.failure, self.ticks_failing + 1
         elif message.ending is Ending.UNKNOWN:
             self._displaced = True  # or else it has expired, which ``_watch`` will see
         elif not message.suspension or (self.detached and message.suspension > self._retried):
@@ -192,7 +198,7 @@ class RemoteGraph:
 
     def retry(self, suspension: int) -> None:
         """A detached one has ended with its failure, so this is another that has just attached."""
-        self._retried = suspension
+        self._retried, self.ticks_failing = suspension, 0
         if self.is_kept:
             self.settled.clear()
             self.failure, self.is_kept = None, False

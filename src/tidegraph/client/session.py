@@ -50,6 +50,7 @@ class Session:
         # Closed ones whose tasks may yet run again, and raise, for those that read them.
         self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
         self.jobs = itertools.count(1)
+        self.beside_failure = 0  # graphs up to this one were open when a task's error was last met
         self.worker_versions: deque[dict[str, str]] = deque()  # not yet compared with ours
         self.ended: ClusterError | None = None
         self._requests = itertools.count(1)
@@ -72,6 +73,10 @@ class Session:
                     self._unanswered[message.request] = message
                 elif isinstance(message, wire.Replayed):
                     self._unsynced.append(message)
+
+    def note_failure(self) -> None:
+        """For any thread. See ``finishing``."""
+        self.beside_failure = max([self.beside_failure, *self.graphs])
 
     def _tell_writes(self) -> None:
         while cached_copies.own.count != self._writes_told and self.ended is None:

@@ -152,12 +152,27 @@ class Release(Record):
     assignments: list[int]
 
 
+class Manner(enum.IntEnum):
+    """What becomes of a cancelled run that is executing."""
+
+    KILL = 0
+    UNWIND = 1  # it is interrupted first, as is any that its graph had left to finish
+    FINISH = 2
+
+
 class Cancel(Record):
     """Discard these runs and their results. Answer with ``Stopped`` once none is executing."""
 
     graph: int
     ticket: int
     assignments: list[int]
+    manner: Manner = Manner.KILL
+
+
+class Halt(Record):
+    """Hand back each run of this graph that you now have, unless it has started."""
+
+    graph: int
 
 
 class DropGraph(Record):
@@ -363,6 +378,7 @@ SchedulerMessage = (
     | Save
     | Release
     | Cancel
+    | Halt
     | DropGraph
     | Retract
     | Preempt

@@ -121,6 +121,12 @@ class Close(Record):
     graph: int
 
 
+class Pause(Record):
+    """Start no more of its runs while this client stays. It is about to close."""
+
+    graph: int
+
+
 class Retry(Record):
     """Have a graph go on, if it is still in the suspension that ``GraphFailed`` named."""
 
@@ -202,6 +208,13 @@ class GraphFailed(Record):
     marks: dict[str, tuple[int, int]] = {}
 
 
+class Failing(Record):
+    """At each tick, while a graph's failure waits for runs that are left to finish."""
+
+    graph: int
+    failure: GraphFailed
+
+
 # Only for a graph of separate calls, which is never sent ``Outputs``.
 
 
@@ -266,6 +279,17 @@ class Forget(Record):
 
 
 ClientMessage = (
-    Submit | Structure | Start | Locate | Attach | Retire | Close | Find | Forget | Retry | Marks
+    Submit
+    | Structure
+    | Start
+    | Locate
+    | Attach
+    | Retire
+    | Close
+    | Pause
+    | Find
+    | Forget
+    | Retry
+    | Marks
 )
-JobMessage = Admitted | Outputs | GraphFailed | Made | CallFailed | Found | MakeRoom
+JobMessage = Admitted | Outputs | GraphFailed | Failing | Made | CallFailed | Found | MakeRoom

@@ -29,7 +29,7 @@ from typing import Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 5
+PROTOCOL_VERSION: Final = 6
 
 NO_WORKER: Final = 0
 """The holder of a value that no worker need hold: a ``None``, or an output already uploaded."""

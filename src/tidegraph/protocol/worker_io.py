@@ -10,6 +10,9 @@ from tidegraph.protocol.control import Flow, Peer, SchedulerMessage, Slice, Work
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import WakeAt
 
+UNWIND_SECONDS: Final = 5.0
+"""For an interrupted run to clean up after itself, before it is killed."""
+
 UNIT_SECONDS: Final = 1.0
 """A unit that has lasted this long is divided. That is all that an executor's death can cost."""
 
@@ -219,6 +222,13 @@ class KillExecutor(Record):
     generation: int
 
 
+class InterruptExecutor(Record):
+    """Raise an exception in its run. It dies once that has unwound, with no result from it."""
+
+    slot: int
+    generation: int
+
+
 class ExtendLease(Record):
     """Executors may start tasks until this time."""
 
@@ -314,6 +324,7 @@ WorkerInstruction = (
     Execute
     | AddSlot
     | KillExecutor
+    | InterruptExecutor
     | ExtendLease
     | Fetch
     | Knock

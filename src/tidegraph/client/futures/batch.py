@@ -165,6 +165,7 @@ class Batch(RemoteGraph):
 
     def _call_failed(self, failed: GraphFailed) -> None:
         listings.forget()
+        self.session.note_failure()
         blob = self.blobs.pop(failed.assignment, None)
         if blob is not None and failed.task in self._names:
             self._raised[failed.task] = blob
@@ -174,6 +175,7 @@ class Batch(RemoteGraph):
         self._close_if_spent()
 
     def _explain(self, failed: GraphFailed, key: Hashable, blob: Blob | None) -> Exception:
+        self.session.note_failure()  # more may have been submitted since it came
         if failed.ending is Ending.SOURCE_LOST:
             return error_behind(failed, self.sources) or GraphLost(f"task {key!r} lost an input")
         exception = None if blob is None else bytes(blob)

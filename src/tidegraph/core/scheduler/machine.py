@@ -30,6 +30,7 @@ from tidegraph.core.scheduler.safety import (
     restart,
     rollback,
     shelving,
+    stopping,
     storage,
     suspending,
 )
@@ -143,6 +144,8 @@ class SchedulerCore(Cluster):
             return self.workers.get(event.worker)
         if isinstance(event, io.ClientLeft | io.ClientRejoined):
             return self.clients.get(event.client)
+        if isinstance(event, io.CancelRequested):
+            return self.graphs.get(event.graph)
         return gate.live_graph(self, event.graph)
 
     def _ignore(self, event: object) -> None:
@@ -202,6 +205,8 @@ class SchedulerCore(Cluster):
             self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
+                if g.is_failing and g.has_effects:
+                    stopping.tell_of_wait(self, g)
                 if g.setback.failures:
                     suspending.tick(self, g)
                 if g.copies.awaited and g.failure is None:
@@ -339,6 +344,9 @@ def _on_retracted(s: Cluster, w: Worker, _: control.Retracted) -> None:
 
 
 def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
+    if user := stopping.awaiting(s, w, report.ticket):
+        stopping.on_unwound(s, user, report.ticket)
+        return
     g = s.graphs[report.graph]
     del g.repairs.stopping[report.ticket]
     rollback.reconsider_fence(s, g)
@@ -384,6 +392,7 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Find: calls.on_find,
     jobs.Forget: calls.on_forget,
     jobs.Retire: lifecycle.on_retire,
+    jobs.Pause: stopping.on_pause,
     jobs.Retry: suspending.on_retry,
     jobs.Marks: suspending.on_marks,
     jobs.Close: lambda s, g, _: lifecycle.close(s, g),
@@ -399,5 +408,5 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.SpoolFailed: lambda s, g, _: s.fail(g, jobs.Ending.NO_SPACE),
     io.Shelved: shelving.on_shelved,
     io.ShelfDamaged: shelving.on_damaged,
-    io.CancelRequested: lambda s, g, _: s.fail(g, jobs.Ending.CANCELLED),
+    io.CancelRequested: lambda s, g, _: stopping.cancel(s, g),
 }

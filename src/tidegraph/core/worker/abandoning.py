@@ -28,6 +28,8 @@ from tidegraph.protocol.control import (
     Dropped,
     Failed,
     Failure,
+    Halt,
+    Manner,
     Retract,
     Retracted,
     Returned,
@@ -40,7 +42,7 @@ CANCEL_GRACE: Final = 0.25
 GATHERED_GRACE: Final = 10.0
 
 
-def abandon(w: WorkerState, runs: Iterable[Run]) -> list[Run]:
+def abandon(w: WorkerState, runs: Iterable[Run], manner: Manner = Manner.KILL) -> list[Run]:
     """End these runs and, transitively, their local readers. Returns all that ended."""
     ended = []
     pending = list(runs)
@@ -56,7 +58,7 @@ def abandon(w: WorkerState, runs: Iterable[Run]) -> list[Run]:
         if result is not None:
             pending.extend(result.readers.values())
             discard(w, result)
-        if state == RUNNING and _doom(w, run):
+        if state == RUNNING and _doom(w, run, manner):
             continue  # it keeps its inputs until the executor has let go of them
         if state == DEFERRED:
             w.deferred.pop(run.name, None)
@@ -69,14 +71,26 @@ def abandon(w: WorkerState, runs: Iterable[Run]) -> list[Run]:
     return ended
 
 
-def _doom(w: WorkerState, run: Run) -> bool:
+def _doom(w: WorkerState, run: Run, manner: Manner) -> bool:
     """Arrange to stop a run if an executor still has it."""
     for slot in w.slots:
         if run.name in slot.batch:
-            if slot.kill_at == NEVER:
+            if slot.kill_at == NEVER and manner != Manner.FINISH:
                 slot.kill_at = w.now + CANCEL_GRACE
+            slot.unwinds |= manner == Manner.UNWIND and not slot.dying
             return True
     return False
+
+
+def _cancelled_runs(w: WorkerState) -> list[Run]:
+    """That executors still have."""
+    return [run for slot in w.slots for run in slot.batch.values() if run.state == ENDED]
+
+
+def _doom_finishing(w: WorkerState, graph: int, manner: Manner) -> None:
+    for run in _cancelled_runs(w):
+        if run.lane.graph == graph:
+            _doom(w, run, manner)
 
 
 def as_returned(runs: Iterable[Run]) -> list[Returned]:
@@ -157,9 +171,17 @@ def on_retract(w: WorkerState, retract: Retract) -> None:
     w.reports.append(Retracted(retract.ticket))
 
 
+def on_halt(w: WorkerState, halt: Halt) -> None:
+    w.lanes[halt.graph].halted = w.last_assignment
+    hand_back_queue(w, graphs=[halt.graph])
+
+
 def on_cancel(w: WorkerState, cancel: Cancel) -> None:
     named = set(cancel.assignments)
-    ended = abandon(w, [w.runs[name] for name in cancel.assignments if name in w.runs])
+    runs = [w.runs[name] for name in cancel.assignments if name in w.runs]
+    ended = abandon(w, runs, cancel.manner)
+    if cancel.manner == Manner.UNWIND:
+        _doom_finishing(w, cancel.graph, cancel.manner)
     w.reports.extend(as_returned(run for run in ended if run.name not in named))
     for name in cancel.assignments:
         value = w.values.get(name)
@@ -171,7 +193,7 @@ def on_cancel(w: WorkerState, cancel: Cancel) -> None:
 
 def confirm_stops(w: WorkerState) -> None:
     """Answer each cancellation once no executor has a cancelled run of its graph."""
-    busy = {run.lane.graph for slot in w.slots for run in slot.batch.values() if run.state == ENDED}
+    busy = {run.lane.graph for run in _cancelled_runs(w)}
     w.reports.extend(Stopped(graph, ticket) for graph, ticket in w.stopping if graph not in busy)
     w.stopping = [entry for entry in w.stopping if entry[0] in busy]
 
@@ -181,5 +203,6 @@ def drop_graph(w: WorkerState, graph: int) -> None:
     w.turns.pop(graph, None)
     w.extra.pop(graph, None)
     abandon(w, [run for run in w.runs.values() if run.lane is lane])
+    _doom_finishing(w, graph, Manner.KILL)
     for value in list(lane.owned.values()):
         disown(w, value)

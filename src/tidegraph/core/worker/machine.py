@@ -60,7 +60,7 @@ class WorkerCore(WorkerState):
             return run is None or run.state != ASKING
         if isinstance(event, control.Preempt):
             return event.assignment not in self.runs
-        if isinstance(event, control.DropGraph):
+        if isinstance(event, control.DropGraph | control.Halt):
             return event.graph not in self.lanes
         if isinstance(event, worker_io.Spilled):
             return event.spill not in self.spills
@@ -75,7 +75,7 @@ class WorkerCore(WorkerState):
         for slot in self.slots:
             if slot.kill_at <= now:
                 self.counters["executors killed to cancel"] += 1
-                memory.kill(self, slot)
+                (memory.interrupt if slot.unwinds else memory.kill)(self, slot)
             elif slot.inspect_at != NEVER:
                 memory.conclude_inspection(self, slot)
         if self.stopping:
@@ -235,6 +235,7 @@ _HANDLERS: Final[dict[type, Callable[[WorkerState, Any], None]]] = {
     control.Save: _on_save,
     control.Release: _on_release,
     control.Cancel: abandoning.on_cancel,
+    control.Halt: abandoning.on_halt,
     control.DropGraph: _on_drop_graph,
     control.Retract: abandoning.on_retract,
     control.Preempt: running.on_preempt,

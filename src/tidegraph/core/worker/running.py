@@ -419,8 +419,9 @@ def on_executed(w: WorkerState, news: Executed) -> None:
         else:
             _raised(w, run, news.unseen)
         _undo(w, slot, news.undone)
-    if slot.kill_at != NEVER and all(run.state != ENDED for run in slot.batch.values()):
-        slot.kill_at = NEVER
+    is_doomed = slot.kill_at != NEVER and not slot.dying
+    if is_doomed and all(run.state != ENDED for run in slot.batch.values()):
+        slot.kill_at, slot.unwinds = NEVER, False
 
 
 def _raised(w: WorkerState, run: Run, unseen: int) -> None:
@@ -513,6 +514,8 @@ def _requeue(w: WorkerState, slot: Slot, names: list[int]) -> None:
             make_ready(w, run)
     if w.status != Status.ACTIVE:
         hand_back(w, runs)
+    elif runs and runs[0].lane.halted:
+        hand_back(w, [run for run in runs if run.name <= run.lane.halted])
 
 
 def _undo(w: WorkerState, slot: Slot, names: list[int]) -> None:
@@ -536,7 +539,7 @@ def on_overran(w: WorkerState, overran: Overran) -> None:
     slot = w.slots[overran.slot]
     if overran.assignment in slot.batch and not slot.dying:
         slot.overran, slot.argument = overran.assignment, overran.argument
-        memory.kill(w, slot)
+        (memory.kill if overran.argument else memory.interrupt)(w, slot)
 
 
 def on_preempt(w: WorkerState, preempt: Preempt) -> None:
@@ -615,6 +618,6 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     _undo(w, slot, death.undone)
     w.counters["executor deaths"] += 1
     slot.generation += 1
-    slot.dying, slot.to_blame = False, 0
+    slot.dying, slot.unwinds, slot.to_blame = False, False, 0
     slot.memory = slot.killed_at_bytes = slot.overran = 0
     slot.kill_at = slot.inspect_at = NEVER

@@ -24,6 +24,7 @@ from tidegraph.runtime.executor import (
     kernels,
     libraries,
     unused_draws,
+    unwinding,
     variants,
 )
 from tidegraph.runtime.executor.channel import Channel
@@ -137,7 +138,11 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     os.register_at_fork(after_in_child=disown)
     _hold_signals_across_forks()
     gc.freeze()
-    runner.serve()
+    unwinding.install(lambda: None)
+    try:
+        runner.serve()
+    finally:
+        unwinding.end_if_begun()
 
 
 def _hold_signals_across_forks() -> None:

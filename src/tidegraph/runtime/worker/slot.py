@@ -23,6 +23,7 @@ from tidegraph.protocol.worker_io import (
     Overran,
     WorkerStimulus,
 )
+from tidegraph.runtime.executor import unwinding
 from tidegraph.runtime.executor.journal import (
     DATA_AT,
     MAPPED,
@@ -70,6 +71,7 @@ class _Out:
         "forged",
         "hung",
         "inner",
+        "interrupted",
         "lapsed",
         "progress",
         "reported",
@@ -94,7 +96,7 @@ class _Out:
         self.allowed = len(assignments)
         self.end = DATA_AT
         self.forged = False  # a task has written nonsense in the journal
-        self.hung = False
+        self.hung = self.interrupted = False
         self.lapsed = False  # the lease has run out meanwhile
         self.progress = (
             -1,
@@ -204,6 +206,23 @@ class Slot:
     def kill(self, generation: int) -> None:
         if generation == self.generation and self._executor is not None:
             self._executor.child.kill()
+
+    def interrupt(self, generation: int) -> None:
+        """Have the run in progress unwind, and the executor then die. With none, it dies now."""
+        executor, out = self._executor, self._out
+        if generation != self.generation or executor is None or (out and out.interrupted):
+            return
+        journal, child = executor.journal, executor.child
+        journal.revoke()
+        if out and child.pid and not child.dying and journal.started() > journal.finished():
+            out.interrupted = True
+            unwinding.request(child.pid)
+        else:
+            child.kill()
+
+    @property
+    def has_batch(self) -> bool:
+        return self._out is not None
 
     def extend_lease(self, until: float) -> None:
         before, self._lease = self._lease, until

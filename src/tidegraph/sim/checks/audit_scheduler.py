@@ -36,10 +36,12 @@ def audit_scheduler(s: Cluster, ledgers: dict[int, Ledger], wake_at: float) -> N
     runs: Holdings = {worker: {} for worker in s.workers}
     values: Holdings = {worker: {} for worker in s.workers}
     for g in s.graphs.values():
-        check(g.failure is None or g.id in s.changed, "a failed graph lingers:", g.id)
+        if g.failure is not None and g.id in s.changed:
+            return  # its columns are no longer kept up, and it lets go in the next step
         if g.failure is not None:
-            return  # its columns are no longer kept up, and it goes in the next step
-        if g.running:
+            owing = set(g.repairs.stopping.values())
+            check(owing and s.workers.keys() >= owing, "a failed graph lingers:", g.id)
+        elif g.running:
             _audit_graph(s, g, runs, values)
         elif not g.admitted:
             check(g.id in s.admitting, "a graph waits outside the queue:", g.id)

@@ -1,6 +1,7 @@
 """Everything that must be true of a worker's core between steps, and of its store."""
 
 from collections import Counter
+from collections.abc import Iterable
 
 from tidegraph.core.worker.holdings import SPILLABLE_BYTES
 from tidegraph.core.worker.state import (
@@ -26,7 +27,7 @@ from tidegraph.sim.model.nodes import WorkerNode
 from tidegraph.sim.model.timeline import NEVER, Violation, check
 
 
-def audit_worker(worker: WorkerNode) -> None:
+def audit_worker(worker: WorkerNode, finishing: Iterable[int]) -> None:
     w = worker.core
     check(w.runs.keys() == worker.ledger.runs.keys(), "the scheduler was told of other runs")
     executing = {name: run for slot in w.slots for name, run in slot.batch.items()}
@@ -38,7 +39,7 @@ def audit_worker(worker: WorkerNode) -> None:
     check(in_memory == worker.store.memory.keys(), "the store holds otherwise:", in_memory)
     on_disk = {name for name, value in worker.store.disk.items() if value}
     check(on_disk <= w.values.keys(), "a spill file has leaked:", on_disk - w.values.keys())
-    _audit_progress(w, worker.wake_at)
+    _audit_progress(w, worker.wake_at, finishing)
 
 
 def _audit_runs(worker: WorkerNode, executing: dict[int, Run]) -> None:
@@ -138,11 +139,12 @@ def _coming(w: WorkerState) -> dict[Value, int]:
     return coming
 
 
-def _audit_progress(w: WorkerState, wake_at: float) -> None:
+def _audit_progress(w: WorkerState, wake_at: float, finishing: Iterable[int]) -> None:
     deadlines = [w.exit_at, w.spill_retry_at, w.starved_at]
     for slot in w.slots:
         deadlines += slot.kill_at, slot.inspect_at
-        if not slot.dying and any(run.state == ENDED for run in slot.batch.values()):
+        ended = {name for name, run in slot.batch.items() if run.state == ENDED}
+        if not slot.dying and ended.difference(finishing):
             check(slot.kill_at != NEVER, "nothing will stop a cancelled run in slot", slot.index)
     deadlines += [link.retry_at for link in w.backlogged.values()]
     check(all(wake_at <= time for time in deadlines if time > w.now), "a deadline has no timer")

@@ -25,6 +25,10 @@ class Conduct:
         self._worker = worker
         self._lease = -NEVER
         self._cancelled: dict[int, list[int]] = {}  # runs, by ticket
+        self.finishing: dict[int, int] = {}  # cancelled runs that are left to finish, with graphs
+        self.unwinding: set[int] = set()  # runs that have been interrupted
+        self._to_unwind: set[int] = set()  # and those that may not be killed before they are
+        self._graphs: dict[int, int] = {}  # by run, and by ticket's negation
         self._draining = False  # and it has said so
         self._fetches: dict[int, io.Fetch] = {}
         self._failed_peers: set[int] = set()
@@ -64,14 +68,16 @@ class Conduct:
 
     def note_order(self, order: control.SchedulerMessage) -> None:
         if type(order) is control.Cancel:
-            self._cancelled[order.ticket] = order.assignments
+            self._note_cancellation(order)
+        elif type(order) is control.DropGraph:
+            self.finishing = {x: g for x, g in self.finishing.items() if g != order.graph}
         if type(order) is control.Assign:
             inputs = iter(order.inputs)
             self._longest_hold = max(self._longest_hold, order.hold)
             self._allotted[order.user] = order.slots
             self._extra[order.graph] = order.extra
             for name, flags in enumerate(order.flags, order.first):
-                self._users[name] = order.user
+                self._users[name], self._graphs[name] = order.user, order.graph
                 self.inputs[name] = list(islice(inputs, order.input_counts[name - order.first]))
                 if flags & (ALONE | AT_MOST_ONCE):
                     self._solitary.add(name)
@@ -100,6 +106,37 @@ class Conduct:
             else:
                 self._upgraded.update(self._spare.intersection(order.assignments))
                 self._spare.difference_update(order.assignments)
+
+    def _note_cancellation(self, order: control.Cancel) -> None:
+        self._cancelled[order.ticket], self._graphs[-order.ticket] = order.assignments, order.graph
+        known = self._worker.ledger.runs.keys() & order.assignments
+        if order.manner == control.Manner.FINISH:
+            self.finishing |= dict.fromkeys(known, order.graph)
+        elif order.manner == control.Manner.UNWIND:
+            self._to_unwind |= known | {x for x, g in self.finishing.items() if g == order.graph}
+            self.finishing = {x: g for x, g in self.finishing.items() if g != order.graph}
+
+    def _running(self) -> dict[int, int]:
+        """By slot."""
+        batches = ((x.slot, x.batch) for x in self._worker.executors)
+        return {slot: x.order.assignments[x.next] for slot, x in batches if x and x.running}
+
+    def awaits_a_run(self, ticket: int) -> bool:
+        """Whether its graph has one that is left to finish, or is unwinding."""
+        spared = (x for x in self._running().values() if x in self.finishing or x in self.unwinding)
+        return any(self._graphs[x] == self._graphs.get(-ticket) for x in spared)
+
+    def _judge_stopping(self, order: io.KillExecutor | io.InterruptExecutor) -> None:
+        worker, run = self._worker, self._running().get(order.slot, 0)
+        is_forced = order.slot in self._swollen or self._may_make_way(order.slot)
+        batch = self._batches.get(order.slot, ())
+        is_forced |= not (self._overran.isdisjoint(batch) and self._preempted.isdisjoint(batch))
+        check(is_forced or run not in self.finishing, "a run was not left to finish:", run)
+        if type(order) is io.InterruptExecutor:
+            check(worker.clock() < self._lease, "a run may undo its replacement's work:", run)
+            self.unwinding.add(run)
+        elif run in self._to_unwind and worker.clock() < worker.lease_until:
+            check(is_forced or run in self.unwinding, "a run did not get to unwind:", run)
 
     def note_event(self, event: io.WorkerStimulus) -> None:
         if type(event) is io.Fetched or type(event) is io.FetchFailed:
@@ -161,7 +198,8 @@ class Conduct:
             self._fetches[instruction.fetch] = instruction
         elif type(instruction) is io.ExtendLease:
             check(instruction.until <= self._lease, "a lease that was not given:", instruction)
-        elif type(instruction) is io.KillExecutor:
+        elif isinstance(instruction, io.KillExecutor | io.InterruptExecutor):
+            self._judge_stopping(instruction)
             self._killed.append(instruction.slot)
             self._stopped.add(executor := (instruction.slot, instruction.generation))
             if self._is_crowded(executor):

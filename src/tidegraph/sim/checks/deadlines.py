@@ -7,12 +7,14 @@ core owes, from its messages and its store, and object to whatever stays on the 
 Time is counted in these *rounds*, which happen only when the core steps. A stall costs it one.
 """
 
+import math
 from collections.abc import Hashable, Iterable, Iterator
-from itertools import chain
+from itertools import chain, filterfalse
 from typing import Final
 
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import split_graph_id
+from tidegraph.protocol.worker_io import UNWIND_SECONDS
 from tidegraph.sim.checks.history import History
 from tidegraph.sim.checks.judged import JudgedScheduler, JudgedWorker
 from tidegraph.sim.model.timeline import NEVER, check
@@ -59,12 +61,15 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
     for history in histories:
         job = history.job
         unread = all(importer.job.removed for importer in history.importers)
-        if job.cancelled or job.spool_failed or (unread and (job.closed or job.retired)):
+        is_over = job.has_failed and not witness.has_runs(job.graph)
+        if job.cancelled or is_over or (job.spool_failed and not job.has_failed):
+            yield _AT_ONCE, "removing a graph that has failed", job.plan
+        if unread and (job.closed or job.retired):
             yield _AT_ONCE, "removing a graph that has ended", job.plan
         attended = split_graph_id(job.graph)[0] in scheduler.sessions
         if job.plan.is_small and attended and not history.admitted:
             yield _AT_ONCE, "admitting a small graph", job.plan
-    yield from _copies_owed(scheduler, histories)
+    yield from _copies_owed(scheduler, [x for x in histories if not x.job.has_failed])
     cap = scheduler.world.conditions.memory_cap
     for user in sorted(set(map(witness.user, histories))) if cap else ():
         own = [history for history in histories if witness.user(history) == user]
@@ -114,16 +119,19 @@ def _copies_owed(scheduler: JudgedScheduler, histories: list[History]) -> Iterat
 
 def worker_duties(worker: JudgedWorker) -> Iterator[Duty]:
     conduct, ledger, limit = worker.conduct, worker.ledger, worker.memory_limit
-    for ticket in ledger.tickets:
+    for ticket in filterfalse(conduct.awaits_a_run, ledger.tickets):
         yield _SOON, "answering a cancellation or retraction", ticket
     if worker.clock() > conduct.exit_at:
         yield _AT_ONCE, "exiting at the end of a drain", worker.name
     for executor in worker.executors:
         if (batch := executor.batch) and batch.running:
             name = batch.order.assignments[batch.next]
-            if name not in ledger.runs:
+            if name in conduct.unwinding:
+                rounds = _AT_ONCE + math.ceil(UNWIND_SECONDS * ROUNDS_PER_LEASE / worker.lease)
+                yield rounds, "killing a run that does not unwind", name
+            elif name not in ledger.runs and name not in conduct.finishing:
                 yield _AT_ONCE, "stopping a cancelled run", name
-            if conduct.has_overrun(name):
+            elif conduct.has_overrun(name):
                 yield _AT_ONCE, "stopping a run that has timed out", name
             if executor.memory() > limit and not conduct.spills:
                 yield _SOON, "stopping a run that is over the memory limit", name

@@ -79,6 +79,7 @@ class Witness:
         self._scheduler = scheduler
         self._oracle = oracle
         self._tickets: dict[int, int] = {}  # of the runs that were cancelled
+        self._stops: dict[int, tuple[int, control.Manner, int]] = {}  # by ticket
         self._dropped: set[int] = set()
         self._released: dict[int, set[int]] = {}  # confirmed copies, in this step
 
@@ -361,21 +362,30 @@ class Witness:
             for name in order.assignments:
                 if worker not in self._released.get(name, ()):
                     self._check_holder(name, worker)
+        elif type(order) is control.DropGraph:
+            runs = self._scheduler.ledgers[worker].runs
+            dropped = [name for name, graph in runs.items() if graph == order.graph]
+            self._judge_stopping(order.graph, dropped, control.Manner.KILL)
         elif type(order) is control.Cancel:
             known = self._scheduler.ledgers[worker].runs.keys() & order.assignments
+            self._stops[order.ticket] = order.graph, order.manner, len(self.histories)
             if worker in self._returned and not known:
-                return  # they are strays
+                is_spared = order.manner or self.histories[order.graph].job.plan.harmless
+                check(is_spared, "a stray run that may have effects is killed:", order)
+                return
             is_silent = (
                 self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
             )
-            if is_silent and all(map(self._may_speculate, order.assignments)):
+            if is_silent and not order.manner and all(map(self._may_speculate, order.assignments)):
                 self._judge_supersession(worker, order)
             else:
                 history = self.histories[order.graph]
                 unwanted = history.job.closed and history.wanted_once_closed(
                     again=False
                 ).isdisjoint(self.runs[name][1] for name in known)
-                unwanted |= history.job.is_suspended
+                unwanted |= history.job.is_suspended or history.job.has_failed
+                unwanted |= history.job.leaving
+                self._judge_stopping(order.graph, known, order.manner)
                 check(history.changed or unwanted, "a rollback, but nothing changed:", order)
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
         elif type(order) is control.PeersSilent:
@@ -393,6 +403,38 @@ class Witness:
             history, task, _ = self.runs[order.assignment]
             if order.assignment in self._scheduler.ledgers[worker].runs:
                 history.granted.add(task)
+
+    def _judge_stopping(self, graph: int, runs: Iterable[int], manner: control.Manner) -> None:
+        """A run that may have effects is stopped only on request, and unknown code may unwind."""
+        for name in () if manner == control.Manner.FINISH else runs:
+            job, task = self.histories[graph].job, self.runs[name][1]
+            if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
+                is_asked = job.closed or job.retired or job.cancelled
+                is_asked |= job.leaving and not job.has_failed  # it has expired
+                check(is_asked, "a run that may have effects is stopped unasked:", name)
+                check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
+
+    def _unanswered_stops(self, manner: control.Manner) -> list[tuple[int, int]]:
+        """Their graphs, each with how many graphs had been submitted by then."""
+        tickets = (x for ledger in self._scheduler.ledgers.values() for x in ledger.tickets)
+        stops = filter(None, map(self._stops.get, tickets))
+        return [(graph, count) for graph, how, count in stops if how == manner]
+
+    def has_runs(self, graph: int) -> bool:
+        """Whether some worker has yet to say that its cancelled ones have ended."""
+        return any(x == graph for how in control.Manner for x, _ in self._unanswered_stops(how))
+
+    def judge_failure(self, job: Job) -> None:
+        """Its client is being told, and may do anything next."""
+        finishing = (graph for graph, _ in self._unanswered_stops(control.Manner.FINISH))
+        is_early = job.graph in finishing and not (job.closed or job.cancelled)
+        check(not is_early, "a failure is reported while its effects go on:", job.plan)
+
+    def _judge_following(self, history: History) -> None:
+        for graph, count in self._unanswered_stops(control.Manner.UNWIND):
+            is_later = history.job.graph in list(self.histories)[count:]
+            is_own = self.user(self.histories[graph]) == self.user(history)
+            check(not (is_later and is_own), "it may meet a run's clean-up:", history.job.plan)
 
     def judge_resumption(self, graph: int) -> None:
         plan = self.histories[graph].job.plan
@@ -461,6 +503,8 @@ class Witness:
         if history.job.closed and not history.changed:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
             check(wanted, "a closed graph starts what no importer needs:", assign)
+        if not plan.harmless:
+            self._judge_following(history)
         self._judge_choice_of_worker(worker, history)
         self._allotted[self.user(history), worker] = assign.slots
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)

@@ -277,16 +277,20 @@ class Scheduler(JudgedScheduler):
         self._cuts[graph] = held[-1], safe
 
     def perform(self, instructions: list[io.SchedulerInstruction]) -> None:
-        gone = []
+        gone, failing = [], []
         if len(self._graphs) != len(self.core.graphs):
             gone = [self.jobs[x] for x in self._graphs if x not in self.core.graphs]
         for job in gone:
             job.leaving = True
         for g in self._graphs.values():
             job, report = self.jobs[g.id], g.setback.report
+            if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
+                failing.append(g)
+            job.has_failed = g.failure is not None
             if report is not None and report.suspension > len(job.suspensions):
                 self.world.lossy |= any(type(x) is io.Dismiss for x in instructions)
                 check_suspension(self, job, report)
+                self.witness.judge_failure(job)
                 job.suspensions.append(report)
                 job.is_suspended, self.witness.irrevocable = True, "a suspension"
         for worker, orders in self.core.unsent.items():
@@ -322,6 +326,8 @@ class Scheduler(JudgedScheduler):
             job.leaving = False
         if len(self._graphs) != len(self.core.graphs):
             self._judge_removals()
+        for g in failing:  # now, since its cause may have passed by the time that its runs end
+            self._judge_cause(g)
         self.witness.judge_step(not self.core.settings.durable or instructions[:1] == [io.Sync()])
         self._spins = self._spins + 1 if self.wake_at <= self.clock() else 0
         check(self._spins <= _MOST_SPINS, "the scheduler steps without pause, and assigns nothing")
@@ -419,18 +425,26 @@ class Scheduler(JudgedScheduler):
         for g in gone:
             job = self.jobs[g.id]
             self.witness.note_removal(job)
-            if g.failure is not None and job.is_suspended:
-                told = replace(job.suspensions[-1], suspension=0)
-                check(g.failure == told, "a suspended graph ends with another failure:", g.failure)
-            elif g.failure is not None:
-                check_failure(self, job, g.failure)
-                if not g.closed:
+            if g.failure is not None:
+                self._judge_cause(g)
+                if not (g.closed or job.is_suspended):
+                    self.witness.judge_failure(job)
                     self.witness.irrevocable = "a failure"
             else:
                 kept = self.timeline.now - self.witness.histories[g.id].completed_at
                 expired = 0 < job.plan.keep_seconds <= kept + _ROUNDING
                 asked = job.closed or job.retired
                 check(asked or expired, "a graph was removed unasked:", job.plan)
+
+    def _judge_cause(self, g: Graph) -> None:
+        job = self.jobs[g.id]
+        assert g.failure is not None
+        if job.is_suspended:
+            told = replace(job.suspensions[-1], suspension=0)
+            check(g.failure == told, "a suspended graph ends with another failure:", g.failure)
+        elif job.justified != g.failure:
+            check_failure(self, job, g.failure)
+            job.justified = g.failure
 
     def _expel(self, client: ClientNode, reason: str) -> None:
         guilty = any(job.plan.malformed for job in client.submitted)

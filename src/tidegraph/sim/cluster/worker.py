@@ -198,7 +198,7 @@ class Worker(JudgedWorker):
         return forgery.echo_news(stimulus)
 
     def audit(self) -> None:
-        audit_worker(self)
+        audit_worker(self, self.conduct.finishing)
 
     # Instructions.
 
@@ -234,6 +234,12 @@ class Worker(JudgedWorker):
 
     def _kill_executor(self, kill: io.KillExecutor) -> None:
         self.after(self.world.turn(), self._signal, self.executors[kill.slot], kill.generation)
+
+    def _interrupt_executor(self, order: io.InterruptExecutor) -> None:
+        seconds = self.world.turn()
+        if self.world.conditions.jitter:
+            seconds = self.world.rng.choice((seconds, seconds, 1.0, NEVER))
+        self.executors[order.slot].interrupt(order.generation, seconds)
 
     def _signal(self, executor: Executor, generation: int) -> None:
         if generation == executor.generation:
@@ -343,6 +349,7 @@ _PERFORM: Final[dict[type, Callable[[Worker, Any], None]]] = {
     io.Execute: lambda worker, order: worker.executors[order.slot].execute(order),
     io.AddSlot: Worker._add_slot,
     io.KillExecutor: Worker._kill_executor,
+    io.InterruptExecutor: Worker._interrupt_executor,
     io.ExtendLease: Worker._extend_lease,
     io.Fetch: Worker._fetch,
     io.Knock: Worker._knock,

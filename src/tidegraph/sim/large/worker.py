@@ -300,6 +300,7 @@ class Worker(Machine):
 _PERFORM: Final[dict[str, Callable[[Worker, Any], None]]] = {
     "Execute": Worker._execute,
     "KillExecutor": Worker._kill_executor,
+    "InterruptExecutor": Worker._kill_executor,
     "ExtendLease": Worker._extend_lease,
     "Fetch": Worker._fetch,
     "Knock": Worker._knock,

@@ -49,7 +49,7 @@ class Batch:
         self.allowed = len(order.tasks)  # runs from here on have been reported as skipped
         self.is_cut_short = False  # it has had to store an inner value, or has had a side effect
         self.reported = 0
-        self.running = False
+        self.running = self.is_interrupted = False
         self.seconds = 0.0
         self.news = io.Executed(order.slot, order.generation, [], [], [], [], [])
 
@@ -135,6 +135,21 @@ class Executor:
         self._dead, self.batch, self.leaked = True, None, 0
         self._worker.after(10 * self._world.turn(), self._replace, culprit, status, undone)
 
+    def interrupt(self, generation: int, seconds: float) -> None:
+        """Its run makes no result, and ends this generation after so long, if ever."""
+        if generation != self.generation:
+            return
+        if (batch := self.batch) is None or not batch.running:
+            self.kill()
+            return
+        batch.is_interrupted = True
+        if seconds != NEVER:
+            self._worker.after(seconds, self._unwound, batch)
+
+    def _unwound(self, batch: Batch) -> None:
+        if batch is self.batch:
+            self.kill()
+
     def _replace(self, culprit: int, status: int, undone: list[int]) -> None:
         self._worker.post(io.ExecutorDied(self.slot, self.generation, culprit, status, undone))
         self.generation += 1
@@ -211,7 +226,8 @@ class Executor:
             self._worker.sample_soon()
 
     def _resume(self, batch: Batch, index: int) -> None:
-        if batch is self.batch and batch.running and batch.next == index and self._complete(batch):
+        is_due = batch is self.batch and batch.running and batch.next == index
+        if is_due and not batch.is_interrupted and self._complete(batch):
             self._work(batch)
 
     def _complete(self, batch: Batch) -> bool:

@@ -76,13 +76,13 @@ class Ledger:
             return all(map(self.is_stale, message.returned))
         if kind is control.Retracted or kind is control.Stopped:
             return message.ticket not in self.tickets
-        if kind is control.Cancel:
+        if kind is control.Cancel and message.manner != control.Manner.UNWIND:
             return not any(name in self.runs or name in self.values for name in message.assignments)
         if kind is control.Saved:
             return bool(self.packs.get(message.pack) != message.graph)
         if kind is control.Grant or kind is control.Preempt:
             return message.assignment not in self.runs
-        return kind is control.DropGraph and message.graph not in self.graphs
+        return kind in (control.DropGraph, control.Halt) and message.graph not in self.graphs
 
 
 _ABOUT_RUNS = frozenset({control.Finished, control.Failed, control.Returned, control.MayStart})

@@ -153,6 +153,8 @@ class Job:
         self.failure: GraphFailed | None = None
         self.suspensions: list[GraphFailed] = []
         self.is_suspended = False
+        self.has_failed = False  # for good, though it may stay until its runs have finished
+        self.justified: GraphFailed | None = None  # the failure that was found to have a cause
         self.leaving = False  # this step has removed it, which is judged after the step's orders
         self.removed = False
         self.removed_at = NEVER

@@ -17,7 +17,9 @@ from tidegraph.sim.model.nodes import SchedulerNode
 from tidegraph.sim.model.timeline import NEVER, Stream
 from tidegraph.sim.scenario.graphs import Sketch
 
-_ROUTINE: Final = "Ping Pong TryLink Peers Admitted Release DropGraph Retract Retracted Spill Load"
+_ROUTINE: Final = (
+    "Ping Pong TryLink Peers Admitted Release DropGraph Retract Retracted Spill Load Failing"
+)
 _LONGEST_LIST: Final = 6
 
 
@@ -96,6 +98,8 @@ class Transcript:
                 deed = "opens an extra slot"
             case worker_io.KillExecutor():
                 deed = "kills its executor"
+            case worker_io.InterruptExecutor():
+                deed = "interrupts its executor"
             case _:
                 return
         kind = type(instruction).__name__
@@ -129,6 +133,8 @@ class Transcript:
                 return f"{self._names(s, names)} ({failure.name.lower()})"
             case control.Replicate(assignments=names, holders=holders):
                 return f"{self._names(s, names)} held by {_workers(s, holders)}"
+            case control.Cancel(assignments=names, manner=manner) if manner:
+                return f"{self._names(s, names)} (to {manner.name.lower()})".lstrip()
             case control.TaskReport() | control.Release() | control.Cancel() | control.Save():
                 return self._names(s, message.assignments)
             case control.Grant(name) | control.Preempt(name):

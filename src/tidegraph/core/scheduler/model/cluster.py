@@ -6,12 +6,19 @@ from dataclasses import dataclass
 
 from tidegraph.core.scheduler.model.columns import StateColumn
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import NEVER, Client, User, Worker
+from tidegraph.core.scheduler.model.parties import NEVER, Client, Unwinding, User, Worker
 from tidegraph.core.scheduler.model.plan import Pool
 from tidegraph.core.scheduler.model.results import Batch
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.core.scheduler.tuning import ARRIVAL_SECONDS, TICKS_PER_LEASE
-from tidegraph.protocol.control import Assign, Peers, Release, Running, SchedulerMessage
+from tidegraph.protocol.control import (
+    Assign,
+    Cancel,
+    Manner,
+    Peers,
+    Release,
+    Running,
+    SchedulerMessage,
+)
 from tidegraph.protocol.jobs import CallFailed, Ending, GraphFailed, JobMessage
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerSettings
 from tidegraph.protocol.views import DeathView
@@ -162,6 +169,15 @@ class Cluster:
         else:
             messages.append(Release(g.id, assignments))
 
+    def cancel(self, worker: int, g: Graph, assignments: list[int], manner: Manner) -> None:
+        """Whatever could meet these runs waits for the answer. See ``safety.stopping``."""
+        ticket = self.next_ticket()
+        if manner == Manner.UNWIND:
+            g.user.unwinding[ticket] = Unwinding(worker, g.id, self.now)
+        else:
+            g.repairs.stopping[ticket] = worker
+        self.outbox(worker).append(Cancel(g.id, ticket, assignments, manner))
+
     def charge(self, w: Worker, g: Graph, runs: int, ahead: int, micros: int) -> None:
         w.load.add(runs, ahead, micros)
         g.loads[w.id].add(runs, ahead, micros)
@@ -220,9 +236,5 @@ class Cluster:
             (w, g, run)
             for w in self.workers.values()
             for run in w.running
-            if (g := self.graphs.get(run.graph)) is not None
-            and g.running
-            and 0 <= run.task < len(g.state)
-            and (g.assignment[run.task], g.holder[run.task]) == (run.assignment, w.id)
-            and AHEAD <= g.state[run.task] <= ASSIGNED
+            if (g := self.graphs.get(run.graph)) is not None and g.is_running(run, w.id)
         ]

@@ -26,9 +26,10 @@ from msgspec.structs import replace
 from tidegraph.core.scheduler.model.columns import Ints, Mask, StateColumn, ints, view
 from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
 from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues, Room
-from tidegraph.protocol.control import Directory
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.protocol.control import Directory, Manner, Running
 from tidegraph.protocol.jobs import GraphFailed, Submit
-from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
+from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS, SPLIT
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
@@ -127,6 +128,7 @@ class Setback:
     failures: dict[int, GraphFailed] = field(default_factory=dict)  # by the task that waits
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
+    is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
     count: int = 0  # of its suspensions
     expires: float = 0.0
@@ -229,7 +231,7 @@ class Graph:
         self.reported = False  # that has happened at least once
         self.collecting = False  # the client has been told, and has not asked again
         self.request = 0  # of its latest ``Locate``
-        self.unattended = False  # the client has not been heard from since a restart
+        self.unattended = False  # its client is closing, or not heard from since a restart
         self.unaccounted = False  # a worker that has yet to return may be having its effects
 
         # Structure. Task t's inputs are inputs[input_start[t]:input_start[t + 1]].
@@ -292,7 +294,27 @@ class Graph:
 
     @property
     def has_work(self) -> bool:
-        return bool(self.tally.outputs_left) and not self.setback.is_suspended
+        return bool(self.tally.outputs_left) and not (self.setback.is_suspended or self.failure)
+
+    @property
+    def has_effects(self) -> bool:
+        """Or may have."""
+        return not self.harmless or bool(self.any_flags & SIDE_EFFECTS)
+
+    @property
+    def is_failing(self) -> bool:
+        """It has failed, and its client is yet to be told. See ``safety.stopping``."""
+        return self.setback.report is None and bool(self.setback.is_suspended or self.failure)
+
+    @property
+    def manner_of_undoing(self) -> Manner:
+        """For runs that are to be repeated. Dask's writers may be cut off, unless at most once."""
+        return Manner.FINISH if self.any_flags & AT_MOST_ONCE or not self.harmless else Manner.KILL
+
+    def follows_unwinding(self) -> bool:
+        """Whether its code could meet the clean-up of a run that was cancelled before it came."""
+        earlier = (x.since <= self.submitted_at for x in self.user.unwinding.values())
+        return not self.harmless and any(earlier)
 
     @property
     def pruning(self) -> bool:
@@ -324,6 +346,15 @@ class Graph:
         first, second = self.copies.backups
         listed = worker in (self.holder[task], abs(first[task]), abs(second[task]))
         return listed or worker in self.copies.caches.get(task, ())
+
+    def is_running(self, run: Running, worker: int) -> bool:
+        """Whether what a worker says that it is executing is a task's current assignment."""
+        return (
+            self.running
+            and 0 <= run.task < len(self.state)
+            and (self.assignment[run.task], self.holder[run.task]) == (run.assignment, worker)
+            and AHEAD <= self.state[run.task] <= ASSIGNED
+        )
 
     def is_confirmed_at(self, task: int, worker: int) -> bool:
         first, second = self.copies.backups
@@ -375,4 +406,5 @@ class Graph:
             or self.repairs.fenced
             or self.pruning
             or bool(self.failure)
+            or bool(self.user.unwinding and self.follows_unwinding())
         )

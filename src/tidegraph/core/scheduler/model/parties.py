@@ -99,6 +99,15 @@ class Share:
     )
 
 
+@dataclass
+class Unwinding:
+    """Cancelled runs that may still be cleaning up. See ``safety.stopping``."""
+
+    worker: int
+    graph: int
+    since: float
+
+
 @dataclass(eq=False)
 class User:
     name: str
@@ -112,6 +121,7 @@ class User:
     slots: int = 0  # that those could fill
     progress_at: float = 0.0  # when one of them last finished
     busy_micros: int = 0
+    unwinding: dict[int, Unwinding] = field(default_factory=dict)  # by ticket
 
     def slots_on(self, w: Worker) -> int:
         return min(self.runs.get(w.id, 0), self.allotted.get(w.id, w.slots))

@@ -16,6 +16,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, RESTORING
+from tidegraph.core.scheduler.safety import stopping
 from tidegraph.core.scheduler.safety.ingest import require
 from tidegraph.protocol.control import (
     Copied,
@@ -46,8 +47,9 @@ def current_part(s: Cluster, w: Worker, message: WorkerMessage) -> WorkerMessage
     if isinstance(message, Retracted):
         return message if w.retraction and message.ticket == w.retraction else None
     if isinstance(message, Stopped):
-        g = live_graph(s, message.graph)
-        return message if g is not None and g.repairs.stopping.get(message.ticket) == w.id else None
+        g = s.graphs.get(message.graph)  # a failed one may be waiting for this
+        is_awaited = g is not None and g.repairs.stopping.get(message.ticket) == w.id
+        return message if is_awaited or stopping.awaiting(s, w, message.ticket) else None
     if isinstance(message, Saved):
         g = live_graph(s, message.graph)
         order = None if g is None else g.copies.saving.get(message.pack)

@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.safety import (
     publishing,
     repair,
     shelving,
+    stopping,
     suspending,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError, require
@@ -287,7 +288,7 @@ def _announce_again(s: Cluster, g: Graph) -> None:
 def close(s: Cluster, g: Graph) -> None:
     if g.setback.failures or (g.lending.importers and not g.fully_arrived):
         s.fail(g, Ending.CANCELLED)
-    elif not g.closed:
+    elif not g.closed and g.failure is None:
         pruning.begin(s, g)
     g.closed = True
     _retire(s, g)
@@ -326,7 +327,8 @@ def settle(s: Cluster) -> None:
         if g.id not in s.graphs:
             continue
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
-            _remove(s, g)
+            if g.failure is None or not stopping.let_finish(s, g):
+                _remove(s, g)
         elif s.is_on_hold:
             postponed[g.id] = g
         elif s.returning and (g.unaccounted or g.submit.persist or g.submit.keep_seconds):
@@ -408,6 +410,7 @@ def _is_at_risk(s: Cluster, g: Graph) -> bool:
 
 
 def _remove(s: Cluster, g: Graph) -> None:
+    stopping.interrupt(s, g)
     for table in (s.graphs, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
         table.pop(g.id, None)
     for table in (s.runnable, s.cutting):  # policy's
@@ -459,9 +462,10 @@ def _remove(s: Cluster, g: Graph) -> None:
 def on_close_of_failed(s: Cluster, client: Client, graph: int) -> bool:
     """A failure is kept until the graph is closed, for a collector or in case of a crash."""
     if g := s.graphs.get(graph):
-        if g.client != client.id or not (s.settings.durable or g.submit.keep_seconds):
+        is_kept = s.settings.durable or g.submit.keep_seconds or g.has_effects
+        if g.client != client.id or not is_kept:
             return False
-        g.closed = True
+        g.closed, s.changed[g.id] = True, g
         return True
     if (record := s.detached.get(graph)) and record.user is client.user:
         del s.detached[graph]
@@ -475,7 +479,7 @@ def on_revoked(s: Cluster, graph: int) -> None:
     """Cancel it, and let the record of a detached one expire at the next tick."""
     if (g := s.graphs.get(graph)) is not None:
         g.submit = replace(g.submit, keep_seconds=min(g.submit.keep_seconds, s.tick_seconds))
-        s.fail(g, Ending.CANCELLED)
+        stopping.cancel(s, g)
     elif (record := s.detached.get(graph)) is not None:
         record.expires = s.now
 

@@ -8,7 +8,7 @@ from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.safety import repair, rollback
+from tidegraph.core.scheduler.safety import repair, rollback, stopping
 from tidegraph.core.scheduler.tuning import SILENT_TICKS, TICKS_PER_LEASE
 from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
@@ -147,6 +147,7 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     _evacuate(s, w)
     _reassess(s, w)
     w.capped.clear()
+    stopping.on_dismissal(s, w)
     for user in s.users.values():
         user.slots -= min(user.runs.pop(w.id, 0), user.allotted.pop(w.id, w.slots))
     for g in s.graphs.values():

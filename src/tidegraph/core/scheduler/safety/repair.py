@@ -32,7 +32,7 @@ from tidegraph.core.scheduler.safety.moves import (
     TO_UNCHECKED,
     TO_WAITING,
 )
-from tidegraph.protocol.control import Cancel
+from tidegraph.protocol.control import Cancel, Manner
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT, SPLIT
 
@@ -125,8 +125,10 @@ def _skip(s: Cluster, g: Graph, task: int) -> None:
     """Have an active task finish without running, and without a value."""
     state = g.state
     if state[task] in (ASSIGNED, AHEAD):
-        if g.holder[task] in s.workers:
+        if g.holder[task] in s.workers and g.harmless:
             s.outbox(g.holder[task]).append(Cancel(g.id, s.next_ticket(), [g.assignment[task]]))
+        elif g.holder[task] in s.workers:
+            s.cancel(g.holder[task], g, [g.assignment[task]], Manner.UNWIND)
         unassign(s, g, task)
     elif state[task] == PARKED:
         state[task] = TO_UNCHECKED[PARKED]

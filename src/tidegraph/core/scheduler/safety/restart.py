@@ -28,14 +28,14 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
-from tidegraph.core.scheduler.safety import copies, membership, repair, reports, rollback
+from tidegraph.core.scheduler.safety import copies, membership, repair, reports, rollback, stopping
 from tidegraph.core.scheduler.tuning import SILENT_TICKS
 from tidegraph.protocol.control import (
-    Cancel,
     Copied,
     Drain,
     DropGraph,
     Dropped,
+    Halt,
     Holdings,
     Inventory,
     PeersGone,
@@ -134,7 +134,10 @@ def on_inventory(s: Cluster, w: Worker, inventory: Inventory) -> None:
         if g.failure is None and g.running:
             holdings = found.pop(g.id, None)
             _reconcile(s, w, g, expected.get(g.id, array("i")), holdings, trusted)
+        elif w.id in g.loads:
+            _await_finishing(s, w, g, found.pop(g.id, None))
     outbox += map(DropGraph, found)
+    stopping.on_return(s, w)
 
     if w.status == Status.DRAINING and inventory.status != Status.DRAINING:
         outbox.append(Drain(w.grace))
@@ -176,15 +179,26 @@ def _reconcile(
         s.counters["stray values released"] += len(here) + len(coming)
         s.release(w.id, g, [*here, *coming])
 
-    stopping = g.repairs.stopping
-    for ticket in [ticket for ticket, worker in stopping.items() if worker == w.id]:
-        del stopping[ticket]
-    if runs or has.stopping:
-        s.counters["stray runs cancelled"] += len(runs)
-        stopping[ticket := s.next_ticket()] = w.id
-        s.outbox(w.id).append(Cancel(g.id, ticket, list(runs)))
     if found:
         g.load_on(w.id)  # so that it hears of the graph's end, and its death lifts the fence
+    _cancel_strays(s, w, g, list(runs), has.stopping)
+    if found and g.is_failing:
+        s.outbox(w.id).append(Halt(g.id))
+
+
+def _await_finishing(s: Cluster, w: Worker, g: Graph, found: Holdings | None) -> None:
+    """Of a failed graph, only runs that are left to finish are still of interest."""
+    has = found or Holdings(g.id, [], [], [], False)
+    if has.here or has.coming:
+        s.release(w.id, g, has.here + has.coming)
+    _cancel_strays(s, w, g, has.runs, has.stopping)
+
+
+def _cancel_strays(s: Cluster, w: Worker, g: Graph, runs: list[int], is_stopping: bool) -> None:
+    g.repairs.stopping = {ticket: x for ticket, x in g.repairs.stopping.items() if x != w.id}
+    if runs or is_stopping:
+        s.counters["stray runs cancelled"] += len(runs)
+        s.cancel(w.id, g, runs, g.manner_of_undoing)
     rollback.reconsider_fence(s, g)
 
 

@@ -13,7 +13,6 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, RESTORING
 from tidegraph.core.scheduler.safety import copies, imports, repair
 from tidegraph.core.scheduler.tuning import MAX_MISMATCHES
-from tidegraph.protocol.control import Cancel
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import BARRIER, NONE_SIZE, SIDE_EFFECTS
 
@@ -109,15 +108,15 @@ def walk(s: Cluster, g: Graph, budget: int) -> int:
         changed.clear()
     for worker, assignments in cancelled.items():
         if worker in s.workers:
-            ticket = s.next_ticket()
-            g.repairs.stopping[ticket] = worker
-            s.outbox(worker).append(Cancel(g.id, ticket, assignments))
+            s.cancel(worker, g, assignments, g.manner_of_undoing)
     reconsider_fence(s, g)
     return spent
 
 
 def reconsider_fence(s: Cluster, g: Graph) -> None:
     """If a rollback has just ended, resume everything that it held up."""
-    if not g.repairs.fenced:
+    if g.failure is not None:
+        s.changed[g.id] = g
+    elif not g.repairs.fenced:
         s.changed[g.id] = s.unblocked[g.id] = g
         imports.wake_watchers(s, g, list(g.lending.watchers))

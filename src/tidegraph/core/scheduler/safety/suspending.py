@@ -4,9 +4,9 @@
     suspended --``Retry``--> running
     suspended --it expires, is closed, is in the way, or fails in another way--> removed
 
-To its client a *suspended* graph has failed, and its runs are cancelled. To everything else here it
-is only halted: lost values are noticed, drains move them, and a restart finds it. So after a retry
-nothing is different from a graph whose task had ``retries`` left.
+To its client a *suspended* graph has failed, once its runs have ended as ``stopping`` says. To
+everything else here it is only halted: lost values are noticed, drains move them, and a restart
+finds it. So after a retry nothing is different from a graph whose task had ``retries`` left.
 
 A task that has failed is ``PARKED`` and on no list, which keeps its inputs and stops its readers.
 """
@@ -29,9 +29,9 @@ from tidegraph.core.scheduler.model.tasks import (
     UNCHECKED,
     WAITING,
 )
-from tidegraph.core.scheduler.safety import imports, repair
+from tidegraph.core.scheduler.safety import imports, repair, stopping
 from tidegraph.core.scheduler.safety.moves import TO_PARKED
-from tidegraph.protocol.control import Cancel
+from tidegraph.protocol.control import Manner
 from tidegraph.protocol.jobs import MOST_FAILURES, Ending, GraphFailed, Marks, Retry
 from tidegraph.protocol.names import NO_WORKER
 
@@ -50,13 +50,17 @@ def on_failure(s: Cluster, g: Graph, task: int, failure: GraphFailed) -> None:
         setback.failures[task] = failure
         setback.is_suspended = not g.submit.keep_going or len(setback.failures) >= MOST_FAILURES
         s.changed[g.id] = g
+        if setback.is_suspended:
+            stopping.halt(s, g)
 
 
 def settle(s: Cluster, g: Graph) -> None:
     """For a graph that has failures."""
     setback = g.setback
     if setback.report is None and (setback.is_suspended or _is_at_rest(s, g)):
-        _suspend(s, g)
+        setback.is_suspended = True
+        if not stopping.has_effects_under_way(g):
+            _suspend(s, g)
     if setback.report is not None and g.failure is None:
         for importer in g.lending.importers.values():
             _fail_readers(s, importer, g)
@@ -72,7 +76,6 @@ def _is_at_rest(s: Cluster, g: Graph) -> bool:
 
 def _suspend(s: Cluster, g: Graph) -> None:
     setback = g.setback
-    setback.is_suspended = True
     if setback.is_final or g.attempts.granted:  # an ``at_most_once`` task has begun in vain
         s.fail(g, Ending.NOT_REPEATABLE)
         return
@@ -82,13 +85,7 @@ def _suspend(s: Cluster, g: Graph) -> None:
     setback.report = replace(setback.summary(), suspension=setback.count)
     setback.expires = s.now + g.submit.retry_seconds
     s.tell_client(g.client, setback.report)
-    state, runs = view(g.state), dict[int, list[int]]()
-    for task in ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0].tolist():
-        runs.setdefault(g.holder[task], []).append(g.assignment[task])
-        repair.unassign(s, g, task)
-    for worker in filter(s.workers.__contains__, runs):
-        g.repairs.stopping[ticket := s.next_ticket()] = worker
-        s.outbox(worker).append(Cancel(g.id, ticket, runs[worker]))
+    stopping.cancel_runs(s, g, Manner.KILL)
     imports.wake_watchers(s, g, list(g.lending.watchers))
     own = [x for x in suspended(s) if x.client == g.client and not x.submit.keep_seconds]
     for oldest in own[:-_MOST_SUSPENDED]:

@@ -242,6 +242,9 @@ class Turns:
         was_cut = self._is_gone(g) and g.tally.outputs_left  # which has cleared its loads
         risks = {n: exposure.of_runs for n, load in g.loads.items() if load.runs or was_cut}
         risks |= {g.holder[task]: exposure.of_granted for task in g.attempts.granted}
+        if g.failure is not None:  # its runs may be left to finish, with no assignment
+            risk = exposure.of_granted if g.attempts.granted else exposure.of_runs
+            risks |= dict.fromkeys(g.repairs.stopping.values(), risk)
         busy = {self._writers[n]: risk for n, risk in risks.items() if risk and n in self._writers}
         self._queue.running_on(name, busy, self._core.workers)
 

@@ -35,7 +35,7 @@ from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 from tidegraph.version import VERSION
 
-STATE_VERSION: Final = 3
+STATE_VERSION: Final = 4
 """Raise it when anything that is saved changes its meaning. New and renamed fields are noticed."""
 
 ABOUT: Final = "about.json"
@@ -67,6 +67,10 @@ class About(msgspec.Struct):
     @property
     def is_format_2(self) -> bool:
         return (self.version, self.fields) == (2, "1cd855f5")
+
+    @property
+    def is_format_3(self) -> bool:
+        return (self.version, self.fields) == (3, "b8afc49f")
 
 
 class Header(msgspec.Struct):
@@ -129,7 +133,8 @@ def read_about(state: Path, ours: About) -> About | None:
         return None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise unreadable(state, f"its version cannot be read ({error})", "") from None
-    if (about.version, about.fields) != (ours.version, ours.fields) and not about.is_format_2:
+    is_earlier = about.is_format_2 or about.is_format_3
+    if (about.version, about.fields) != (ours.version, ours.fields) and not is_earlier:
         theirs, own = (f"{x.version} ({x.fields})" for x in (about, ours))
         raise unreadable(state, f"it has version {theirs}, and not {own}", about.release)
     return about

@@ -19,9 +19,10 @@ from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.frames import FrameReader, LogError
 from tidegraph.eventlog.writer import digest
+from tidegraph.net.auth.clusterfile import write_private
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.wire import Mark
-from tidegraph.runtime.scheduler.state import files, format_2, stakes, upgrade
+from tidegraph.runtime.scheduler.state import files, format_2, format_3, stakes, upgrade
 from tidegraph.runtime.scheduler.state.files import About, LogFile
 from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
@@ -52,6 +53,7 @@ class Recovered:
     ledger: Ledger
     logs: list[LogFile] = field(default_factory=list)  # since the snapshot
     is_format_2: bool = False  # its files have yet to be rewritten
+    is_format_3: bool = False  # its ``about.json`` has yet to be
     elsewhere: dict[Path, Path] = field(default_factory=dict)  # user data that it has no room for
 
     def user_data(self) -> Iterator[UserData]:
@@ -118,8 +120,11 @@ def claim_and_recover(
         state = _replace(folder, mirror, "it lacks steps that the mirror has", copy)
     if state is not None and mirror.root is not None:
         _mend(state, folder, mirror)
-    if state is not None and state.is_format_2:
+    if state is not None and (state.is_format_2 or state.is_format_3):
         logger.info("upgrading the state in %s, which earlier releases cannot undo", folder.root)
+    if state is not None and state.is_format_3:
+        write_private(state.path / files.ABOUT, ours, make_folder=False)
+    if state is not None and state.is_format_2:
         data = format_2.user_data(state.path, state.ledger, state.logs)
         state.logs = [upgrade.rewrite(state.path, ours, state.core, state.ledger, data)]
     return state
@@ -273,6 +278,8 @@ def _read(path: Path, about: About) -> tuple[Recovered, int]:
         state = Recovered(path, *format_2.read(path, core, ledger, steps), logs, is_format_2=True)
     else:
         state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger), logs)
+        state.is_format_3 = about.is_format_3
+        format_3.fill(core)
         for step in steps:
             _replay(state, step, about)
     return state, saved[-1] + len(logs)

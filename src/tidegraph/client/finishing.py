@@ -1,0 +1,65 @@
+"""A task's error must not cut other tasks short, though it ends the script that submitted them.
+
+The scheduler sees to that within a graph. Futures and other jobs go on beside a failure, until
+their client or their local cluster closes. So closing first waits for those that have started.
+"""
+
+import contextlib
+import os
+import sys
+import time
+import weakref
+from pathlib import Path
+from typing import Final
+
+from tidegraph.client.connection import Connection, Patience
+from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.client.session import Session
+from tidegraph.errors import ClusterError
+from tidegraph.protocol.jobs import Pause
+from tidegraph.protocol.views import GraphView
+from tidegraph.protocol.wire import AskProgress
+
+_POLL_SECONDS: Final = 0.1
+_QUIET_SECONDS: Final = 2.0
+
+connections: Final[weakref.WeakSet[Connection]] = weakref.WeakSet()
+"""Of this process's clients."""
+
+
+def say_why(reason: str) -> None:
+    if sys.stderr is not None:
+        advice = "Waiting for the tasks that have started to finish. Ctrl-C stops them."
+        print(f"{reason}\n{advice}", file=sys.stderr, flush=True)
+
+
+def before_closing_cluster(cluster_file: Path) -> None:
+    for connection in list(connections):
+        if connection.cluster_file == os.path.realpath(cluster_file):
+            before_closing(connection)
+
+
+def before_closing(connection: Connection) -> None:
+    if not connection.has_work_beside_a_failure():
+        return
+    speak_at = time.monotonic() + _QUIET_SECONDS
+    with contextlib.suppress(ClusterError):
+        while connection.call(_pause, Patience()):
+            if time.monotonic() > speak_at:
+                say_why("A task has failed, and the client is closing.")
+                speak_at = float("inf")
+            time.sleep(_POLL_SECONDS)
+
+
+async def _pause(session: Session) -> bool:
+    """Gives whether some of the graphs that were open at the failure still have such runs."""
+    own = [
+        x.graph for x in session.graphs.values() if isinstance(x, RemoteGraph) and not x.detached
+    ]
+    for graph in own:
+        session.send(Pause(graph))
+    for graph in filter(session.beside_failure.__ge__, own):
+        view = (await session.ask(AskProgress, graph)).result
+        if isinstance(view, GraphView) and (view.has_effects_under_way or view.state == "failing"):
+            return True
+    return False

@@ -1,0 +1,117 @@
+"""What becomes of runs whose results are no longer wanted.
+
+A run that may have effects is stopped only if its user says so. It is then interrupted, and may
+unwind. The user's later graphs of unknown code wait for that, since it may delete what they write.
+
+For any other reason it is left to finish, and whatever could meet its unfinished work waits: a
+repeat, or the report of its graph's failure. So to a client a graph has failed only once none of
+its effects is under way. Other runs are simply killed.
+"""
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import Ints, view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
+from tidegraph.core.scheduler.safety import copies, repair
+from tidegraph.protocol.control import Cancel, Halt, Manner
+from tidegraph.protocol.jobs import Ending, Failing, Pause
+from tidegraph.protocol.names import SIDE_EFFECTS
+
+
+def _assigned(g: Graph) -> Ints:
+    state = view(g.state)
+    return ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0]
+
+
+def has_effects_under_way(g: Graph) -> bool:
+    if not g.has_effects or not (g.repairs.stopping or any(x.runs for x in g.loads.values())):
+        return False
+    if g.repairs.stopping or not g.harmless:
+        return True
+    return bool((view(g.flags).take(_assigned(g)) & SIDE_EFFECTS).any())
+
+
+def halt(s: Cluster, g: Graph) -> None:
+    """Have no more of a halted graph's runs start. Those that finish still count."""
+    for worker, load in g.loads.items() if has_effects_under_way(g) else ():
+        if load.runs:
+            s.outbox(worker).append(Halt(g.id))
+
+
+def on_pause(s: Cluster, g: Graph, _: Pause) -> None:
+    g.unattended = True
+    halt(s, g)
+
+
+def _runs_by_worker(s: Cluster, g: Graph) -> dict[int, list[int]]:
+    runs: dict[int, list[int]] = {}
+    for task in _assigned(g).tolist():
+        if g.holder[task] in s.workers:
+            runs.setdefault(g.holder[task], []).append(g.assignment[task])
+    return runs
+
+
+def cancel_runs(s: Cluster, g: Graph, manner: Manner) -> None:
+    for worker, runs in _runs_by_worker(s, g).items():
+        s.cancel(worker, g, runs, manner)
+    for task in _assigned(g).tolist():
+        repair.unassign(s, g, task)
+
+
+def let_finish(s: Cluster, g: Graph) -> bool:
+    """Whether a graph that has failed for good must stay for its runs. It keeps nothing else."""
+    if g.closed or g.setback.is_cancelled or not (g.is_failing and has_effects_under_way(g)):
+        return False
+    if any(load.runs for load in g.loads.values()):
+        cancel_runs(s, g, Manner.FINISH)
+    if g.tally.held_bytes:
+        copies.discard(s, g, (view(g.state) == DONE).nonzero()[0].tolist())
+    return bool(g.repairs.stopping)
+
+
+def tell_of_wait(s: Cluster, g: Graph) -> None:
+    s.tell_client(g.client, Failing(g.id, g.failure or g.setback.summary()))
+
+
+def cancel(s: Cluster, g: Graph) -> None:
+    """As its user or an operator asks, even if it is already failing."""
+    s.fail(g, Ending.CANCELLED)
+    g.setback.is_cancelled, s.changed[g.id] = True, g
+
+
+def interrupt(s: Cluster, g: Graph) -> None:
+    """The graph is being removed. Unknown code gets to clean up after itself."""
+    if not g.harmless and has_effects_under_way(g):
+        finishing = {worker: list[int]() for worker in g.repairs.stopping.values()}
+        for worker, runs in (finishing | _runs_by_worker(s, g)).items():
+            s.cancel(worker, g, runs, Manner.UNWIND)
+
+
+def awaiting(s: Cluster, w: Worker, ticket: int) -> User | None:
+    """The user whose runs will have unwound when this worker answers this ticket."""
+    found = (x for x in s.users.values() if ticket in x.unwinding)
+    return next((x for x in found if x.unwinding[ticket].worker == w.id), None)
+
+
+def on_unwound(s: Cluster, user: User, ticket: int) -> None:
+    since = user.unwinding.pop(ticket).since
+    later = (g for g in s.graphs.values() if g.user is user and g.submitted_at >= since)
+    s.unblocked.update((g.id, g) for g in later if g.running)
+
+
+def _unwinding_on(s: Cluster, w: Worker) -> list[tuple[User, int]]:
+    users = s.users.values()
+    return [(user, n) for user in users for n, x in user.unwinding.items() if x.worker == w.id]
+
+
+def on_dismissal(s: Cluster, w: Worker) -> None:
+    for user, ticket in _unwinding_on(s, w):
+        on_unwound(s, user, ticket)
+
+
+def on_return(s: Cluster, w: Worker) -> None:
+    """A restart has voided its tickets, and it may never have had them."""
+    for user, ticket in _unwinding_on(s, w):
+        user.unwinding[again := s.next_ticket()] = record = user.unwinding.pop(ticket)
+        s.outbox(w.id).append(Cancel(record.graph, again, [], Manner.UNWIND))

@@ -1,0 +1,43 @@
+"""Letting a run clean up before its executor is killed, as Ctrl-C would in a serial run.
+
+The run gets a ``KeyboardInterrupt``, and its subprocesses SIGINT. That can leave any lock or
+library in any state, and the task may catch it and return half an answer. So however the run then
+ends, the executor ends with it, and reports nothing.
+"""
+
+import contextlib
+import os
+import signal
+from collections.abc import Callable
+from typing import Final
+
+_SIGNAL: Final = signal.SIGRTMIN + 5  # ``os.system`` ignores SIGINT, and tasks use the usual ones
+
+_has_begun = False
+
+
+class Stopped(KeyboardInterrupt):
+    """The task was cancelled, or has timed out."""
+
+
+def request(executor: int) -> None:
+    """For the worker. The executor is told first, or it could go on from a subprocess's end."""
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        os.kill(executor, _SIGNAL)
+        os.killpg(executor, signal.SIGINT)
+
+
+def install(beginning: Callable[[], None]) -> None:
+    def begin(*_: object) -> None:
+        global _has_begun
+        if not _has_begun:
+            _has_begun = True
+            beginning()
+            raise Stopped
+
+    signal.signal(_SIGNAL, begin)
+
+
+def end_if_begun() -> None:
+    if _has_begun:
+        os.kill(os.getpid(), signal.SIGKILL)  # and the worker then kills its subprocesses

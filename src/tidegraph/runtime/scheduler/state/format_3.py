@@ -1,0 +1,12 @@
+"""Read a state of format 3, which differs from this one only by lacking some fields.
+
+Its snapshot stays until the next is due, even once ``about.json`` is this release's.
+"""
+
+from tidegraph.core.scheduler import SchedulerCore
+
+
+def fill(core: SchedulerCore) -> None:
+    """Add the missing fields, other than those whose classes have defaults for them."""
+    for user in core.users.values():
+        vars(user).setdefault("unwinding", {})
