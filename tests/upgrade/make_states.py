@@ -37,6 +37,9 @@ CASES = {
     "unfinished": ("e273d4d", []),
     "unfinished-killed": ("e273d4d", []),
     "format-1": ("b0425c1", []),
+    "datasets": ("af1c33f2", []),
+    "datasets-killed": ("af1c33f2", []),
+    "datasets-saved": ("af1c33f2", ["--checkpoint-dir=checkpoints"]),
 }
 
 
@@ -98,8 +101,15 @@ def write_state(case: str) -> None:
     try:
         for edit in ("add ada --weight 2", "add bob", "revoke bob"):
             assert _command("user", *edit.split()).wait() == 0
-        jobs = _run_jobs("") if case in ("stopped", "mirrored", "killed") else {}
-        if case == "killed":  # so that some jobs are in its snapshot, and some only in its log
+        has_datasets = case.startswith("datasets")
+        jobs = _run_jobs("") if has_datasets or case in ("stopped", "mirrored", "killed") else {}
+        if has_datasets:
+            assert _command("user", "add", "grace").wait() == 0
+            subprocess.run([sys.executable, HERE / "publisher.py"], check=True)
+            if case == "datasets-saved":
+                worker.terminate()  # which drains it
+                worker.wait()
+        elif case == "killed":  # so that some jobs are in its snapshot, and some only in its log
             scheduler.terminate()
             scheduler.wait()
             scheduler = _scheduler(CASES[case][1])
@@ -119,7 +129,8 @@ def write_state(case: str) -> None:
 
 
 def _without_secrets(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
-    left_out = ("cluster.json", "worker.json", "ada.json", "bob.json", "cluster-logs")
+    users = ("cluster", "worker", "ada", "bob", "grace")
+    left_out = ["cluster-logs", "gauges.py", "__pycache__", *(f"{x}.json" for x in users)]
     is_kept = Path(member.name).name not in left_out
     return member.replace(uid=0, gid=0, uname="", gname="", deep=False) if is_kept else None
 
@@ -132,6 +143,7 @@ def make(case: str) -> None:
             subprocess.run(["tar", "-xC", release], input=source, check=True)
             variables = os.environ | {"PYTHONPATH": f"{release}/src"}
             script = shutil.copy(__file__, release)  # or the state would have this checkout's path
+            shutil.copy(HERE / "publisher.py", release)
             subprocess.run([sys.executable, script, case], cwd=HOME, env=variables, check=True)
         with tarfile.open(HERE / f"{case}.tar.xz", "w:xz") as archive:
             archive.add(HOME, ".", filter=_without_secrets)
@@ -143,4 +155,5 @@ if __name__ == "__main__":
     for each in sys.argv[1:]:
         write_state(each)
     for each in () if sys.argv[1:] else CASES:
-        make(each)
+        if not (HERE / f"{each}.tar.xz").exists():
+            make(each)

@@ -8,7 +8,6 @@ import json
 import shutil
 import sys
 import tarfile
-from collections.abc import Iterator
 from pathlib import Path
 
 import dask.array as da
@@ -30,12 +29,6 @@ from tidegraph.runtime.scheduler.state.marks import Marks
 same_python = pytest.mark.skipif(
     sys.version_info[:2] != (3, 11), reason="a job is collected by the Python that submitted it"
 )
-
-
-@pytest.fixture
-def rig(tmp_path) -> Iterator[Rig]:
-    with Rig(tmp_path) as own:
-        yield own
 
 
 def unpack(case: str, folder: Path) -> dict[str, str]:
