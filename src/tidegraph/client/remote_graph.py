@@ -20,6 +20,7 @@ from tidegraph.protocol.jobs import (
     Attach,
     Close,
     Ending,
+    Failing,
     GraphFailed,
     Locate,
     Outputs,

@@ -33,10 +33,11 @@ class Demand:
         elif not active:
             self._usual = 0.0
         slots = sum(self._useful_slots(now, g) for g in active)
-        held = sum(g.held_bytes for g in cluster.graphs if not g.saved)
+        graphs = cluster.graphs + cluster.failed  # which keep their work for a retry
+        held = sum(g.held_bytes for g in graphs if not g.saved)
         needed = math.ceil(max(bool(active), slots / self._slots, held / self._room))
-        if any(g.detached and g.held_bytes and not g.saved for g in cluster.graphs):
-            needed = max(needed, 2)  # or one death would lose its results
+        if any(g.holds_irreplaceable for g in graphs):
+            needed = max(needed, 2)  # or one death would lose it
         self._recent.append((now, needed))
         while self._recent[0][0] < now - self._idle_seconds:
             self._recent.popleft()

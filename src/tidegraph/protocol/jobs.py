@@ -119,6 +119,7 @@ class Close(Record):
     """Cancel or free a graph. A persisted one lasts until its importers have gone too."""
 
     graph: int
+    unless_done: bool = False  # a publication that has taken its name has replaced the old one
 
 
 class Pause(Record):

@@ -29,6 +29,7 @@ class GraphView(msgspec.Struct, tag=True):
     unsaved: str = ""  # why a finished detached job's results could not be put on disk
     failed_tasks: int = 0
     retry_seconds: float = 0.0  # for which it can still be retried, if it has failed
+    holds_irreplaceable: bool = False  # on workers: see ``safety.keeping``
     has_effects_under_way: bool = False  # since a ``Pause``
     # The scheduler's driver fills these in.
     name: str = ""

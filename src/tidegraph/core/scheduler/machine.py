@@ -395,7 +395,7 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Pause: stopping.on_pause,
     jobs.Retry: suspending.on_retry,
     jobs.Marks: suspending.on_marks,
-    jobs.Close: lambda s, g, _: lifecycle.close(s, g),
+    jobs.Close: lifecycle.on_close,
 }
 
 _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {

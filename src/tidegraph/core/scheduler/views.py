@@ -14,7 +14,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
 from tidegraph.core.scheduler.policy import cuts, resources, stretches
-from tidegraph.core.scheduler.safety import publishing, stopping
+from tidegraph.core.scheduler.safety import keeping, publishing, stopping
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, client_of
@@ -345,6 +345,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         unsaved=g.shelf.problem,
         failed_tasks=len(g.setback.failures),
         retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
+        holds_irreplaceable=keeping.holds_irreplaceable(g),
         has_effects_under_way=g.unattended and stopping.has_effects_under_way(g),
     )
 

@@ -102,7 +102,8 @@ class WorkerCore(WorkerState):
 
     def _exit_if_drained(self) -> None:
         holding = self.runs or any(lane.owned for lane in self.lanes.values())
-        if holding and self.now < self.exit_at:
+        is_spared = (slot.batch and (slot.unwinds or slot.kill_at == NEVER) for slot in self.slots)
+        if (holding or any(is_spared)) and self.now < self.exit_at:
             return
         self.counters["drains cut short" if holding else "drains completed"] += 1
         for slot in self.slots:

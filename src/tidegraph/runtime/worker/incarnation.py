@@ -189,7 +189,7 @@ class Incarnation:
         return ended
 
     async def unwind(self) -> None:
-        """Start nothing more, and wait for every run to unwind. The worker is about to be killed."""
+        """Start nothing more, and wait for every run to unwind. The worker is about to die."""
         self._closed = True
         for slot in self._slots:
             if slot.has_batch:

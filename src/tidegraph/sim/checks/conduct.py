@@ -129,6 +129,7 @@ class Conduct:
     def _judge_stopping(self, order: io.KillExecutor | io.InterruptExecutor) -> None:
         worker, run = self._worker, self._running().get(order.slot, 0)
         is_forced = order.slot in self._swollen or self._may_make_way(order.slot)
+        is_forced |= worker.clock() >= self.exit_at
         batch = self._batches.get(order.slot, ())
         is_forced |= not (self._overran.isdisjoint(batch) and self._preempted.isdisjoint(batch))
         check(is_forced or run not in self.finishing, "a run was not left to finish:", run)

@@ -790,7 +790,7 @@ class Witness:
         released, self._released = self._released, {}
         for name, workers in released.items():
             history, task, _ = self.runs[name]
-            if name in history.shelved:
+            if name in history.shelved or history.job.has_failed:
                 continue
             self._judge_hand_over(name, workers)
             remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)

@@ -197,6 +197,8 @@ class Client(ClientNode):
                     self._upload(subscription)
             elif type(message) is jobs.Outputs:
                 self._announced(subscription, message)
+            elif type(message) is jobs.Failing:
+                continue
             elif message.suspension:
                 self._suspended(subscription, message)
             else:

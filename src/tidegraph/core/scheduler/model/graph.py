@@ -151,6 +151,7 @@ class Lending:
     # Of a persisted one, by task: how many of its readers lead to outputs that are not yet safe.
     unsafe: "array[int]" = field(default_factory=lambda: array("i"))
     unsafe_outputs: set[int] = field(default_factory=set)
+    is_overtaken: bool = False  # it is a publication, and a later one has had its name first
     # As a source.
     importers: "dict[int, Graph]" = field(default_factory=dict)
     claims: dict[int, int] = field(default_factory=dict)  # on each output

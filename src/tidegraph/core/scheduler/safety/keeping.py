@@ -32,6 +32,12 @@ def is_fragile(g: Graph) -> bool:
     return bool(sealed or g.any_flags & AT_MOST_ONCE or g.attempts.losable_writes)
 
 
+def holds_irreplaceable(g: Graph) -> bool:
+    """Whether workers have values of it that its user relies on, and that may not come again."""
+    relied_on = g.submit.persist or g.submit.keep_seconds or g.any_flags & AT_MOST_ONCE
+    return bool(relied_on and g.tally.held_bytes) and not g.shelf.saved
+
+
 def may_write_off(g: Graph) -> bool:
     """Whether it may do without workers that are silent or isolated, but alive."""
     return g.submit.speculate and not is_fragile(g)

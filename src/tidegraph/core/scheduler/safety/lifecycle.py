@@ -29,6 +29,7 @@ from tidegraph.protocol.control import DropGraph
 from tidegraph.protocol.jobs import (
     Admitted,
     Attach,
+    Close,
     Ending,
     GraphFailed,
     Locate,
@@ -283,6 +284,11 @@ def _announce_again(s: Cluster, g: Graph) -> None:
     if g.collecting:
         g.collecting = False
         s.unblocked[g.id] = g
+
+
+def on_close(s: Cluster, g: Graph, request: Close) -> None:
+    if not (request.unless_done and g.reported):
+        close(s, g)
 
 
 def close(s: Cluster, g: Graph) -> None:

@@ -227,6 +227,8 @@ def _for_units(g: Graph, tasks: list[int]) -> tuple[list[int], list[int], list[i
     counts = ends - firsts
     # Whatever else wants a value kept, such as a pin, counts as one more need of it.
     is_plain = (view(g.needed).take(chosen) == counts) & (view(g.flags).take(chosen) == 0)
+    if g.lending.released:  # as outputs they had fingerprints, and an inner value may have none
+        is_plain &= ~np.fromiter(map(g.lending.released.__contains__, tasks), bool, len(tasks))
     groups = view(g.group).take(chosen).tolist()
     micros = list(map(g.profile.estimates.__getitem__, groups))
     if not g.readers:

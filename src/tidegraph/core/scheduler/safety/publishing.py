@@ -7,6 +7,7 @@ and gives it up by being closed. If it fails after that, its record says that th
 """
 
 from collections.abc import Callable, Iterable
+from itertools import takewhile
 from typing import Final
 
 from msgspec.structs import replace
@@ -49,6 +50,9 @@ def take_name(
     s: Cluster, g: Graph, publication: Publication, close: Callable[[Cluster, Graph], None]
 ) -> bool:
     """Or else fail."""
+    if g.lending.is_overtaken:  # as if it had had the name, and then been replaced
+        g.submit = replace(g.submit, keep_seconds=s.settings.lease)
+        return True
     s.datasets = listed(s)
     if old := s.datasets.get(key := (g.user.name, publication.name)):
         if old.graph not in s.graphs:
@@ -60,7 +64,19 @@ def take_name(
             return False
     sizes = (x.size[t] for x in g.lending.sources.values() for t in publication.outputs[x.id])
     s.datasets[key] = Dataset(g.id, publication.readers, sum(sizes))
+    _overtake(s, g, publication)
     return True
+
+
+def _overtake(s: Cluster, g: Graph, publication: Publication) -> None:
+    """Publications take effect in the order of their submission, whichever is ready first."""
+    for earlier in takewhile(lambda x: x is not g, s.graphs.values()):
+        rival = earlier.submit.publication
+        is_pending = earlier.user is g.user and not earlier.reported
+        if is_pending and rival and rival.name == publication.name:
+            earlier.lending.is_overtaken = True
+            if not publication.replaces:
+                s.fail(earlier, Ending.NAME_TAKEN)
 
 
 def on_removed(s: Cluster, g: Graph, publication: Publication) -> None:
@@ -80,7 +96,8 @@ def is_lent(source: Graph, outputs: Iterable[int], may_read: Callable[[Publicati
     """Whether each of these is in some dataset that the asker may read."""
     unlent = set(outputs)
     for g in source.lending.importers.values():
-        if (publication := g.submit.publication) and g.reported and not (g.closed or g.failure):
+        is_over = g.closed or g.failure or g.lending.is_overtaken
+        if (publication := g.submit.publication) and g.reported and not is_over:
             unlent.difference_update(publication.outputs[source.id] * may_read(publication))
     return not unlent
 

@@ -21,7 +21,8 @@ from tidegraph.protocol.names import SIDE_EFFECTS
 
 def _assigned(g: Graph) -> Ints:
     state = view(g.state)
-    return ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0]
+    tasks: Ints = ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0]
+    return tasks
 
 
 def has_effects_under_way(g: Graph) -> bool:
