@@ -239,11 +239,13 @@ class GraphWatch:
     def ending(self) -> str:
         """How it has ended, or nothing while it has work to do or outputs that a client awaits."""
         g = self._g
+        present = self._s.graphs.get(g.id) is g
+        if present and g.is_failing:
+            return ""
         if g.failure is not None:
             return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
         if g.setback.is_suspended:
             return "failed"
-        present = self._s.graphs.get(g.id) is g
         if g.complete:
             if present and g.collecting and not g.submit.keep_seconds:
                 return ""

@@ -66,6 +66,13 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
             yield _AT_ONCE, "removing a graph that has failed", job.plan
         if unread and (job.closed or job.retired):
             yield _AT_ONCE, "removing a graph that has ended", job.plan
+        g = scheduler.core.graphs.get(job.graph)
+        is_assigned = any(job.graph in x.runs.values() for x in scheduler.ledgers.values())
+        if g and g.is_failing and not (is_assigned or witness.has_runs(job.graph)):
+            yield _AT_ONCE, "reporting a failure", job.plan
+        is_owed = any(x.tickets for x in scheduler.ledgers.values())
+        if g and g.follows_unwinding() and not is_owed:
+            yield _AT_ONCE, "going on after a run has unwound", job.plan
         attended = split_graph_id(job.graph)[0] in scheduler.sessions
         if job.plan.is_small and attended and not history.admitted:
             yield _AT_ONCE, "admitting a small graph", job.plan

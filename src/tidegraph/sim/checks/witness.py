@@ -430,11 +430,13 @@ class Witness:
         is_early = job.graph in finishing and not (job.closed or job.cancelled)
         check(not is_early, "a failure is reported while its effects go on:", job.plan)
 
-    def _judge_following(self, history: History) -> None:
-        for graph, count in self._unanswered_stops(control.Manner.UNWIND):
-            is_later = history.job.graph in list(self.histories)[count:]
-            is_own = self.user(self.histories[graph]) == self.user(history)
-            check(not (is_later and is_own), "it may meet a run's clean-up:", history.job.plan)
+    def follows_unwinding(self, history: History) -> bool:
+        """Whether it came while a run of its user's was unwinding, and that still is."""
+        return any(
+            history.job.graph in list(self.histories)[count:]
+            and self.user(self.histories[graph]) == self.user(history)
+            for graph, count in self._unanswered_stops(control.Manner.UNWIND)
+        )
 
     def judge_resumption(self, graph: int) -> None:
         plan = self.histories[graph].job.plan
@@ -503,8 +505,8 @@ class Witness:
         if history.job.closed and not history.changed:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
             check(wanted, "a closed graph starts what no importer needs:", assign)
-        if not plan.harmless:
-            self._judge_following(history)
+        is_early = not plan.harmless and self.follows_unwinding(history)
+        check(not is_early, "unknown code may meet a run's clean-up:", plan)
         self._judge_choice_of_worker(worker, history)
         self._allotted[self.user(history), worker] = assign.slots
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)

@@ -266,6 +266,8 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     job = world.scheduler.jobs[g.id]
     if not g.running or job.tentative or job.is_suspended:
         return []
+    if g.is_failing or g.follows_unwinding():  # ``deadlines`` sees that neither lasts needlessly
+        return []
     roots_held = _may_hold_roots(world, g)
 
     def exists(task: int) -> bool:

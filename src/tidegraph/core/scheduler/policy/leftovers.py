@@ -1,4 +1,4 @@
-"""What is kept only for a retry gives way to everything else. See ``safety.suspending``."""
+"""What is kept only for a retry gives way, if it can be made again. See ``safety.suspending``."""
 
 from typing import Final
 
@@ -28,4 +28,4 @@ def tick(s: Cluster) -> None:
     kept = commands.suspended(s)
     is_much = sum([g.tally.held_bytes for g in kept]) > _MEMORY_SHARE * s.memory_limit
     if kept and is_much and any(w.spilled and w.load.runs for w in s.workers.values()):
-        commands.free_room(s, max(kept, key=lambda g: g.tally.held_bytes))
+        any(commands.free_room(s, g) for g in sorted(kept, key=lambda g: -g.tally.held_bytes))

@@ -10,7 +10,13 @@ from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.policy import affinity
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import BUDDIES, MAX_STRIKES, MEMORY_SECONDS, VALUE_BYTES
+from tidegraph.core.scheduler.tuning import (
+    BUDDIES,
+    MAX_STRIKES,
+    MEMORY_SECONDS,
+    SILENT_TICKS,
+    VALUE_BYTES,
+)
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import NO_WORKER, OUTPUT
 
@@ -186,8 +192,31 @@ def top_up(s: Cluster, g: Graph) -> None:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
     if s.settings.storage and (stranded := _on_leaving_workers(s, g)) is not None:
         _save_stranded(s, g, stranded)
+    if g.copies.backed_up and (s.silent or g.copies.tripled) and not s.returning:
+        _outlast_silences(s, g)
     if g.copies.backed_up and g.cuts.spread != _layout(s, g):
         _spread_over_machines(s, g)
+
+
+def _outlast_silences(s: Cluster, g: Graph) -> None:
+    """A silent worker has probably gone. Until that is known, its values have a third copy."""
+    first, second = g.copies.backups
+    for task in sorted(g.copies.tripled):
+        places = g.holder[task], first[task], second[task]
+        if all(x in s.accepting for x in places) and not g.copies.kept[task]:
+            commands.drop_third_copy(s, g, task, second[task])
+        if not (first[task] and second[task]):
+            g.copies.tripled.remove(task)
+    silent = [x for x in s.silent if s.workers[x].silent_ticks > SILENT_TICKS and x in g.loads]
+    tasks = held(g, irreplaceable(g)) if silent else columns.ints([])
+    tasks = tasks[g.want_backups(tasks) & (backups(g, tasks) == 1)]
+    pairs = view(g.holder).take(tasks), view(first).take(tasks) + view(second).take(tasks)
+    is_lone = np.isin(pairs, silent).any(axis=0) & np.isin(pairs, [*s.accepting]).any(axis=0)
+    if len(s.accepting) > 1 and len(tasks := tasks[is_lone]):
+        for task in filter(lambda x: g.holder[x] in s.silent, tasks.tolist()):
+            commands.rely_on_backup(s, g, task, first[task] + second[task])
+        _copy_where_there_is_room(s, g, tasks, only_afar=False)
+        g.copies.tripled.update(tasks.tolist())
 
 
 def tend_drains(s: Cluster) -> None:
@@ -216,6 +245,21 @@ def _layout(s: Cluster, g: Graph) -> tuple[int, ...]:
     return s.roster, g.copies.moves, not g.tally.outputs_left
 
 
+def _copy_where_there_is_room(s: Cluster, g: Graph, lone: Ints, only_afar: bool) -> None:
+    """On another machine if possible, and the smallest first."""
+    room = {w.id: _spare_memory(s, w) for w in s.pool.members} if len(lone) else {}
+    for holder, part in by_holder(s, g, lone):
+        part = part[view(g.size).take(part).argsort(kind="stable")]
+        totals = view(g.size).take(part).cumsum()
+        roomy = [w for w in s.pool.members if w is not holder and totals[0] <= room[w.id]]
+        far = [w for w in roomy if w.peer.host != holder.peer.host]
+        if able := far if far or only_afar else roomy:
+            target = able[(holder.id + int(s.now / s.tick_seconds)) % len(able)]
+            part = part[totals <= room[target.id]]
+            room[target.id] -= int(totals[len(part) - 1])
+            commands.back_up(s, g, holder, target, np.sort(part))
+
+
 def _spread_over_machines(s: Cluster, g: Graph) -> None:
     """Drains, refusals and late joiners can leave both copies on one machine. Move the second.
 
@@ -229,16 +273,7 @@ def _spread_over_machines(s: Cluster, g: Graph) -> None:
     near = [(x > 0) & (hosts.take(x, mode="clip") == home) & (home > 0) for x in (first, second)]
     lone = tasks[(near[0] & (second == NO_WORKER)) | (near[1] & (first == NO_WORKER))]
     lone = columns.ints([x for x in lone.tolist() if g.copies.refusals.get(x, 0) < MAX_STRIKES])
-    room = {w.id: _spare_memory(s, w) for w in s.pool.members} if len(lone) else {}
-    for holder, part in by_holder(s, g, lone):
-        part = part[view(g.size).take(part).argsort(kind="stable")]
-        totals = view(g.size).take(part).cumsum()
-        far = [w for w in s.pool.members if w.peer.host != holder.peer.host]
-        if far := [w for w in far if totals[0] <= room[w.id]]:
-            target = far[(holder.id + int(s.now / s.tick_seconds)) % len(far)]
-            part = part[totals <= room[target.id]]
-            room[target.id] -= int(totals[len(part) - 1])
-            commands.back_up(s, g, holder, target, np.sort(part))
+    _copy_where_there_is_room(s, g, lone, only_afar=True)
     for own, is_near, other in (first, near[0], second), (second, near[1], first):
         there = hosts.take(other, mode="clip")
         spare = is_near & (other > 0) & (there > 0) & (there != home)

@@ -231,6 +231,13 @@ def rely_on_leavers(s: Cluster, g: Graph, tasks: Ints) -> None:
             copies.rely_on_a_leaver(s, g, task)
 
 
+def rely_on_backup(s: Cluster, g: Graph, task: int, worker: int) -> None:
+    """Its holder is silent, so let this one supply further copies."""
+    assert g.holder[task] in s.silent and keeping.is_sound(s, worker)
+    assert g.state[task] == DONE and g.is_confirmed_at(task, worker)
+    copies.change_places(s, g, task, worker)
+
+
 def _are_held_by(g: Graph, w: Worker, tasks: Ints) -> bool:
     done = view(g.state).take(tasks) == DONE
     return bool((done & (view(g.holder).take(tasks) == w.id)).all())

@@ -222,10 +222,16 @@ def insist(s: Cluster, g: Graph, task: int) -> None:
 
 def rely_on_a_leaver(s: Cluster, g: Graph, task: int) -> None:
     """Make a copy on a draining worker the main one, so that it stays until it is replaced."""
-    holder, backups = g.holder[task], g.copies.backups
+    holder = g.holder[task]
     heir = next(filter(s.leaving.__getitem__, _heirs(s, g, task)), NO_WORKER)
     if heir == NO_WORKER or (s.leaving[holder] and s.responsive[holder] >= s.responsive[heir]):
         return
+    change_places(s, g, task, heir)
+
+
+def change_places(s: Cluster, g: Graph, task: int, heir: int) -> None:
+    """Make a confirmed copy the main one, and keep that as a backup."""
+    holder, backups = g.holder[task], g.copies.backups
     if places := [x for x in backups if x[task] == heir] or [x for x in backups if not x[task]]:
         _make_holder(s, g, task, heir)
         places[0][task], g.copies.backed_up = holder, True

@@ -20,7 +20,7 @@ from tidegraph.core.scheduler.tuning import (
     PRECIOUS_STRIKES,
 )
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT
+from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS
 
 
 def is_fragile(g: Graph) -> bool:
@@ -36,6 +36,12 @@ def holds_irreplaceable(g: Graph) -> bool:
     """Whether workers have values of it that its user relies on, and that may not come again."""
     relied_on = g.submit.persist or g.submit.keep_seconds or g.any_flags & AT_MOST_ONCE
     return bool(relied_on and g.tally.held_bytes) and not g.shelf.saved
+
+
+def is_irreplaceable(g: Graph, task: int) -> bool:
+    """Whether making this value again is forbidden, repeats a write, or may fail its graph."""
+    is_sealed = g.flags[task] & OUTPUT and task in g.lending.sealed
+    return bool(is_sealed or g.flags[task] & SIDE_EFFECTS)
 
 
 def may_write_off(g: Graph) -> bool:

@@ -15,7 +15,7 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import NEVER, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import calls, copies, doubling, finishing, imports, repair
 from tidegraph.core.scheduler.safety.moves import TO_DONE
@@ -125,6 +125,8 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
         since = g.attempts.bounced_at.setdefault(tries, s.now)
         if s.now < since + RETURN_LEASES * lease or g.attempts.bounces[tries] < PRECIOUS_STRIKES:
             return True
+    if promised and _is_only_kept(s, g, task):
+        return True  # giving it up would gain nothing, and might fail its graph
     pending = [g]
     while pending:
         if (x := pending.pop()).copies.pack_lost_at != s.now:
@@ -145,9 +147,7 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
     But a result that its user has is kept for as long as nobody asks for it.
     """
     tries = task, -g.copies.saved[task]
-    if g.copies.sought.get(task, s.now) < s.now - _ASKING_SECONDS:
-        del g.copies.sought[task]
-    if _is_only_kept(g, task):
+    if _is_only_kept(s, g, task):
         g.attempts.bounced_at.pop(tries, None)
         return
     since = g.attempts.bounced_at.setdefault(tries, s.now)
@@ -155,10 +155,18 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
         _give_up(s, g, task)
 
 
-def _is_only_kept(g: Graph, task: int) -> bool:
+def _is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether its user has been told of it, or may retry its graph, and nothing waits for it."""
+    if g.setback.report is not None:
+        return task not in g.lending.watchers
+    if not g.flags[task] & OUTPUT:
+        return g.needed[task] == g.copies.kept[task] + (task in g.copies.pinned)
     told = g.submit.separate or (g.submit.persist and g.reported)
     read = g.needed[task] > 1 + g.copies.kept[task] + (task in g.copies.pinned)
-    asked = g.lending.claims.get(task) or task in g.lending.watchers or task in g.copies.sought
+    published = (x.submit.publication for x in g.lending.importers.values())
+    standing = sum([x.outputs[g.id].count(task) for x in published if x])  # claims of no reader's
+    asked = g.lending.claims.get(task, 0) > standing or task in g.lending.watchers
+    asked |= g.copies.sought.get(task, -NEVER) >= s.now - _ASKING_SECONDS
     return told and g.flags[task] & (OUTPUT | INLINE) == OUTPUT and not (read or asked)
 
 

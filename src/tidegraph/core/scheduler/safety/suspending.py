@@ -29,7 +29,7 @@ from tidegraph.core.scheduler.model.tasks import (
     UNCHECKED,
     WAITING,
 )
-from tidegraph.core.scheduler.safety import imports, repair, stopping
+from tidegraph.core.scheduler.safety import imports, keeping, repair, stopping
 from tidegraph.core.scheduler.safety.moves import TO_PARKED
 from tidegraph.protocol.control import Manner
 from tidegraph.protocol.jobs import MOST_FAILURES, Ending, GraphFailed, Marks, Retry
@@ -150,13 +150,14 @@ def make_way_for(s: Cluster, g: Graph) -> None:
 
 
 def free_room(s: Cluster, g: Graph) -> bool:
-    """Do without its values. Writes stay done, and a retry makes the rest. False if it has none."""
+    """Do without those of its values that a retry can make again. False if it has none."""
     assert g.setback.is_suspended
+    values = ((view(g.state) == DONE) & (view(g.holder) != NO_WORKER)).nonzero()[0].tolist()
+    held = [task for task in values if not keeping.is_irreplaceable(g, task)]
     sources = [source for source in g.lending.sources.values() if source.lending.retired]
-    if any(source.tally.held_bytes for source in sources) and g.lending.claiming:
+    if any(source.tally.held_bytes for source in sources) and g.lending.claiming and held == values:
         give_up(s, g)  # only it may be keeping those
         return True
-    held = ((view(g.state) == DONE) & (view(g.holder) != NO_WORKER)).nonzero()[0].tolist()
     s.counters["suspended graphs that made way"] += bool(held)
     for task in held:
         if g.state[task] == DONE:

@@ -10,3 +10,5 @@ def fill(core: SchedulerCore) -> None:
     """Add the missing fields, other than those whose classes have defaults for them."""
     for user in core.users.values():
         vars(user).setdefault("unwinding", {})
+    for g in core.graphs.values():
+        vars(g.copies).setdefault("tripled", set())
