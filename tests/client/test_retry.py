@@ -1,10 +1,12 @@
 """After a failure, a job goes on from where it was, and its failed task can be run here."""
 
+import concurrent.futures
 import gc
 import logging
 import os
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import dask
@@ -12,6 +14,7 @@ import dask.array as da
 import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 import zarr
@@ -390,3 +393,115 @@ def test_log_records_come_at_the_levels_that_are_set_here(client, caplog):
     client.submit(chatter, 3).result()
     seen = [(x.name, x.levelname, x.funcName, x.getMessage()) for x in caplog.records]
     assert seen == [("pipe.fit", "INFO", "chatter", f"{n}% done") for n in (1, 2)]
+
+
+def compute_and_save(x, target):
+    target[:] = x.compute()
+
+
+def compute_and_return(x):
+    value = x.compute()
+    return value
+
+
+@pytest.mark.parametrize("call", ["zarr", "numpy", "dtype", "series", "own", "generator"])
+def test_only_calls_that_are_known_to_be_complete_are_retried(client, source, tmp_path, call):
+    source.spoil(1)
+    x = source.array(3)
+    stored = zarr.create_array(tmp_path / "out.zarr", shape=x.shape, chunks=(1, 1000), dtype="f8")
+    error = failure_of(
+        {
+            "zarr": lambda: stored.__setitem__(slice(None), x),
+            "numpy": lambda: np.empty(x.shape).__setitem__(slice(None), x),
+            "dtype": lambda: np.asarray(x, dtype="int16"),
+            "series": lambda: pd.Series(x[:, 0]),
+            "own": lambda: compute_and_save(x, stored),
+            "generator": lambda: sum(part.compute() for part in x),
+        }[call]
+    )
+    source.mend()
+    with pytest.raises(CannotRetry, match="only one step"):
+        client.retry(error)
+
+
+@pytest.mark.parametrize("call", ["function", "thread", "cell"])
+def test_callers_with_nothing_left_to_do_are_no_obstacle(client, source, call):
+    source.spoil(1)
+    x = source.array(3)
+    with ThreadPoolExecutor(1) as pool:
+        error = failure_of(
+            {
+                "function": lambda: compute_and_return(x),
+                "thread": lambda: pool.submit(x.compute).result(),
+                "cell": lambda: [exec("y = x.compute()", {"__name__": "__main__", "x": x})],
+            }[call]
+        )
+    source.mend()
+    assert (client.retry(error) == expected(3)).all()
+
+
+WRITERS = {
+    "array": lambda source, path: source.array(3).to_zarr(path),
+    "variable": lambda source, path: source.dataset(3).x.to_zarr(path),
+    "tree": lambda source, path: xr.DataTree.from_dict({"a": source.dataset(3)}).to_zarr(path),
+    "stack": lambda source, path: da.to_npy_stack(path, source.array(3)),
+    "parquet": lambda source, path: frame_of(source, 3).to_parquet(path),
+    "csv": lambda source, path: frame_of(source, 3).to_csv(f"{path}/*.csv"),
+    "json": lambda source, path: frame_of(source, 3).to_json(f"{path}/*.json"),
+    "text": lambda source, path: db.from_delayed(source.parts(3)).map(str).to_textfiles(path),
+}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_retried_writer_leaves_what_an_unbroken_one_does(client, source, tmp_path, writer):
+    def sizes(folder):
+        return {x.relative_to(folder): x.stat().st_size for x in folder.rglob("*") if x.is_file()}
+
+    source.spoil(1)
+    error = failure_of(WRITERS[writer], source, str(tmp_path / "retried"))
+    source.mend()
+    assert client.retry(error) is None
+    WRITERS[writer](source, str(tmp_path / "unbroken"))
+    assert sizes(tmp_path / "retried") == sizes(tmp_path / "unbroken") != {}
+
+
+def test_two_readers_of_failed_data_each_get_their_own_answer(client, source):
+    source.spoil(1)
+    kept = client.persist(source.array(3), wait=False)
+    errors = [failure_of(reader.compute) for reader in (kept.sum(), kept.max())]
+    source.mend()
+    assert all(isinstance(error, OSError) for error in errors)
+    assert list(map(client.retry, errors)) == [6000, 3]
+
+
+@pytest.mark.parametrize("kind", ["job", "future", "call"])
+def test_a_retry_waits_for_a_write_that_was_submitted_since(client, tmp_path, kind):
+    def held_up(block):
+        while not (tmp_path / "go").exists():
+            time.sleep(0.01)
+        return block
+
+    def total():
+        (tmp_path / "mended").read_text()
+        return zarr.open_array(path)[:].sum()
+
+    def retry():
+        value = client.retry(failed)
+        return value if kind == "call" else failed.result()
+
+    path = tmp_path / "out.zarr"
+    if kind == "call":
+        failed = failure_of(dask.delayed(total)().compute)
+    else:
+        failed = client.submit(total if kind == "future" else dask.delayed(total)())
+        failure_of(failed.result)
+    (tmp_path / "mended").touch()
+    write = client.submit(
+        da.ones(4).map_blocks(held_up, meta=np.empty(0)).to_zarr(path, compute=False)
+    )
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(retry)
+        concurrent.futures.wait([answer], timeout=1)  # for a wrong one to come
+        (tmp_path / "go").touch()
+        assert answer.result() == 4
+    write.result()

@@ -348,7 +348,7 @@ class Client(Publishing):
     def retry(self, failed: Any) -> Any:
         """Run again only what is missing of these futures, jobs or persisted collections.
 
-        That does not wait: see ``Job.retry`` and ``Future.retry``. Given instead the error of a
+        They are not waited for: see ``Job.retry`` and ``Future.retry``. Given the error of a
         call that waited, such as ``compute``, it waits too, and returns what that call would have,
         or None for a writer. It raises ``CannotRetry`` if that call had more to do than this job.
         """
@@ -357,9 +357,10 @@ class Client(Publishing):
         handles = list(dict.fromkeys(waiting.handles_in(failed)))
         if not handles and not (isinstance(failed, _PLAIN) and not failed):
             raise TypeError("only jobs, futures, persisted collections and errors can be retried")
-        self._dispatcher.retry([item.key for item in handles if isinstance(item, Future)])
-        for job in [item for item in handles if isinstance(item, Job)]:
+        jobs = [item for item in handles if isinstance(item, Job)]
+        for job in sorted(jobs, key=lambda job: job._remote.graph):  # writers before their readers
             job.retry()
+        self._dispatcher.retry([item.key for item in handles if isinstance(item, Future)])
         return None
 
     def recreate_error_locally(self, failed: Any) -> Any:

@@ -30,7 +30,8 @@ from tidegraph.graph.compile.compiler import Answer, CompiledGraph
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.persisted import Persisted, PersistedKey
 from tidegraph.graph.recipes import blobs
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.writes.claims import Claims, await_end
+from tidegraph.graph.writes.reads import writers_before_retry
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, AskSaved
@@ -162,6 +163,7 @@ class Job:
 
         Failed persisted collections that it reads are retried too. It does nothing unless the job
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
+        It first waits for this process's unfinished writes, which the job may read.
         """
         self._connection.refuse_forks()
         jobs: list[Job] = [self] if self._has_failed() else []
@@ -171,6 +173,9 @@ class Job:
         for job in sorted(kept, key=lambda job: job._remote.graph):
             with job._retrying:
                 if job._has_failed():
+                    if writers := writers_before_retry(job._plan.claims):
+                        job._suspension()  # so as not to wait in vain
+                        await_end(writers)
                     job._go_on(job._suspension())
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)

@@ -1,7 +1,6 @@
 """Let the error of a call that waited for its job stand for that call, in ``Client.retry``."""
 
 import sys
-import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -11,7 +10,7 @@ from typing import Any, TypeVar
 from tidegraph.client import callers
 from tidegraph.client.job import Job
 from tidegraph.client.writing import WritingJob
-from tidegraph.errors import CannotRetry, TidegraphError
+from tidegraph.errors import CannotRetry, TaskError, TidegraphError, task_error
 
 _T = TypeVar("_T")
 
@@ -20,7 +19,7 @@ _T = TypeVar("_T")
 class Attempt:
     job: Job
     finish: Callable[[], Any]
-    stack: list[FrameType]  # as it was at the failure, from the client's method outwards
+    method: FrameType  # the client's own, which waited
     redo: Callable[[], Any] | None = None  # instead of going on
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -32,8 +31,13 @@ def waiting(job: Job, finish: Callable[[], _T]) -> _T:
     try:
         return finish()
     except TidegraphError as error:
-        stack = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
-        vars(error)["_attempt"] = Attempt(job, finish, stack)
+        attempt = Attempt(job, finish, sys._getframe(1))
+        if isinstance(error, TaskError) and (job._sources or job._batches):
+            # Every reader of failed data is given the same error, which stands for only one call.
+            own = task_error(error.key, error.reason, error.cause)
+            vars(own).update(vars(error), _attempt=attempt)
+            raise own from error.__cause__
+        vars(error)["_attempt"] = attempt
         raise
 
 
@@ -43,7 +47,7 @@ def go_on(error: BaseException) -> Any:
     if attempt.redo is not None:
         return attempt.redo()
     job, finish = attempt.job, attempt.finish
-    rest = callers.rest_of_call(attempt.stack, error, writes=isinstance(job, WritingJob))
+    rest = callers.rest_of_call(attempt.method, error, writes=isinstance(job, WritingJob))
     job.retry()
     return waiting(job, lambda: rest(finish()))
 

@@ -263,9 +263,10 @@ class Dispatcher:
             for call, again in [(call, call.again) for call in found]:
                 if again is not None and call.revive():
                     key = Key(again.text, call, self, keys[0].client)
-                    terms = again.terms._replace(refusable=False)
+                    described = replace(again.terms.environment, unfinished=())
+                    terms = again.terms._replace(refusable=False, environment=described)
                     items.append(Unsent(key, again.frozen, terms, self._silences))
-            self._news.put(items)
+            self._news.put(Postponed(frozenset(reads.writers_before_retry()), items))
 
     def attend(self) -> None:
         """What a thread should do while it waits for futures."""

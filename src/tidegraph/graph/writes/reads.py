@@ -62,6 +62,14 @@ def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type
     claims.await_end(earlier_writers(graph, own, opaque))
 
 
+def writers_before_retry(own: claims.Claims | None = None) -> list[claims.Claims]:
+    """What is retried can no longer be searched, nor be told of new writes, so it awaits them all.
+
+    As at first, what it writes itself is left to its turn.
+    """
+    return [x for x in claims.under_way() if own is None or not x.addresses <= own.addresses]
+
+
 def earlier_writers(
     graph: Any, own: FileWrites | None, opaque: tuple[type, ...]
 ) -> list[claims.Claims]:
