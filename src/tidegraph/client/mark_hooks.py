@@ -1,18 +1,39 @@
-"""Where Dask would lose ``at_most_once``: see ``kept_marks``.
+"""Keep Dask from losing ``at_most_once``: see ``travelling_marks`` and ``kept_marks``.
 
 A graph may be built before any client is open, so these act once ``tidegraph`` is imported,
 which ``tidegraph_dask_plugin`` does at the first mark. That must not import Dask.
 """
 
+import functools
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 
-def _optimizing(*arguments: Any, **keywords: Any) -> Any:
-    from tidegraph.client.kept_marks import optimizing
+def _watching(layer: Any) -> Any:
+    """Every kind of layer, now or later. Each is a mapping, which gives up its tasks in one way."""
+    if "__init_subclass__" not in vars(layer):
+        layer.__init_subclass__ = classmethod(_watch)
+        kinds = layer.__subclasses__()
+        for kind in kinds:  # which grows
+            kinds += kind.__subclasses__()
+            _watch(kind)
+    return layer
 
-    return optimizing(*arguments, **keywords)
+
+def _watch(kind: Any) -> None:
+    original = kind.__getitem__
+
+    @functools.wraps(original)
+    def get(layer: Any, key: Any) -> Any:
+        annotations = getattr(layer, "annotations", None)
+        if not (annotations and (says := annotations.get("at_most_once"))):
+            return original(layer, key)
+        from tidegraph.graph.dask.travelling_marks import leaving
+
+        return leaving(says, key, original(layer, key))
+
+    kind.__getitem__ = get
 
 
 def _applying(*arguments: Any, **keywords: Any) -> Any:
@@ -26,12 +47,7 @@ _APPLIERS: Final = (
     *("DataFrame.apply", "DataFrame.map", "Series.apply", "Series.map", "Index.map"),
 )
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
-    "dask.base": {"optimize": _optimizing},
-    "dask.array.core": {"Array.to_delayed": _optimizing},
-    "dask.bag.core": dict.fromkeys(
-        ("Bag.to_delayed", "Bag.to_dataframe", "Item.to_delayed"), _optimizing
-    ),
-    "dask.dataframe.io.io": {"from_dask_array": _optimizing},
+    "dask.highlevelgraph": {"Layer": _watching},
     "dask.dataframe.dask_expr._collection": dict.fromkeys(_APPLIERS, _applying),
     "dask.dataframe.dask_expr._groupby": dict.fromkeys(
         ("GroupBy.apply", "GroupBy.transform"), _applying

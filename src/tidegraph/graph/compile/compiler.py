@@ -130,7 +130,9 @@ def _compile_layers(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGra
         return None
     from tidegraph.graph.compile.layered import order_layers, read_layers
 
-    if (read := read_layers(dsk, keys, finalize_locally, _needs_a_look)) is None:
+    with adapter.reading_annotations():
+        read = read_layers(dsk, keys, finalize_locally, _needs_a_look)
+    if read is None:
         return None
     nodes, edges, number = order_layers(read)
     scan, wanted = read.chains.scan, number[read.roots]

@@ -20,6 +20,8 @@ HONOURED: Final = frozenset(
 )
 _JOINS: Final = ("finalize-hlgfinalizecompute-", "finalize-compositefinalizecompute-")
 _by_task: Final = ContextVar("by_task", default=HONOURED)
+reads_annotations: Final = ContextVar("reads_annotations", default=False)
+"""Whoever is taking tasks from layers takes their annotations too: see ``travelling_marks``."""
 
 
 class Source(NamedTuple):
@@ -72,7 +74,8 @@ def _with_recorded_annotations(dsk: Any, keys: Any) -> Source:
     from dask.utils import ensure_dict
 
     if not is_expression:
-        return Source(ensure_dict(dsk), _annotations([dsk]), False, ignored=_ignored([dsk]))
+        with reading_annotations():
+            return Source(ensure_dict(dsk), _annotations([dsk]), False, ignored=_ignored([dsk]))
     parts = layered_parts(dsk)
     if parts is None:
         graph, delayed = ensure_dict(dsk.__dask_graph__()), _delayed_within(dsk)
@@ -82,8 +85,9 @@ def _with_recorded_annotations(dsk: Any, keys: Any) -> Source:
     if any(of_single_tasks(x.annotations) for part in layered for x in part.layers.values()):
         from tidegraph.graph.dask.slices import merge_slices
 
-        kept = _keeping_annotations(parts, keys)
-        graph, annotations = ensure_dict(kept, copy=True), _annotations([kept])
+        with reading_annotations():
+            kept = _keeping_annotations(parts, keys)
+            graph, annotations = ensure_dict(kept, copy=True), _annotations([kept])
         merge_slices(graph, annotations, dsk)
     else:
         kept = dsk.__dask_graph__()
@@ -175,9 +179,24 @@ def _annotations(graphs: Iterable[Any]) -> dict[str, dict[Hashable, Any]]:
 
 def annotate(found: dict[str, dict[Hashable, Any]], annotations: Any, keys: Iterable[Any]) -> None:
     for name in of_single_tasks(annotations):
-        value = annotations[name]
-        values = found.setdefault(name, {})
-        values.update({key: value(key) if callable(value) else value for key in keys})
+        found.setdefault(name, {}).update(said(annotations[name], keys))
+
+
+def said(annotation: Any, keys: Iterable[Any]) -> dict[Hashable, Any]:
+    """Its value for each key. Where Dask has merged layers, it has none for some."""
+    if not callable(annotation):
+        return dict.fromkeys(keys, annotation)
+    values = ((key, annotation(key)) for key in keys)
+    return {key: x for key, x in values if type(x).__name__ != "_AnnotationsTombstone"}
+
+
+@contextlib.contextmanager
+def reading_annotations() -> Iterator[None]:
+    token = reads_annotations.set(True)
+    try:
+        yield
+    finally:
+        reads_annotations.reset(token)
 
 
 def _delayed_within(expression: Any) -> list[Any]:
