@@ -88,7 +88,7 @@ def _with_recorded_annotations(dsk: Any, keys: Any) -> Source:
         with reading_annotations():
             kept = _keeping_annotations(parts, keys)
             graph, annotations = ensure_dict(kept, copy=True), _annotations([kept])
-        merge_slices(graph, annotations, dsk)
+            merge_slices(graph, annotations, dsk)
     else:
         kept = dsk.__dask_graph__()
         graph, annotations = ensure_dict(kept), _annotations([kept])
