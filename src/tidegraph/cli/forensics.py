@@ -6,7 +6,8 @@ from typing import BinaryIO, cast
 
 import click
 
-from tidegraph.cli.settings import FILE, Command, Job, cluster_file, job, setting
+from tidegraph.cli.paths import FILE
+from tidegraph.cli.settings import Command, Job, cluster_file, job, setting
 
 _LOG_DIR = click.Path(exists=True, file_okay=False, path_type=Path)
 

@@ -5,7 +5,8 @@ from typing import TYPE_CHECKING
 
 import click
 
-from tidegraph.cli.settings import FILE, Command, Job, cluster_file, job, seconds, setting
+from tidegraph.cli.paths import FILE
+from tidegraph.cli.settings import Command, Job, cluster_file, job, seconds, setting
 
 if TYPE_CHECKING:
     from tidegraph.protocol.reports import History
@@ -205,7 +206,7 @@ def drain(names: tuple[str, ...], drain_grace: float, wait: bool, cluster_file: 
     converse(cluster_file, talk)
 
 
-@click.command()
+@click.command(cls=Command)
 @click.argument("names", nargs=-1, metavar="[WRITER]...")
 @cluster_file
 def release(names: tuple[str, ...], cluster_file: Path) -> None:

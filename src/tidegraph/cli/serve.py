@@ -6,13 +6,16 @@ from typing import TYPE_CHECKING, Any, Final
 
 import click
 
+from tidegraph.cli.paths import FOLDER, several
 from tidegraph.cli.settings import (
-    FOLDER,
     Command,
+    Several,
     address,
     cluster_file,
     host_and_ports,
+    in_file_for,
     positive_seconds,
+    require_on,
     resources,
     seconds,
     setting,
@@ -35,10 +38,6 @@ def _slots(text: str) -> int | str:
     if text != _AUTO and not (str(text).isdecimal() and int(text)):
         raise ValueError(f"{text!r} is neither a positive number nor {_AUTO}")
     return text if text == _AUTO else int(text)
-
-
-def _paths(text: str) -> tuple[Path, ...]:
-    return tuple(Path(path).expanduser() for path in text.split(os.pathsep) if path)
 
 
 _advertise = setting(
@@ -153,6 +152,7 @@ _worker = settings(
     ),
     setting(
         "--resources",
+        cls=Several,
         type=resources,
         metavar="NAME=N[,NAME=N...]",
         help="What each worker has for the tasks that ask for it, such as GPU=1.",
@@ -176,20 +176,23 @@ _worker = settings(
     ),
     setting(
         "--data",
-        type=_paths,
+        cls=Several,
+        type=several,
         metavar="PATH[:PATH...]",
         help="Folders that tasks may read and write, besides the temporary ones.  "
         "[default: the working folder, and usual mounts such as /data and /scratch]",
     ),
     setting(
         "--read-only",
-        type=_paths,
+        cls=Several,
+        type=several,
         metavar="PATH[:PATH...]",
         help="More that tasks may read, such as inputs, or software outside the usual places.",
     ),
     setting(
         "--hide",
-        type=_paths,
+        cls=Several,
+        type=several,
         metavar="PATH[:PATH...]",
         help="Files and folders inside those that tasks are not to see.",
     ),
@@ -265,6 +268,9 @@ def up(workers: int | None, **options: Any) -> None:
     from tidegraph.net.sockets import split_address
     from tidegraph.runtime.scheduler import run_scheduler
 
+    for name in sorted(in_file_for("worker") & {"data", "read-only", "hide"} - in_file_for("up")):
+        if options["confine"] and not options[name.replace("-", "_")]:
+            raise click.UsageError(f"{name} under [worker] is not for up: give it under [up] too")
     if options["slots"] == _AUTO:
         count, options["slots"] = shape.whole_machine(shape.usable_cores(), workers, alone=True)
     else:
@@ -290,6 +296,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
     from tidegraph.protocol.scheduler_io import SchedulerSettings
     from tidegraph.runtime.scheduler import SchedulerConfig
 
+    require_on("state", "state_dir", "state_mirror")
     path: Path = options["cluster_file"]
     state_dir = options["state_dir"] or private_folder(path) / "state"
     return SchedulerConfig(
@@ -325,6 +332,10 @@ def _services(options: dict[str, Any]) -> list["Service"]:
 def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -> "WorkerConfig":
     from tidegraph.runtime.worker.config import WorkerConfig
 
+    require_on("confine", "hide", "read_only")
+    ctx = click.get_current_context()
+    if "data" in in_file_for(str(ctx.command.name)) and not options["data"]:
+        raise click.UsageError(f"data in {ctx.meta['config']} must name a folder")
     spill_dir = options["spill_dir"]
     if spill_dir and options["confine"]:
         # A folder that can be hidden, since on NFS even a deleted file has a name.
@@ -338,7 +349,7 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         advertise=options["advertise"] or "",
         machine=options.get("machine") or "",
         label=options.get("label") or "",
-        resources=options["resources"] or {},
+        resources=dict(options["resources"]),
         spill_dir=spill_dir,
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],
@@ -346,6 +357,6 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         data=options["data"] or (),
         read_only=options["read_only"] or (),
         hide=options["hide"] or (),
-        settings_file=click.get_current_context().meta.get("config"),
+        settings_file=ctx.meta.get("config"),
         log=_log(options, options["log_dir"]),
     )

@@ -1,8 +1,11 @@
 """Settings: each has one name, whether it comes as a flag, a variable or a line of TOML."""
 
 import difflib
+import logging
 import math
+import os
 import re
+import shlex
 import tomllib
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
@@ -10,12 +13,16 @@ from typing import Any, Final, NamedTuple, TypeVar
 
 import click
 
-from tidegraph.cli import messages
+from tidegraph.cli import messages, paths
 from tidegraph.net.sockets import split_address
 from tidegraph.protocol.job_ids import format_job_id, parse_job_id
 from tidegraph.protocol.names import split_graph_id
 
 _F = TypeVar("_F", bound=Callable[..., Any])
+
+logger = logging.getLogger(__name__)
+
+_PREFIX: Final = "TIDEGRAPH_"
 
 
 def flag_name(option: click.Parameter) -> str:
@@ -26,8 +33,20 @@ class Setting(click.Option):
     def __init__(self, declarations: list[str], also: str | None = None, **options: Any) -> None:
         options.setdefault("show_default", True)
         super().__init__(declarations, **options)
-        self.variable = "TIDEGRAPH_" + flag_name(self).upper().replace("-", "_")
-        self.envvar = [self.variable, also] if also else self.variable
+        self.variable = _PREFIX + flag_name(self).upper().replace("-", "_")
+        self.envvar = self.variables = [self.variable, also] if also else [self.variable]
+
+    def from_file(self, value: object) -> str | list[str]:
+        """As text, so that it is checked exactly as the same value on a flag would be."""
+        if isinstance(value, list | dict):
+            raise ValueError("it takes one value")
+        if isinstance(value, bool) and not self.is_flag:
+            raise ValueError("it is not something to turn on or off")
+        if isinstance(self.type, click.Path) and not isinstance(value, str):
+            raise ValueError("it takes a path, in quotes")
+        if self.is_flag and not str(value).strip():
+            raise ValueError("it takes true or false")
+        return str(value)
 
     def get_error_hint(self, ctx: click.Context | None) -> str:
         """Blame the place that the value came from."""
@@ -35,14 +54,44 @@ class Setting(click.Option):
             return self.opts[0]
         source = ctx.get_parameter_source(self.name)
         if source is click.core.ParameterSource.ENVIRONMENT:
-            return f"${self.variable}"
+            return f"${next(filter(os.environ.get, self.variables))}"
         if source is click.core.ParameterSource.DEFAULT_MAP:
             return f"{flag_name(self)} in {ctx.meta['config']}"
         return self.opts[0]
 
 
-def setting(*declarations: str, **options: Any) -> Callable[[_F], _F]:
-    return click.option(*declarations, cls=Setting, **options)
+class Several(Setting):
+    """Its flag may be repeated, and the file may give a list. Its type splits each text."""
+
+    def __init__(self, declarations: list[str], **options: Any) -> None:
+        super().__init__(declarations, multiple=True, **options)
+
+    def from_file(self, value: object) -> list[str]:
+        texts: list[Any] = value if isinstance(value, list) else [value]
+        if not all(isinstance(text, str) for text in texts):
+            raise ValueError("it takes text in quotes, or a list of such")
+        return texts
+
+    def value_from_envvar(self, ctx: click.Context) -> list[str] | None:
+        return [text] if (text := self.resolve_envvar_value(ctx)) else None
+
+    def type_cast_value(self, ctx: click.Context, value: Any) -> tuple[Any, ...]:
+        return tuple(item for items in super().type_cast_value(ctx, value) for item in items)
+
+
+class Arguments(Several):
+    """Another program's, in one string as for a shell, or in the file as a list."""
+
+    def __init__(self, declarations: list[str], **options: Any) -> None:
+        super().__init__(declarations, type=shlex.split, metavar="ARGUMENTS", **options)
+
+    def from_file(self, value: object) -> list[str]:
+        texts = super().from_file(value)
+        return [shlex.join(texts)] if isinstance(value, list) else texts
+
+
+def setting(*declarations: str, cls: type[Setting] = Setting, **options: Any) -> Callable[[_F], _F]:
+    return click.option(*declarations, cls=cls, **options)
 
 
 def settings(*decorators: Callable[[Any], Any]) -> Callable[[_F], _F]:
@@ -64,7 +113,8 @@ class Command(click.Command):
         self.params += [
             Setting(
                 ["--config"],
-                type=click.Path(exists=True, dir_okay=False, path_type=Path),
+                type=paths.EXISTING_FILE,
+                multiple=True,  # so that a second is refused, and does not replace the first
                 is_eager=True,
                 expose_value=False,
                 callback=_load_config,
@@ -86,14 +136,51 @@ class Command(click.Command):
 
     def invoke(self, ctx: click.Context) -> Any:
         messages.configure(ctx.params.pop("message_level"), ctx.params.pop("message_format"))
+        _check_variables(ctx.find_root().command)
         return super().invoke(ctx)
 
 
-def _load_config(ctx: click.Context, option: click.Parameter, path: Path | None) -> None:
-    if path is None:
+def require_on(switch: str, *names: str) -> None:
+    """Refuse settings that a switch would void, unless it overrides them from a stronger place."""
+    ctx = click.get_current_context()
+    options = {option.name: option for option in ctx.command.params}
+    places = list(click.core.ParameterSource)  # the strongest first
+
+    def rank(name: str) -> int:
+        return places.index(ctx.get_parameter_source(name) or places[-1])
+
+    for name in names:
+        if ctx.params[name] and not ctx.params[switch] and rank(name) <= rank(switch):
+            hint = options[name].get_error_hint(ctx)
+            raise click.UsageError(f"{hint} would have no effect with --no-{switch}")
+
+
+def in_file_for(command: str) -> set[str]:
+    """The names of the settings that the file gives to that command."""
+    ctx = click.get_current_context()
+    return set(ctx.meta.get("by_command", {}).get(command, ()))
+
+
+def _check_variables(root: click.Command) -> None:
+    """One that is like no setting's may be the site's own, or come from a Kubernetes service."""
+    known = {name.removeprefix(_PREFIX) for x in _settings_of(root) for name in x.variables}
+    given = {name.removeprefix(_PREFIX) for name in os.environ if name.startswith(_PREFIX)}
+    for name in sorted(given - known):
+        forms = name.upper(), re.sub("_(DIR|FILE|PATH)S?$", "", name)
+        problem = f"there is no setting named ${_PREFIX}{name}"
+        if near := [x for form in forms for x in difflib.get_close_matches(form, known, 1, 0.8)]:
+            raise click.UsageError(f"{problem}; did you mean ${_PREFIX}{near[0]}?")
+        logger.warning("Ignoring a variable: %s.", problem)
+
+
+def _load_config(ctx: click.Context, option: click.Parameter, given: tuple[Path, ...]) -> None:
+    if not given:
         return
+    if len(set(given)) > 1:
+        raise click.BadParameter("it takes one file")
+    path = given[0]
     try:
-        document = tomllib.loads(path.read_text())
+        document = tomllib.loads(path.read_text("utf-8-sig"))
     except ValueError as error:
         raise click.UsageError(f"{path} is not TOML: {error}") from None
     root = ctx.find_root()
@@ -102,18 +189,26 @@ def _load_config(ctx: click.Context, option: click.Parameter, path: Path | None)
     tables = {name: table for name, table in document.items() if isinstance(table, dict)}
     shared = {name: value for name, value in document.items() if name not in tables}
     _require_known(path, "command", tables, commands)
-    _require_known(path, "setting", shared, set(map(flag_name, _settings_of(root.command))))
+    _require_known(path, "setting", shared, _names_in_file(root.command))
     for name, table in tables.items():
-        known = set(map(flag_name, _settings_of(commands[name])))
-        _require_known(path, f"{name} setting", table, known)
+        _require_known(path, f"{name} setting", table, _names_in_file(commands[name]))
     chosen = shared | tables.get(root.invoked_subcommand or "", {})
     ctx.meta["config"] = path
-    # As text, so that a value is checked exactly as the same value on a flag would be.
-    ctx.default_map = {
-        str(option.name): str(chosen[flag_name(option)])
-        for option in _settings_of(ctx.command)
-        if flag_name(option) in chosen
+    ctx.meta["by_command"] = {
+        name: _names_in_file(command) & {*shared, *tables.get(name, ())}
+        for name, command in commands.items()
     }
+    ctx.default_map = {}
+    for own in _settings_of(ctx.command):
+        if (name := flag_name(own)) in chosen:
+            try:
+                ctx.default_map[str(own.name)] = own.from_file(chosen[name])
+            except ValueError as error:
+                raise click.BadParameter(str(error), param_hint=f"{name} in {path}") from None
+
+
+def _names_in_file(command: click.Command) -> set[str]:
+    return set(map(flag_name, _settings_of(command))) - {"config"}
 
 
 def _settings_of(command: click.Command) -> Iterator[Setting]:
@@ -141,6 +236,8 @@ def size(text: str) -> int:
     if not (match := _SIZE.fullmatch(str(text).strip())):
         raise ValueError(f"{text!r} is not a size such as 500MB or 16GiB")
     number, prefix, binary = match.groups()
+    if not (prefix or float(number).is_integer()):
+        raise ValueError(f"{text!r} needs a unit, as in 1.5GB")
     power = "kmgt".index(prefix.lower()) + 1 if prefix else 0
     return int(float(number) * (1024 if binary else 1000) ** power)
 
@@ -161,11 +258,12 @@ def positive_seconds(text: str) -> float:
     return value
 
 
-def resources(text: str) -> dict[str, float]:
+def resources(text: str) -> list[tuple[str, float]]:
     """As for Dask's workers, spaces may stand for the commas."""
     from tidegraph.protocol.resources import checked_resources
 
-    return checked_resources(dict(x.partition("=")[::2] for x in text.replace(",", " ").split()))
+    given = dict(x.partition("=")[::2] for x in text.replace(",", " ").split())
+    return list(checked_resources(given).items())
 
 
 def host_and_ports(text: str) -> tuple[str, int, int]:
@@ -202,13 +300,10 @@ def job(text: str) -> Job:
     return Job(*parse_job_id(text))
 
 
-FOLDER: Final = click.Path(file_okay=False, path_type=Path)
-FILE: Final = click.Path(dir_okay=False, path_type=Path)
-
 cluster_file = setting(
     "--cluster-file",
     also="TIDEGRAPH_CLUSTER",  # which is where ``Client()`` looks
-    type=FILE,
+    type=paths.FILE,
     default="cluster.json",
     help="The file with the scheduler's address and credentials.",
 )

@@ -1,7 +1,6 @@
 """``tidegraph slurm``: run workers as batch jobs."""
 
 import contextlib
-import shlex
 import signal
 import threading
 from pathlib import Path
@@ -9,11 +8,18 @@ from typing import Any
 
 import click
 
-from tidegraph.cli.settings import Command, cluster_file, positive_seconds, seconds, setting, size
-
-
-def _arguments(text: str) -> list[str]:
-    return shlex.split(text)
+from tidegraph.cli.paths import expanded
+from tidegraph.cli.settings import (
+    Arguments,
+    Command,
+    cluster_file,
+    flag_name,
+    in_file_for,
+    positive_seconds,
+    seconds,
+    setting,
+    size,
+)
 
 
 @click.command(cls=Command)
@@ -32,10 +38,15 @@ def _arguments(text: str) -> list[str]:
 )
 @setting("--partition", help="[default: the site's]")
 @setting("--account", help="[default: the user's]")
-@setting("--sbatch-options", type=_arguments, help="More arguments for sbatch, in one string.")
-@setting("--worker-options", type=_arguments, help="More arguments for tidegraph worker.")
+@setting("--sbatch-options", cls=Arguments, help="More arguments for sbatch, in one string.")
+@setting("--worker-options", cls=Arguments, help="More arguments for tidegraph worker.")
 @setting("--setup", help="Shell commands that each job runs first.")
-@setting("--python", help="The interpreter on the nodes.  [default: this one]")
+@setting(
+    "--python",
+    type=expanded,
+    metavar="PATH",
+    help="The interpreter on the nodes.  [default: this one]",
+)
 @setting(
     "--target-seconds",
     type=positive_seconds,
@@ -55,12 +66,18 @@ def slurm(cluster_file: Path, print_script: bool, **options: Any) -> None:
 
     The scheduler must be running, and the nodes must be able to read the worker's file that it
     keeps in the folder CLUSTER_FILE.private.
+    So must they the settings file, if it has more for workers than this command takes.
     Interrupting this cancels the jobs.
     """
     from dataclasses import fields
 
     from tidegraph.deploy import SlurmJob, SlurmWorkers
 
+    ctx = click.get_current_context()
+    if in_file_for("worker").difference(map(flag_name, ctx.command.params)):
+        own = f"--config={ctx.meta['config'].absolute()}"
+        if not any(x.partition("=")[0] == "--config" for x in options["worker_options"]):
+            options["worker_options"] = own, *options["worker_options"]
     given = {name: value for name, value in options.items() if value is not None}
     shape = {f.name: given.pop(f.name) for f in fields(SlurmJob) if f.name in given}
     try:

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import click
 
-from tidegraph.cli.settings import FILE, Command, cluster_file, size
+from tidegraph.cli.paths import FILE
+from tidegraph.cli.settings import Command, cluster_file, size
 
 _START_SECONDS = 30.0
 

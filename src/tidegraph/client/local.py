@@ -93,8 +93,8 @@ class LocalCluster:
         self._supervisor = _Supervisor()
         self._close = weakref.finalize(self, self._supervisor.stop)
         try:
-            logs = None if log_dir is None else Path(log_dir).absolute()
-            packs = None if checkpoint_dir is None else Path(checkpoint_dir).absolute()
+            logs = None if log_dir is None else Path(log_dir).expanduser().absolute()
+            packs = None if checkpoint_dir is None else Path(checkpoint_dir).expanduser().absolute()
             settings = workers, slots, limit, lease, logs, share_memory, packs, keep_state
             paths = self._supervisor.ask("set_up", *settings)
             self._supervisor.folder = paths[0].parent
