@@ -62,6 +62,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     globals: bytes = b""  # from ``values.scripts.roll_call``
     logs: Logs = Logs()
     own: Own | None = None
+    steady: bool = False  # unless an earlier release sent it: see ``executor.old_fingerprints``
 
 
 def survey() -> dict[str, str]:
