@@ -42,6 +42,9 @@ from tidegraph.values.codec import SuppliedPickler, decode, encode
 _StandIn = Callable[[Any], Any]  # gives what to pickle for a collection
 
 _NO_DEFAULT: Final = object()
+_kinds: Final[dict[tuple[int, str, str], frozenset[Any]]] = {}
+"""Of the datasets that this process has published, by cluster, user and name: ``kept_classes``."""
+
 _opening: Final = ContextVar["_Published"]("opening")
 
 
@@ -85,7 +88,12 @@ class Publishing:
             for graph, task in sorted({(x.graph, x.task) for x in keys}):
                 outputs[graph].append(task)
             publication = Publication(key, dict(outputs), dict.fromkeys(users, 0), bool(override))
+            place = self._connection.session(Patience()).origin, user, key
+            owners: set[Any] = {x.owner for x in keys}
+            kinds = frozenset[Any]().union(*(owner.job._kinds for owner in owners))
+            _kinds[place] = kinds.union(_kinds.get(place, ()))  # until it is sure which remains
             _publish(self, publication, pickled)
+            _kinds[place] = kinds
 
     def get_dataset(
         self, name: str, default: Any = _NO_DEFAULT, *, owner: str | None = None
@@ -127,8 +135,8 @@ class Publishing:
 
     def unpublish_dataset(self, name: str) -> None:
         """Free one of your own, once the jobs that are reading it have done so."""
-        graph = self._find(name, None, may_be_anothers=False).graph
-        origin = self._connection.session(Patience()).origin
+        found = self._find(name, None, may_be_anothers=False)
+        graph, origin = found.graph, self._connection.session(Patience()).origin
 
         async def close(session: Session) -> None:
             if session.origin == origin:  # or else the number may be another job's
@@ -136,6 +144,7 @@ class Publishing:
                 await session.ask(AskSaved, graph)
 
         self._connection.call(close, Patience())
+        _kinds.pop((origin, found.user, name), None)
 
     def _datasets(self, users: Iterable[str] = ()) -> tuple[str, list[DatasetView]]:
         """Who this is, and what they may open. Raises if one of those is no user."""
@@ -277,6 +286,7 @@ class _Published(PersistedOutputs):
         plan = Plan.of(compile_graph({}, []), None)
         job = _Opened(client, client._connection, RemoteGraph.empty(session), plan, None)
         job.label = f"dataset {dataset.name} of {dataset.user}"
+        job._kinds = _kinds.get((session.origin, dataset.user, dataset.name), frozenset())
         super().__init__(job)
 
     def failure(self) -> Exception | None:

@@ -3,7 +3,7 @@
 A notebook's class travels by value, with the globals that its methods name. Serially, an object
 that was made earlier sees what they have since become. So a graph that reads kept data is given
 each class that has changed since such data was made, and likewise each global of the script that a
-function names (``values.scripts``).
+function names (``values.scripts``), and what stands for an earlier run's (``values.namesakes``).
 """
 
 import contextlib
@@ -19,7 +19,7 @@ from tidegraph.client import notices
 from tidegraph.client.job import PersistedOutputs
 from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.recipes import frozen
-from tidegraph.values import classes, definitions, randomness, scripts
+from tidegraph.values import classes, definitions, namesakes, randomness, scripts
 from tidegraph.values.codec import Parts, ValuePickler, decode, encode
 
 _MOST_BYTES: Final = 2 << 20  # of them all, since they travel in the preamble
@@ -89,6 +89,9 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
                     f"class {kind.__qualname__} has changed, but cannot be sent again, so its "
                     "objects that are kept on the cluster may run as they did. Make them again"
                 )
+        if among is None:  # no future holds a dataset's objects
+            found += (standing_in := _namesakes_within(room))
+            room -= sum(map(len, standing_in))
         names = [x for x, digest in known if isinstance(x, scripts.Global) and _is_new(x, digest)]
         values = _values_within(names, room)
         room -= sum(map(len, values.values()))
@@ -99,6 +102,20 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
             found.append(bytes(encode(scripts.Changed(name.name, name.stamp, make, part))))
             room -= len(lean)
     return tuple(found)
+
+
+def _namesakes_within(room: int) -> list[bytes]:
+    """Each follows its bare name, so that data which holds one that does not arrive is refused."""
+    found = []
+    for path, ids in classes.standing_in().items():
+        found.append(bytes(encode(namesakes.Namesake(ids, path))))
+        named: set[type] = set()
+        encoded = _encoded(namesakes.Namesake(ids, namesakes.in_script(path)), named)
+        if 0 < len(encoded) <= room:
+            classes.note_sent(named)
+            found.append(bytes(encoded))
+            room -= len(encoded)
+    return found
 
 
 def _values_within(names: list[scripts.Global], room: int) -> dict[scripts.Global, bytes]:

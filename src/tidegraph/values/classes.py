@@ -10,7 +10,6 @@ import collections
 import contextlib
 import datetime
 import enum
-import sys
 import types
 import typing
 import weakref
@@ -20,7 +19,7 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import heirs, lineage, makers
+from tidegraph.values import heirs, lineage, makers, namesakes, sentinels
 from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
@@ -33,7 +32,6 @@ _ATOMS: Final = (int, float, bool, str, bytes, type(None))
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
-_namesakes: Final[dict[str, str]] = {}  # by the id that another process gave: a name in the script
 
 
 class Namespace:
@@ -43,11 +41,12 @@ class Namespace:
 
     def __init__(self) -> None:
         self.globals: dict[str, Any] = {}  # the script's that have changed: see ``scripts``
+        self._namesakes: dict[str, Any] = {}
         self._by_id: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 
     def enter(self) -> None:
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID = self._by_id
-        Namespace.current = self
+        Namespace.current, namesakes.of_graph = self, self._namesakes
 
 
 Namespace.current = Namespace()
@@ -279,29 +278,29 @@ def name_by_maker(kind: type) -> None:
 
 
 class OfScript:
-    """Tells another process that the classes of its script stand for those of this one's.
-
-    So a job that is collected after a restart gives objects of the classes that then have the same
-    names, as a pickle in a file would.
-    """
+    """Tells another process the names of this script's classes and sentinels: see ``namesakes``."""
 
     def __reduce__(self) -> Any:
-        holders: list[tuple[str, Any]] = [("", sys.modules["__main__"])]
-        for prefix, holder in holders:  # which grows
-            for name, value in vars(holder).copy().items():
-                if _is_scripts(value, f"{prefix}{name}"):
-                    holders.append((f"{prefix}{name}.", value))
-        ids = {cloudpickle._get_or_create_tracker_id(x): x.__qualname__ for _, x in holders[1:]}
+        ids = dict(namesakes.names)  # since data of earlier runs may be passed on
+        for path, x in namesakes.all_in_script().items():
+            is_class = type(x) is not object
+            ids[cloudpickle._get_or_create_tracker_id(x) if is_class else sentinels.token(x)] = path
+        ids.pop("", None)
         return _note_namesakes, (ids,)
 
 
-def _is_scripts(value: Any, path: str) -> bool:
-    is_class = issubclass(type(value), type)
-    return is_class and value.__module__ == "__main__" and value.__qualname__ == path
-
-
 def _note_namesakes(names: dict[str, str]) -> None:
-    _namesakes.update(names)
+    namesakes.names.update(names)
+
+
+def standing_in() -> dict[str, list[str]]:
+    """By a name in the script, the ids for which this client would decode what has that name."""
+    found = collections.defaultdict(list)
+    for identity, path in namesakes.names.copy().items():
+        is_own = identity in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID or sentinels.has(identity)
+        if not is_own and namesakes.in_script(path) is not None:
+            found[path].append(identity)
+    return found
 
 
 def _find_or_make(
@@ -310,13 +309,9 @@ def _find_or_make(
     """Cloudpickle makes a class even if it has one, which its bases might register instead."""
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
-    if tracker in _namesakes:
-        found: Any = sys.modules["__main__"]
-        for name in _namesakes[tracker].split("."):
-            found = getattr(found, name, None)
-        if _is_scripts(found, _namesakes[tracker]):
-            _defined.add(found)
-            return found
+    if isinstance(found := namesakes.find(tracker), type):
+        _defined.add(found)
+        return found
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)
     meta, bases = (arguments[0], arguments[2]) if is_scripts else (type, ())
     with lineage.without_repeated_hooks(meta, bases):
@@ -330,6 +325,7 @@ def _find_or_make(
 def _define(kind: type, definition: tuple[Any, ...]) -> None:
     set_state, state, redefine, *newer = definition
     subclasses, registers = newer or ((), [])  # a saved recipe may be from before those
+    redefine &= makers.running is not None  # a client's classes are newer than any recipe's
     if redefine:
         _current.add(kind)
     if redefine or kind not in _defined or _may_be_stale(kind):

@@ -13,7 +13,7 @@ import threading
 import types
 from typing import Any, Final
 
-from tidegraph.values import makers
+from tidegraph.values import makers, namesakes
 
 Name = tuple[str, str]  # a module and a global, or else nothing and a token
 
@@ -32,17 +32,28 @@ def reduce_sentinel(sentinel: object, among: "Globals", invent: bool) -> Any:
         name = among.name_of(sentinel)
     if name is None and invent:
         _register(name := ("", secrets.token_hex(8)), sentinel)
-    if name is None and (token := makers.name_of(sentinel)):
-        name = "", token
+    if name is None and (made := makers.name_of(sentinel)):
+        name = "", made
     return NotImplemented if name is None else (revive, name)
+
+
+def token(sentinel: object) -> str:
+    """By which a client sends it. Blank if it goes by a module's name."""
+    module, name = reduce_sentinel(sentinel, Globals(), invent=True)[1]
+    return "" if module else str(name)
+
+
+def has(name: str) -> bool:
+    """Whether this token stands for an object here."""
+    return ("", name) in _by_name
 
 
 def revive(module: str, name: str) -> object:
     with _lock:
-        if (module, name) in _by_name:
+        if (module, name) in _by_name and name not in namesakes.of_graph:
             return _by_name[module, name]
     try:
-        found = _look_up(importlib.import_module(module), name) if module else None
+        found = _look_up(importlib.import_module(module), name) if module else namesakes.find(name)
     except ImportError:
         found = None
     return found if type(found) is object else _register((module, name), object())
