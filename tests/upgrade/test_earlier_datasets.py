@@ -60,7 +60,6 @@ def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     ended = unpack(case, rig.folder)
     jobs = json.loads((rig.folder / "own-jobs.json").read_text())
     serial = {k: dask.compute(x, scheduler="sync")[0] for k, x in publisher.repeatable().items()}
-    del serial["nested records"], serial["nested record"]  # which J86 loses
     rig.start(0, AMPLE, *CASES[case][1])
     assert_collectable(ada := connect(rig, "ada"), ended)
     assert ada.job(jobs["done"]).result(PATIENCE) == serial["array"].sum()

@@ -46,8 +46,7 @@ def weakly_cached():
     [
         lambda: np.zeros(ITEMS),
         lambda: np.zeros(ITEMS)[5:].T,
-        pair_of_views,
-        lambda: decode(bytearray(bytes(encode(pair_of_views())))),
+        lambda: decode(bytearray(bytes(encode(np.zeros(ITEMS))))),
     ],
 )
 def test_what_nothing_else_can_reach_may_go_as_it_is(make):
@@ -67,6 +66,7 @@ def test_what_nothing_else_can_reach_may_go_as_it_is(make):
         lambda: np.full(ITEMS, None),
         lambda: [np.zeros(ITEMS), object()],
         lambda: [np.zeros(ITEMS) for _ in range(300)],
+        pair_of_views,
         read_only,
         weakly_cached,
     ],

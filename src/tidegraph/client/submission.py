@@ -105,7 +105,7 @@ def launch(
     described = surroundings or environment.describe(
         session.address, options.archive, connection.editions, connection.name_in(session)
     )
-    described = replace(described, own=options.own)
+    described = replace(described, own=options.own, steady=True)
     connection.editions.outlives_client |= bool(options.keep_seconds)
     if compiled.reads_kept and surroundings is None:
         described = replace(described, classes=kept_classes.changed())

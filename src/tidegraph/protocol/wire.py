@@ -29,6 +29,9 @@ ITEM_BYTES: Final = 4 << 20
 DATASET_BLOB: Final = 3
 """The one blob of a dataset's job that its readers may pull."""
 
+FINGERPRINTS_BLOB: Final = 4
+"""The blob that the scheduler makes itself, of the fingerprints that it has for a graph."""
+
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
 

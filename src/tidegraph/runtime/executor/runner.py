@@ -21,7 +21,7 @@ from tidegraph.graph.recipes.texts import Texts
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
-from tidegraph.protocol.wire import CacheWrites, Look
+from tidegraph.protocol.wire import FINGERPRINTS_BLOB, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
@@ -63,7 +63,8 @@ from tidegraph.runtime.executor.messages import (
 )
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
 from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
-from tidegraph.runtime.executor.passing import UNCOMPARED, Passing
+from tidegraph.runtime.executor.old_fingerprints import as_stored
+from tidegraph.runtime.executor.passing import Passing, mark_of
 from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
@@ -299,10 +300,9 @@ class Runner:
                     mark = _NONE_FINGERPRINT
                 else:
                     encoded = box[1] if len(box) > 1 else encode(result, origin_of)
-                    if type(encoded) is Parts and is_private(recipe):
-                        mark = UNCOMPARED
-                    else:
-                        mark = fingerprint(result, encoded)
+                    mark = mark_of(result, encoded, is_private(recipe))
+                    if not self._graph.environment.steady:
+                        mark = as_stored(result, mark, self._stored_fingerprint, origin_of)
             except RecipeError as error:
                 failure = self._failure(error.__cause__ or error, _LOADING, -1)
                 break
@@ -347,6 +347,13 @@ class Runner:
             micros = held.micros + int((clock() - began) * 1e6)
             row = len(encoded), held.fingerprint, micros, end, spare
             ROW.pack_into(self._journal.memory, held.row, *row)
+
+    def _stored_fingerprint(self) -> int:
+        try:
+            marks = memoryview(self._pull(self._graph.id, FINGERPRINTS_BLOB))
+            return marks.cast("Q")[self._task]
+        except LookupError:  # its graph has ended
+            return 0
 
     def _only_indexes(self, recipe: bytes) -> bool:
         assert self._graph.opened is not None
