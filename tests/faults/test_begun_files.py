@@ -5,7 +5,6 @@ import fcntl
 import io
 import os
 import pickle
-import signal
 import tempfile
 import time
 import uuid
@@ -13,111 +12,31 @@ import uuid
 import numpy as np
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.faults import half_writers
+from tests.faults.half_writers import (
+    begin,
+    by_h5py,
+    by_netcdf4,
+    by_pandas,
+    by_zarr,
+    fill,
+    for_ever,
+    lazy_ones,
+    mapped,
+    slow,
+    text,
+    unless_there,
+    values,
+    xarray_netcdf,
+    xarray_zarr,
+)
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.protocol.begun import BegunFile, Place, Start
 from tidegraph.runtime import half_files
 
-# Each writer stores two ones, and calls ``midway`` between them.
-
-
-def text(path, midway):
-    with open(path, "w") as file:
-        print(1, file=file, flush=True)
-        midway()
-        print(1, file=file)
-
-
-def by_pandas(path, midway):
-    import pandas as pd
-
-    pd.Series([1.0, 2.0]).to_csv(
-        path, header=False, index=False, float_format=lambda x: (x == 2 and midway()) or "1"
-    )
-
-
-def lazy_ones(midway):
-    import dask.array as da
-    import xarray as xr
-
-    def one(block):
-        return np.ones(1) + bool(block[0] and midway())
-
-    return xr.Dataset({"v": ("t", da.arange(2, chunks=1).map_blocks(one, meta=np.empty(0)))})
-
-
-def xarray_netcdf(path, midway):
-    lazy_ones(midway).to_netcdf(path)
-
-
-def xarray_zarr(path, midway):
-    lazy_ones(midway).to_zarr(path, consolidated=False)
-
-
-def fill(array, midway):
-    array[0] = 1
-    midway()
-    array[1] = 1
-
-
-def by_netcdf4(path, midway):
-    import netCDF4
-
-    with netCDF4.Dataset(path, "w") as file:
-        fill(file.createVariable("v", "f8", [file.createDimension("t", 2)]), midway)
-
-
-def by_h5py(path, midway):
-    import h5py
-
-    with h5py.File(path, "a") as file:
-        fill(file.create_dataset("v", (2,), "f8"), midway)
-
-
-def by_zarr(path, midway):
-    import zarr
-
-    fill(
-        zarr.create_array(path, name="v", shape=2, chunks=(1,), dtype="f8", overwrite=True), midway
-    )
-
-
-def mapped(path, midway):
-    fill(np.memmap(path, "f8", "w+", shape=2), midway)
-
-
-def values(write, path):
-    import h5py
-    import zarr
-
-    if write in (text, by_pandas, mapped):
-        return np.fromfile(path, sep="" if write is mapped else "\n").tolist()
-    return list((zarr.open if path.is_dir() else h5py.File)(path)["v"][:])
-
-
-def unless_there(write, path, midway):
-    if not path.exists():
-        write(path, midway)
-
-
-@pytest.fixture
-def crash(tmp_path_factory):
-    """Kills the executor that first calls it."""
-    marker = tmp_path_factory.mktemp("crash") / "marker"
-
-    def once():
-        if not marker.exists():
-            marker.touch()
-            os.kill(os.getpid(), signal.SIGKILL)
-
-    yield once
-    assert marker.exists()
-
-
-def slow(*cases):
-    return [pytest.param(case, marks=pytest.mark.slow) for case in cases]
+crash = half_writers.crash
 
 
 @pytest.mark.parametrize(
@@ -300,10 +219,7 @@ def test_nor_does_a_failed_jobs_retry(client, tmp_path, keep_going):
     assert values(text, tmp_path / "day") == [1, 1]
 
 
-@pytest.mark.parametrize(
-    "suffix",
-    [".lock", pytest.param("", marks=open_bug("N87: it passes for a half-written result"))],
-)
+@pytest.mark.parametrize("suffix", [".lock", ""])
 def test_a_rerun_may_take_another_lock(client, tmp_path, crash, suffix):
     def on_a_free_gpu():
         with open(locks[(tmp_path / "busy").exists()], "wb") as lock:
@@ -313,25 +229,13 @@ def test_a_rerun_may_take_another_lock(client, tmp_path, crash, suffix):
 
     for path in (locks := [tmp_path / f"gpu-{number}{suffix}" for number in range(2)]):
         path.touch()
-    error = client.submit(on_a_free_gpu).exception(PATIENCE)
-    expect("may be half written" not in str(error), "it was refused")
-    assert error is None
+    assert client.submit(on_a_free_gpu).exception(PATIENCE) is None
 
 
 def test_a_task_that_raises_leaves_its_file_as_a_serial_run_would(client, tmp_path):
     with pytest.raises(ZeroDivisionError):
         client.submit(text, tmp_path / "day", lambda: 1 / 0).result(PATIENCE)
     assert client.submit(values, text, tmp_path / "day").result(PATIENCE) == [1]
-
-
-def for_ever():
-    time.sleep(PATIENCE)
-
-
-def begin(client, path, midway=for_ever):
-    future = client.submit(unless_there, text, path, midway)
-    eventually(lambda: path.exists() and path.read_text())
-    return future
 
 
 def test_the_next_graph_does_not_skip_a_cancelled_runs_file(client, tmp_path):
@@ -350,7 +254,9 @@ def test_a_file_that_another_task_has_added_to_is_not_set_aside(client, tmp_path
     future = begin(client, path := tmp_path / "day")
     client.submit(lambda: print(2, file=path.open("a"))).result(PATIENCE)
     future.cancel()
-    assert client.submit(values, text, path).result(PATIENCE) == [1, 2]
+    with pytest.raises(TaskError, match=f"{path} may be half written"):
+        client.submit(values, text, path).result(PATIENCE)
+    assert values(text, path) == [1, 2]
 
 
 def test_a_local_cluster_sets_files_aside_as_it_closes(tmp_path):

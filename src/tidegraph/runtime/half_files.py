@@ -1,17 +1,80 @@
-"""Take a lost run's unfinished file out of sight. See ``protocol.begun``."""
+"""Look at a lost run's unfinished file, and take it out of sight. See ``core.begun``."""
 
 import contextlib
 import functools
+import itertools
 import os
 import shutil
 import socket
+import stat
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
-from tidegraph.protocol.begun import BegunFile, Place, Start
+from tidegraph.protocol.begun import BegunFile, Place, Sight, Start
 
 _LOCAL_DISKS: Final = frozenset(b"btrfs ext2 ext3 ext4 f2fs overlay ramfs tmpfs xfs zfs".split())
 _SLACK_SECONDS: Final = 3.0  # for clocks
+_MOST_PARTS: Final = 1000  # of a folder, that are looked at
+
+
+def settle(file: BegunFile) -> BegunFile | None:
+    """Set it aside if that is safe. Gives it as it remains, if it may be half written."""
+    if file.is_remote or not is_in_sight(file):
+        return file
+    if not is_left(file):
+        return None
+    may_return = file.may_grow and os.path.isdir(file.path)
+    if set_aside(file):
+        return file._replace(start=Start.PARTIAL, is_aside=True) if may_return else None
+    start = Start.PARTIAL if file.start is Start.NEW else file.start
+    return file._replace(start=start, left_as=file.left_as or sight_of(file.path))
+
+
+def is_left(file: BegunFile) -> bool:
+    """Not if it has gone, was never written, or has been replaced since its run ended."""
+    try:
+        found = os.lstat(file.path)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    except OSError:
+        return not file.start.is_guess
+    is_folder = stat.S_ISDIR(found.st_mode)
+    if not (is_folder or stat.S_ISREG(found.st_mode)):
+        return False
+    if file.before and file.before[:2] == (found.st_ino, found.st_mtime_ns):
+        return False
+    if file.start is Start.POSSIBLE and not any(part.st_size for part in _parts(file.path)):
+        return False  # it is a mere sign
+    if (then := file.left_as) is None:
+        return True
+    if found.st_ino != then.inode and found.st_ctime_ns > then.changed:
+        return False
+    if file.may_grow:
+        return True
+    if not is_folder:
+        return found.st_ctime_ns <= then.changed or found.st_mtime_ns == then.modified
+    if file.is_named and found.st_mtime_ns > then.modified:
+        return False
+    return min((part.st_ctime_ns for part in _parts(file.path)), default=0) <= then.changed
+
+
+def sight_of(path: bytes | str) -> Sight | None:
+    with contextlib.suppress(OSError):
+        parts = os.lstat(path), *_parts(path)
+        modified, changed = max(x.st_mtime_ns for x in parts), max(x.st_ctime_ns for x in parts)
+        return Sight(parts[0].st_ino, modified, changed)
+    return None
+
+
+def _parts(path: bytes | str) -> Iterator[os.stat_result]:
+    """The file itself, or the first files in the folder."""
+    text = os.fsdecode(path)
+    within = (f"{folder}/{name}" for folder, _, names in os.walk(text) for name in names)
+    for part in itertools.islice(within, _MOST_PARTS) if os.path.isdir(text) else [text]:
+        with contextlib.suppress(OSError):
+            yield os.lstat(part)
 
 
 def set_aside(file: BegunFile) -> bool:
@@ -37,8 +100,13 @@ def is_in_sight(file: BegunFile) -> bool:
     return Place() in (here, there) or here.host == there.host or here.disk == there.disk
 
 
+def describe(path: str, start: Start) -> BegunFile:
+    """As it is begun."""
+    return BegunFile(os.fsencode(path), place_of(path), start, time.time())
+
+
 def place_of(path: str) -> Place:
-    while (folder := os.path.dirname(path)) != path:
+    while path.startswith("/") and (folder := os.path.dirname(path)) != path:
         with contextlib.suppress(OSError):
             return _place_of_device(os.stat(path := folder).st_dev)
     return Place()

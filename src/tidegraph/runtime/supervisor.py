@@ -200,8 +200,9 @@ async def _setting_aside_at_the_end(driver: Driver) -> AsyncIterator[None]:
     """A local cluster's tasks have all its scheduler's rights, so no executor is needed."""
 
     def end() -> None:
-        for file in driver.files.left_by_all():
-            half_files.set_aside(file)
+        for file in filter(None, map(half_files.settle, driver.files.left_by_all())):
+            path = os.fsdecode(file.path)
+            logging.getLogger(__name__).error("a stopped task may have left %s half written", path)
         os._exit(0)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, end)

@@ -1,191 +1,221 @@
-"""The files that the running task has begun, and those it inherits. See ``protocol.begun``."""
+"""The files that the running task has begun. See ``protocol.begun``."""
 
 import contextlib
-import itertools
+import gc
 import os
-import re
-import stat
 import threading
-import time
-from collections.abc import Callable, Container
-from typing import Final
+from collections.abc import Callable, Hashable, Iterator
+from typing import Any, Final
 
-from tidegraph.protocol.begun import BegunFile, Event, FileNews, FileNewsHeard, Run, Start
+from xxhash import xxh3_64_intdigest
+
+from tidegraph.protocol.begun import BegunFile, Event, Run
+from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
+from tidegraph.runtime.executor import file_watch, open_files, store_uses, system_uses
 from tidegraph.runtime.executor.channel import Channel
-from tidegraph.runtime.executor.file_uses import Finish, Use
+from tidegraph.runtime.executor.file_news import Teller
+from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
+from tidegraph.runtime.executor.guesses import Guesses
+from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
+from tidegraph.runtime.executor.own_files import OwnFiles
 
-_UNIQUE: Final = re.compile(r"[0-9a-f]+")  # such as a pid, a time or a UUID
-
-
-class UnfinishedFile(RuntimeError):
-    """It is no ``OSError``, which readers take for a missing file."""
-
-    def __str__(self) -> str:
-        return (
-            f"{self.args[0]} may be half written: an earlier run of this task was cut short as it "
-            "wrote it, and this run did not begin it afresh. Remove or restore it, and run again"
-        )
+_CONCERN_ITS_OWN: Final = Use.MOVE_ON, Use.FAIL, Use.FOLDER, Use.WRAP
 
 
 class BegunFiles:
-    """Any of a task's threads may use a file. Paths are real ones."""
+    """Any of a task's threads may use a file. Paths are real ones, or remote addresses."""
 
     def __init__(
-        self, channel: Channel, running: Callable[[], Run], await_lease: Callable[[], None]
+        self,
+        channel: Channel,
+        running: Callable[[], Run],
+        await_lease: Callable[[], None],
+        key: Callable[[], Hashable],
     ) -> None:
-        self._channel, self._running, self._await_lease = channel, running, await_lease
+        self._channel, self._running, self._key = channel, running, key
+        self._teller = Teller(
+            channel, lambda: self.run or running(), await_lease, lambda: self.is_stopped
+        )
         self._lock = threading.RLock()
         self.is_in_batch = False  # at other times nobody can hear an answer
+        self.is_stopped = False  # the run is being made to unwind
         self.run: Run | None = None  # once it has to be ended
-        self._is_heir = self.has_written = False
-        self._open: dict[str, BegunFile] = {}
-        self._created: set[str] = set()
-        self._added_to: set[str] = set()
-        self.inherited: dict[str, tuple[Start, int | None]] = {}  # with the inode that each had
-        self._misread: str | None = None
+        self._entered = 0, 0  # an edition, and the graph that last waited for it
+        self._watched: frozenset[str] = frozenset()
+        self._calls: frozenset[int] = frozenset()
+        self._deferred: list[Callable[[], None]] = []
+        self._reset()
 
-    def inherit(self) -> None:
-        with self._lock:
-            for file in self._tell(Event.INHERITS).inherited:
-                was_folder = os.path.isdir(path := os.fsdecode(file.path))
-                if half_files.set_aside(file):
-                    if was_folder:  # which a run that is only cut off would make again
-                        self.inherited[path] = Start.NEW, None
-                elif half_files.is_in_sight(file):
-                    self.inherited[path] = file.start, _inode(path)
+    @property
+    def has_written(self) -> bool:
+        return self._own.has_written
+
+    def is_wary(self, edition: int) -> bool:
+        """Whether the runs of a batch with this edition need ``start_run``."""
+        return edition != self._entered[0] or bool(self._watched or self._calls)
+
+    def start_run(self, edition: int, *, is_heir: bool) -> None:
+        entered = edition, self._running().graph
+        if entered == self._entered and not (is_heir or self._calls):
+            return
+        with self._at_work():
+            if edition and entered != self._entered:
+                heard = self._teller.ask(Event.ENTERS)
+                self.left.watched = self._watched = frozenset(map(os.fsdecode, heard.watched))
+                self._calls = frozenset(heard.calls)
+            self._entered = entered
+            call = self._call() if self._calls else 0
+            if is_heir or call in self._calls:
+                self.left.inherit(call)
+            if self.left.watched:
+                system_uses.mind_readers()
+                store_uses.mind_readers(self._wrote_chunk)
 
     def require_current(self) -> None:
         """Raise if the scheduler has cancelled or replaced this run."""
         with self._lock:
             if not self.is_in_batch:
                 raise InterruptedError("this run has ended, so may begin no file")
-            self._tell(Event.INHERITS)  # any files that this names have been seen to
+            with self._at_work():
+                self._teller.ask(Event.ASKS)
 
     def use(self, path: str, use: Use) -> Finish | None:
-        """The task is about to. Gives what to call once the file is whole."""
+        """The task is about to. Gives what to call once the file is closed."""
+        if (use in _CONCERN_ITS_OWN and not self.run) or (use in PASSIVE and not self.left.watched):
+            return None
         if self._channel.is_asking():  # a finaliser or a signal's handler has cut in
             return None
         with self._lock:
             if not self.is_in_batch:
                 return None
-            self._check_inherited(path, use)
-            if use in (Use.READ, Use.SCRATCH):
-                return None
-            if (outer := _within(path, self._open)) is not None:
-                # Any write to a store settles that record, so each new array needs its own.
-                is_part = outer != path and self._open[outer].start is Start.PARTIAL
-                if not (is_part and use is Use.FILL):
-                    return None
-            self.run, self.has_written = self.run or self._running(), True
-            if use is Use.ROOT:  # by a name that nothing is within
-                is_new = not (f"{path}/" in self._open or os.path.exists(path))
-                return self._begin(path, Start.PARTIAL, f"{path}/") if is_new else None
-            start = self._start_of(path, use)
-            return None if start is None else self._begin(path, start, path)
+            with self._at_work():
+                if self.left.watched and use not in (*_CONCERN_ITS_OWN, Use.ROOT):
+                    self.left.use(path, use)
+                finish = self._write(path, use)
+        return None if finish is None else self._from_any_thread(finish)
 
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
-        with self._lock:
-            if self._misread:  # whether or not it caught that error
-                raise UnfinishedFile(self._misread)
-            for path, (_, inode) in self.inherited.items():
-                remains = (now := _inode(path)) is not None and inode in (None, now)
-                if remains and not self._was_temporary(path):
-                    raise UnfinishedFile(path)
-            self._end(Event.RETURNED)
+        with self._at_work():
+            self.left.conclude(self._own.was_temporary)
+            self._end(Event.DIED if self.is_stopped else Event.RETURNED)
+
+    def fail(self, error: BaseException) -> None:
+        """It has raised this, which is yet to be sent to its user."""
+        if not self.run:
+            return
+        with self._at_work():
+            self.is_stopped |= not isinstance(error, Exception | SystemExit)
+            self._own.fail(error)
+            if isinstance(error, UnfinishedFile):
+                self.left.named(error)
+            elif paths := [os.fsdecode(file.path) for file in self._unfinished()]:
+                with contextlib.suppress(Exception):
+                    error.add_note(f"The task had not finished writing {listed(sorted({*paths}))}.")
 
     def end_batch(self, *, has_raised: bool) -> None:
         with self._lock:
-            self.is_in_batch = False
             if self.run:
-                self._end(Event.RAISED if has_raised else Event.RETURNED)
+                with self._at_work():
+                    ending = Event.RAISED if has_raised else Event.RETURNED
+                    self._end(Event.DIED if self.is_stopped else ending)
+            self.is_in_batch = self.is_stopped = False
 
-    def _check_inherited(self, path: str, use: Use) -> None:
-        while use is not Use.ROOT and (left := _within(path, self.inherited)) is not None:
-            start, inode = self.inherited[left]
-            is_spoilt = start is Start.EMPTIED and inode is not None and _inode(left) == inode
-            if is_spoilt and (use, path) != (Use.REPLACE, left):
-                self._misread = left
-                raise UnfinishedFile(left)
-            if use is Use.READ:
-                return
-            del self.inherited[left]
-
-    def _start_of(self, path: str, use: Use) -> Start | None:
-        if use is Use.FILL:  # though an array's folder may be there
-            return Start.PARTIAL
-        try:
-            kind = os.stat(path).st_mode
-        except FileNotFoundError:
-            return Start.NEW
-        except OSError:  # the task will hear of it
-            return None
-        if use is Use.CREATE or not (stat.S_ISREG(kind) or stat.S_ISDIR(kind)):
-            return None
-        if use is Use.REPLACE:
-            return Start.NEW if path in self._created else Start.EMPTIED
-        if path in self._created:
-            return Start.PARTIAL
-        if path not in self._added_to:
-            self._added_to.add(path)
-            self._channel.send(FileNews(self._running(), Event.ADDS, _file(path, Start.PARTIAL)))
+    def _write(self, path: str, use: Use) -> Finish | None:
+        own, guesses = self._own, self._guesses
+        match use:
+            case Use.READ | Use.LOOK | Use.LIST:
+                pass
+            case Use.MOVE_ON:
+                if not (self.is_stopped or own.has_failed):
+                    own.move_on()
+                    guesses.move_on()
+            case Use.FAIL:
+                own.program_failed()
+                guesses.program_failed()
+            case Use.FOLDER:
+                guesses.withdraw(path)
+            case Use.SCRATCH:
+                guesses.added_to(path)
+            case Use.MISS | Use.PASS | Use.REDIRECT | Use.RAW:
+                if path.startswith("/") and not own.covers(path):
+                    guesses.note(path, use)
+            case _:
+                finish = own.begin(path, use)
+                guesses.withdraw(path) if own.covers(f"{path}/") else guesses.added_to(path)
+                return finish
         return None
 
-    def _begin(self, path: str, start: Start, name: str) -> Finish:
-        self._tell(Event.BEGINS, file := _file(path, start))
-        if time.time() > file.time + 1:  # the answer was held up, and an heir may have run since
-            self._tell(Event.BEGINS, file := _file(path, start))
-        self._open[name] = file
-        if start is not Start.EMPTIED:
-            self._created.add(path)
-            half_files.discard_aside(path)
-        process = os.getpid()
+    def _from_any_thread(self, finish: Finish) -> Finish:
+        process, own, was_stopped = os.getpid(), self._own, self.is_stopped
 
-        def finish() -> None:
-            if os.getpid() == process and not self._channel.is_asking():
-                with self._lock:
-                    if self._open.get(name) is file:
-                        since = itertools.takewhile(name.__ne__, reversed(self._open))
-                        for own in [x for x in since if x.startswith(f"{name}/")] + [name]:
-                            self._tell(Event.FINISHED, self._open.pop(own))
+        def closed(closing: Closing) -> None:
+            if os.getpid() != process:
+                return
+            closing = closing._replace(is_cut=self.is_stopped and not was_stopped)
+            if file_watch.thread.is_ours or self._channel.is_asking():  # a finaliser has cut in
+                self._deferred.append(lambda: finish(closing))
+                return
+            with self._lock:
+                if own is self._own:
+                    with self._at_work():
+                        finish(closing)
 
-        return finish
+        return closed
 
-    def _was_temporary(self, path: str) -> bool:
-        """Whether this run made one of the same name but for its numbers, which has gone again."""
-        gone = (own for own in self._created if not os.path.lexists(own))
-        return _UNIQUE.sub("", path) in (_UNIQUE.sub("", own) for own in gone)
+    def _wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
+        with self._lock:
+            self.left.wrote_chunk(address, key, was_missing)
 
-    def _tell(self, event: Event, file: BegunFile | None = None) -> FileNewsHeard:
-        self.run = self.run or self._running()
-        heard, _ = self._channel.ask(FileNews(self.run, event, file))
-        assert isinstance(heard, FileNewsHeard)
-        if heard.is_superseded:
-            raise InterruptedError("this run has been cancelled or replaced, so may begin no file")
-        self._is_heir |= bool(heard.inherited)
-        self._await_lease()
-        return heard
+    @contextlib.contextmanager
+    def _at_work(self) -> Iterator[None]:
+        with self._lock:
+            was_ours, file_watch.thread.is_ours = file_watch.thread.is_ours, True
+            try:
+                if self.run and self.run != self._running() and not self._own.has_failed:
+                    self._end(Event.RETURNED)  # it used a file as its result was encoded
+                self.run = self.run or self._running()
+                yield
+                while self._deferred:
+                    self._deferred.pop()()
+            finally:
+                file_watch.thread.is_ours = was_ours
+
+    def _unfinished(self) -> list[BegunFile]:
+        files = *self._own.files(), *self._guesses.files.values()
+        return [file for file in files if file.is_remote or half_files.is_left(file)]
+
+    def _call(self) -> int:
+        name = f"{client_of(self._running().graph)} {self._key()!a}"
+        return xxh3_64_intdigest(name.encode()) >> 1 | 1
 
     def _end(self, event: Event) -> None:
-        if self._open or self._is_heir:
-            self._tell(event)
-        self.run, self._misread, self._is_heir, self.has_written = None, None, False, False
-        self._open, self.inherited, self._created, self._added_to = {}, {}, set(), set()
+        if event is Event.RAISED and (unfinished := self._unfinished()):
+            self._leave(unfinished)
+        elif self._own.files() or self._guesses.files:
+            ending = Event.DIED if event is Event.DIED else Event.RETURNED
+            self._teller.tell(ending, waits=bool(self._own.files()))
+        self._reset()
 
+    def _leave(self, files: list[BegunFile]) -> None:
+        """Say how they are, so that a retry can tell whether their user has mended them."""
+        if not open_files.paths().isdisjoint(os.fsdecode(file.path) for file in files):
+            gc.collect()
+        for file in files:
+            if not file.is_remote:
+                may_grow = not open_files.is_at_rest(os.fsdecode(file.path))
+                file = file._replace(left_as=half_files.sight_of(file.path), may_grow=may_grow)
+            self._teller.tell(Event.AMENDS, file)
+        for path in self._guesses.files.keys() - {os.fsdecode(file.path) for file in files}:
+            self._guesses.withdraw(path)
+        call = 0
+        with contextlib.suppress(Exception):  # its graph has gone, and nothing will be retried
+            call = self._call()
+        self._teller.ask(Event.RAISED, call=call)
 
-def _file(path: str, start: Start) -> BegunFile:
-    return BegunFile(os.fsencode(path), half_files.place_of(path), start, time.time())
-
-
-def _within(path: str, among: Container[str]) -> str | None:
-    """The path itself or a folder above it, if that is among these."""
-    while among and path and path not in among:
-        path = path.rpartition("/")[0]
-    return path if path in among else None
-
-
-def _inode(path: str) -> int | None:
-    with contextlib.suppress(OSError):
-        return os.stat(path).st_ino
-    return None
+    def _reset(self) -> None:
+        self.run = None
+        self._deferred.clear()
+        self._own, self._guesses = OwnFiles(self._teller), Guesses(self._teller)
+        self.left = LeftFiles(self._teller, self._watched)

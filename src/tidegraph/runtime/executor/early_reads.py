@@ -24,7 +24,7 @@ from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 _GRACE_SECONDS: Final = 1.0  # for a client to take away the fence of a graph that has just ended
 _WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
-_OPENERS: Final = {  # besides those of ``file_uses``
+OPENERS: Final = {  # besides those of ``file_uses``
     "pyarrow.parquet": ("read_table", "read_metadata", "read_schema", "ParquetFile.__init__"),
     "pyarrow.dataset": ("dataset",),
     "pyarrow.csv": ("read_csv", "open_csv"),
@@ -106,14 +106,14 @@ class EarlyReads:
 
         def lists(folder: Any = ".") -> None:
             for path in paths(folder):
-                if (targets := self._by_folder.get(addresses.of(path))) and (wanted := _sought()):
+                if (targets := self._by_folder.get(addresses.of(path))) and (wanted := sought()):
                     self._refuse_absent(fnmatch.filter(targets, f"*/{wanted}"))
 
         def connects(url: Any, *_: Any) -> None:
             self.check(addresses.of_database(str(url)))
 
         looks: dict[str, dict[str, Callable[..., None]]] = {
-            **{module: dict.fromkeys(names, opens) for module, names in _OPENERS.items()},
+            **{module: dict.fromkeys(names, opens) for module, names in OPENERS.items()},
             "os": {"listdir": lists, "scandir": lists, "system": runs},
             "genericpath": {"exists": tests, "isfile": tests},
             "pathlib": {"Path.exists": tests, "Path.is_file": tests},
@@ -144,7 +144,7 @@ def _may_go_on(write: Unfinished, target: str) -> bool:
     return bool(target) or not write.fence
 
 
-def _sought() -> str | None:
+def sought() -> str | None:
     """The pattern of the names that a listing is made for. An import wants none of ours."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         module = str(frame.f_globals.get("__name__")).partition(".")[0]

@@ -6,51 +6,27 @@ their Python entrances. An audit hook would see no closing, and would slow every
 
 import _io
 import builtins
-import contextlib
-import enum
 import functools
 import inspect
 import io
 import os
-import re
 import sys
-import weakref
-from collections.abc import Callable, Iterator
+import tempfile
+from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.values import makers
-
-
-class Use(enum.Enum):
-    READ = enum.auto()
-    REPLACE = enum.auto()  # create or empty it
-    CREATE = enum.auto()  # or else fail
-    UPDATE = enum.auto()  # create it or add to it
-    FILL = enum.auto()  # create it, with nothing to say when it is whole
-    ROOT = enum.auto()  # create a store's folder, whose parts have records of their own
-    SCRATCH = enum.auto()  # write what no later run will take for a result
-
-
-Finish = Callable[[], None]
+from tidegraph.runtime.executor import file_watch, open_files, store_uses, system_uses
+from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, opening, report
 
 _BY_MODE: Final = {"w": Use.REPLACE, "x": Use.CREATE, "a": Use.UPDATE, "+": Use.UPDATE}
-_SCRATCH: Final = re.compile(
-    r"^/(proc|sys|dev(?!/shm/))/|\.tidegraph-|/__pycache__/|\.[0-9a-f]{32}\.partial$|\.lock$"
-)
-# To change a store's attributes, or consolidate it, is not to write it again.
-_ZARR_METADATA: Final = re.compile(r"(^|/)(zarr|\.z[a-z]+)\.[0-9a-f]{32}\.partial$")
-_MOST_TEMPORARY: Final = 4096
 
-_temporary: Final[dict[str, object]] = {}  # names that ``tempfile`` has made, and for which runs
-_watcher: Callable[[str, Use], Finish | None] | None = None
-_minds_reads: Callable[[], object] = bool
+_hdf5_closers: Final[dict[str, Callable[[], None]]] = {}  # by real path
 
 
 def watch(watcher: Callable[[str, Use], Finish | None], minds_reads: Callable[[], object]) -> None:
     """The watcher is given each real path before it is used, and may raise."""
-    global _watcher, _minds_reads
-    _watcher, _minds_reads = watcher, minds_reads
+    file_watch.watcher, file_watch.minds_reads = watcher, minds_reads
     os.register_at_fork(after_in_child=_disown)
     watched = functools.update_wrapper(_Open(), open)
     for module in (builtins, io, _io):
@@ -58,59 +34,18 @@ def watch(watcher: Callable[[str, Use], Finish | None], minds_reads: Callable[[]
     for name, alias in (("bz2", "_builtin_open"), ("tarfile", "bltn_open")):
         if name in sys.modules:
             setattr(sys.modules[name], alias, watched)
-    Hooks(_HOOKS, everywhere=False).activate(True)
+    system_uses.install()
+    for hooks in (_HOOKS, store_uses.HOOKS):
+        Hooks(hooks, everywhere=False).activate(True)
 
 
 def _disown() -> None:
-    global _watcher
-    _watcher = None
-
-
-def _use(named: Any, use: Use) -> Finish | None:
-    if _watcher is None or not isinstance(named, str | bytes | os.PathLike):
-        return None
-    if use is Use.READ and not _minds_reads():
-        return None
-    try:
-        if "://" in (text := os.fsdecode(named).removeprefix("file://")):
-            return None
-        if use is not Use.READ and _is_scratch(text, use):
-            use = Use.SCRATCH
-        if use is Use.SCRATCH and (not _minds_reads() or _ZARR_METADATA.search(text)):
-            return None
-        path = os.path.realpath(text)
-    except (OSError, TypeError, ValueError):  # the library will say what is wrong with it
-        return None
-    return _watcher(path, use)
-
-
-def _is_scratch(path: str, use: Use) -> bool:
-    """An earlier run's temporary folder may be its result, for later tasks to make files in."""
-    if _SCRATCH.search(path):
-        return True
-    runs = [run for name in path.split("/") if (run := _temporary.get(name))]
-    if runs and makers.running:
-        return makers.running() in runs or use in (Use.FILL, Use.ROOT) or os.path.exists(path)
-    return False
+    file_watch.watcher, file_watch.minds_reads = None, bool
 
 
 def _use_in(mode: Any) -> Use:
     letters = "x" if mode == "w-" else mode if isinstance(mode, str) else "r"
     return next((use for letter, use in _BY_MODE.items() if letter in letters), Use.READ)
-
-
-@contextlib.contextmanager
-def _opening(named: Any, use: Use) -> Iterator[Finish | None]:
-    """Gives what to call when it is closed. A file that an exception closes is not whole."""
-    if (finish := _use(named, use)) is None:
-        yield None
-        return
-    handled = id(sys.exception())
-    try:
-        yield lambda: finish() if id(sys.exception()) in (handled, id(None)) else None
-    except Exception:
-        finish()
-        raise
 
 
 class _Open:
@@ -119,47 +54,50 @@ class _Open:
     __wrapped__: Any
 
     def __call__(self, file: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
-        if mode in ("r", "rb") and not _minds_reads():
+        if mode in ("r", "rb") and not file_watch.minds_reads():
             return self.__wrapped__(file, mode, *args, **named)
         use, frame = _use_in(mode), sys._getframe().f_back
         caller = str(frame and frame.f_globals.get("__name__"))
+        if use is not Use.READ and (caller == "tempfile" or type(file) is int):
+            opened = self.__wrapped__(file, mode, *args, **named)
+            finish = file_watch.report_address(open_files.path_of(opened.fileno()), Use.WRAP)
+            with opening(finish) as closed:
+                return _closing(opened, closed)
         is_mapped = caller.endswith(".memmap")  # NumPy closes it at once, and writes it later
         if use is not Use.READ and isinstance(file, str | bytes | os.PathLike):
             is_new = (use is Use.UPDATE or is_mapped) and not os.path.exists(file)
-            if caller in ("logging", "tempfile") or (is_new and use is Use.UPDATE):
+            if caller == "logging" or (is_new and use is Use.UPDATE):
                 use = Use.SCRATCH
             elif is_new and is_mapped:
                 use = Use.FILL
-        with _opening(file, use) as closed:
+        with opening(report(file, use)) as closed:
             opened = self.__wrapped__(file, mode, *args, **named)
-        if closed is not None and not is_mapped:
-            buffer = getattr(opened, "buffer", opened)
-            _after_close(getattr(buffer, "raw", buffer), closed)
-        return opened
+        return _closing(opened, None if is_mapped else closed)
 
     def __reduce__(self) -> str:
         return "open"
 
 
-def _after_close(handle: Any, closed: Finish) -> None:
-    """This must not keep it alive, since many a file is closed by being let go."""
-    held = weakref.ref(handle)
+def _closing(opened: Any, closed: Callable[[], None] | None) -> Any:
+    if closed is not None:
+        buffer = getattr(opened, "buffer", opened)
+        file_watch.after_close(getattr(buffer, "raw", buffer), closed)
+    return opened
 
-    def close() -> None:
-        if (own := held()) is not None:
-            type(own).close(own)
-            closed()
 
-    handle.close = close
+def _opened_by(
+    args: tuple[Any, ...], named: dict[str, Any], parameter: str, default_mode: str = "r"
+) -> tuple[Any, Use]:
+    """By these arguments of a class of open files."""
+    mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode", default_mode)
+    return args[0] if args else named.get(parameter), _use_in(mode)
 
 
 def _handle(parameter: str, default_mode: str) -> Hook:
     """For the ``__init__`` of a class of open files."""
 
     def hook(original: Any, own: Any, *args: Any, **named: Any) -> None:
-        path = args[0] if args else named.get(parameter)
-        mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode", default_mode)
-        with _opening(path, _use_in(mode)) as closed:
+        with opening(report(*_opened_by(args, named, parameter, default_mode))) as closed:
             original(own, *args, **named)
         if closed is not None:
             own._tidegraph_closed = closed
@@ -173,38 +111,90 @@ def _close(original: Any, own: Any) -> None:
     closed()
 
 
-def _netcdf_dataset(original: Any) -> type:
-    """A class that is written in C cannot be changed, so a subclass passes for it."""
-    closers: dict[int, Finish] = {}  # its own attributes would go into the file
+def _open_hdf5(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    """HDF5 closes a file with the last of its objects, whichever that is."""
+    path, use = _opened_by(args, named, "name")
+    with opening(report(path, use)) as closed:
+        original(own, *args, **named)
+    if closed is not None and (real := os.path.realpath(os.fsdecode(path))) in open_files.paths():
+        _hdf5_closers[real] = closed
+        own._tidegraph_last = _LastOfHdf5()
+    elif closed is not None:  # its driver keeps other files, or none
+        own._tidegraph_closed = closed
 
-    class Passing(type):
-        def __instancecheck__(cls, instance: Any) -> bool:
-            return type.__instancecheck__(original if cls is Dataset else cls, instance)
 
-        def __subclasscheck__(cls, subclass: type) -> bool:
-            return type.__subclasscheck__(original if cls is Dataset else cls, subclass)
+def _make_hdf5_object(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    original(own, *args, **named)
+    if _hdf5_closers:
+        own._tidegraph_last = _LastOfHdf5()
 
-    class Dataset(original, metaclass=Passing):  # type: ignore[misc]
-        __slots__ = ()
-        __module__, __qualname__ = "netCDF4", "Dataset"
 
-        def __init__(self, filename: Any, mode: Any = "r", *args: Any, **named: Any) -> None:
-            with _opening(filename, _use_in(mode)) as closed:
-                super().__init__(filename, mode, *args, **named)
-            if closed is not None:
-                closers[id(self)] = closed
+def _close_hdf5(original: Any, own: Any) -> None:
+    _close(original, own)
+    _notice_hdf5_closings()
 
-        def close(self) -> Any:
-            closed = closers.pop(id(self), bool)
-            memory = super().close()
-            closed()
-            return memory
 
-        def __del__(self) -> None:
-            if id(self) in closers:
-                self.close()
+def _notice_hdf5_closings() -> None:
+    for path in list(_hdf5_closers):
+        if not open_files.is_open(path):
+            _hdf5_closers.pop(path, bool)()
 
-    return Dataset
+
+class _LastOfHdf5:
+    """An attribute that is let go after its object's identifier, which came first."""
+
+    def __del__(self) -> None:
+        _notice_hdf5_closings()
+
+
+def _stand_in(module: str, parameter: str) -> Hook:
+    """A class of open files that is written in C cannot be changed, so a subclass passes for it."""
+
+    def make(original: Any) -> type:
+        closers: dict[int, Callable[[], object]] = {}  # its own attributes may go into the file
+
+        class Passing(type):
+            def __instancecheck__(cls, instance: Any) -> bool:
+                return type.__instancecheck__(original if cls is File else cls, instance)
+
+            def __subclasscheck__(cls, subclass: type) -> bool:
+                return type.__subclasscheck__(original if cls is File else cls, subclass)
+
+            def __call__(cls, *args: Any, **named: Any) -> Any:
+                path, use = _opened_by(args, named, parameter)
+                with opening(report(path, use) if cls is File else None) as closed:
+                    own = super().__call__(*args, **named)
+                if closed is not None:
+                    closers[id(own)] = closed
+                return own
+
+        class File(original, metaclass=Passing):  # type: ignore[misc]
+            __slots__ = ()
+            __module__, __qualname__ = module, original.__name__
+
+            def __init__(self, *args: Any, **named: Any) -> None:
+                """A further subclass may take other arguments, so it is met only here."""
+                path, use = _opened_by(args, named, parameter)
+                with opening(None if type(self) is File else report(path, use)) as closed:
+                    if original.__init__ is not object.__init__:
+                        super().__init__(*args, **named)
+                if closed is not None:
+                    closers[id(self)] = closed
+
+            def close(self) -> Any:
+                closed = closers.pop(id(self), bool)
+                memory = super().close()
+                closed()
+                return memory
+
+            def __del__(self) -> None:
+                if id(self) in closers:
+                    self.close()
+
+        File.__name__ = original.__name__
+        return File
+
+    return make
 
 
 def _saver(parameter: str, use_of: Callable[[dict[str, Any]], Use], inner: str = "") -> Hook:
@@ -215,25 +205,19 @@ def _saver(parameter: str, use_of: Callable[[dict[str, Any]], Use], inner: str =
             given = inspect.signature(original).bind(*args, **named).arguments | named
         except TypeError:
             return original(*args, **named)
-        path, finish_root = _local(given.get(parameter)), None
+        path, finish_root = store_uses.place_of(given.get(parameter)), None
         if path and given.get(inner):
-            path, finish_root = f"{path}/{given[inner]}", _use(path, Use.ROOT)
+            path, finish_root = f"{path}/{given[inner]}", report(path, Use.ROOT)
         use, is_lazy = use_of(given), not given.get("compute", True)
-        finish = _use(path, Use.FILL if is_lazy and path and not os.path.exists(path) else use)
+        if is_lazy and path and "://" not in path and not os.path.exists(path):
+            use = Use.FILL
+        finish = store_uses.report(path, use)
         result = original(*args, **named)
         for own in filter(None, () if is_lazy else (finish, finish_root)):
-            own()
+            own(Closing())
         return result
 
     return hook
-
-
-def _local(store: Any) -> str | None:
-    if isinstance(store, str | os.PathLike):
-        return os.path.expanduser(os.fsdecode(store))
-    from tidegraph.graph.writes.zarr_identity import local_root  # which imports numpy
-
-    return local_root(store)
 
 
 def _use_of_netcdf(given: dict[str, Any]) -> Use:
@@ -241,37 +225,43 @@ def _use_of_netcdf(given: dict[str, Any]) -> Use:
 
 
 def _use_of_zarr(given: dict[str, Any]) -> Use:
-    return Use.REPLACE if given.get("mode") == "w" or given.get("overwrite") else Use.UPDATE
+    if given.get("mode") == "w" or given.get("overwrite"):
+        return Use.REPLACE
+    return Use.UPDATE
 
 
-async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> None:
-    """That makes its folder, before Zarr knows what is to be in it."""
-    if not store.read_only and not os.path.exists(store.root):
-        _use(store.root, Use.ROOT)
-    await original(store, *args, **named)
-
-
-async def _save_metadata(original: Any, node: Any, *args: Any, **named: Any) -> None:
-    """Zarr makes the parents of an array or a group only when it creates it."""
-    if named.get("ensure_parents") and (root := _local(node.store)):
-        _use(f"{root}/{node.path}", Use.FILL if hasattr(node, "shape") else Use.SCRATCH)
-    await original(node, *args, **named)
+def _use_of_dataset(given: dict[str, Any]) -> Use:
+    """Whether a remote store is new can be told only from the call."""
+    adds = given.get("region") or given.get("append_dim") or given.get("mode") not in (None, "w-")
+    is_remote = "://" in (store_uses.place_of(given.get("store")) or "").removeprefix("file://")
+    return Use.CREATE if is_remote and not adds else _use_of_zarr(given)
 
 
 def _make_temporary(original: Any, *args: Any, **named: Any) -> Any:
+    """What is left among a user's own files may be taken for one of them."""
     made = original(*args, **named)
-    name = os.path.basename(os.fsdecode(made[1] if type(made) is tuple else made))
-    _temporary[name] = makers.running and makers.running()
-    if len(_temporary) > _MOST_TEMPORARY:
-        _temporary.pop(next(iter(_temporary)), None)
+    path = os.fsdecode(made[1] if type(made) is tuple else made)
+    file_watch.note_temporary(path, is_systems=os.path.dirname(path) == tempfile.gettempdir())
+    if type(made) is tuple:
+        try:
+            report(path, Use.DRAFT)
+        except BaseException:
+            os.close(made[0])
+            os.unlink(path)
+            raise
     return made
 
 
 _HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "tempfile": {"_mkstemp_inner": _make_temporary, "mkdtemp": _make_temporary},
-    "netCDF4": {"Dataset": _netcdf_dataset},
-    "h5py": {"File.__init__": _handle("name", "r"), "File.close": _close},
+    "netCDF4": {"Dataset": _stand_in("netCDF4", "filename")},
+    "h5py": {
+        "File.__init__": _open_hdf5,
+        "File.close": _close_hdf5,
+        "HLObject.__init__": _make_hdf5_object,
+    },
     "tables": {"File.__init__": _handle("filename", "r"), "File.close": _close},
+    "pyarrow": {"OSFile": _stand_in("pyarrow", "path")},
     "pyarrow.parquet": {
         "ParquetWriter.__init__": _handle("where", "w"),
         "ParquetWriter.close": _close,
@@ -281,17 +271,14 @@ _HOOKS: Final[dict[str, dict[str, Hook]]] = {
         "Dataset.to_netcdf": _saver("path", _use_of_netcdf),
         "DataArray.to_netcdf": _saver("path", _use_of_netcdf),
         "DataTree.to_netcdf": _saver("filepath", _use_of_netcdf),
-        "Dataset.to_zarr": _saver("store", _use_of_zarr, "group"),
-        "DataArray.to_zarr": _saver("store", _use_of_zarr, "group"),
-        "DataTree.to_zarr": _saver("store", _use_of_zarr, "group"),
+        "Dataset.to_zarr": _saver("store", _use_of_dataset, "group"),
+        "DataArray.to_zarr": _saver("store", _use_of_dataset, "group"),
+        "DataTree.to_zarr": _saver("store", _use_of_dataset, "group"),
     },
     "rioxarray.raster_array": {
         "RasterArray.to_raster": _saver("raster_path", lambda _: Use.REPLACE)
     },
-    "zarr.storage": {"LocalStore._open": _open_store},
     "zarr": {
-        "AsyncArray._save_metadata": _save_metadata,
-        "AsyncGroup._save_metadata": _save_metadata,
         "save": _saver("store", _use_of_zarr, "path"),
         "save_array": _saver("store", _use_of_zarr, "path"),
     },

@@ -89,6 +89,7 @@ class Batch(Record):
     submitted: float = math.inf  # when its graph was, by the journal's clock
     retried: bool = False  # as in ``Assign``
     doubts: list[str] = []  # as in ``Doubts``
+    edition: int = 0  # as in ``Heirs``
 
 
 class Blob(Record):
@@ -111,7 +112,7 @@ class Ready(Record):
 class Raised(Record):
     """The batch has ended, because the run after the last finished one raised this."""
 
-    failure: bytes  # or what it lists, after a ``Look``
+    failure: bytes  # or what it lists, after a ``Look``, or the answer to ``SetAside``
     unseen: int = 0  # see ``mounts``
 
 

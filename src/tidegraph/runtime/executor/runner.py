@@ -32,7 +32,7 @@ from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.early_reads import EarlyRead, EarlyReads
 from tidegraph.runtime.executor.edits import edits
-from tidegraph.runtime.executor.file_uses import Finish, Use
+from tidegraph.runtime.executor.file_watch import Finish, Use
 from tidegraph.runtime.executor.foresight import Foresight, Listings
 from tidegraph.runtime.executor.handed import Handed
 from tidegraph.runtime.executor.journal import (
@@ -132,7 +132,10 @@ class Runner:
         self.whole_chunks = WholeChunks()
         self.absent_arrays = AbsentArrays()
         self._files = BegunFiles(
-            channel, lambda: Run(self._graph.id, self._task, self._assignment), self._await_lease
+            channel,
+            lambda: Run(self._graph.id, self._task, self._assignment),
+            self._await_lease,
+            lambda: self.describe().key,
         )
         self._early_reads = EarlyReads()
         self._listings = Listings(self._list_elsewhere)
@@ -190,9 +193,8 @@ class Runner:
                 if news := warmth.news():
                     channel.send(news)
             elif type(message) is SetAside:
-                for file in message.files:
-                    half_files.set_aside(file)
-                channel.ring()
+                remaining = [file and half_files.settle(file) for file in message.files]
+                channel.send(Raised(msgspec.msgpack.encode(SetAside(message.ticket, remaining))))
             elif type(message) is Look:
                 channel.send(Raised(mounts.look(message)))
             del message
@@ -214,7 +216,7 @@ class Runner:
         values[0], notices.signal = _NONE, 0
         row, end = ROWS_AT, DATA_AT
         call, files, early_reads, heirs = None, self._files, self._early_reads, batch.heirs
-        began = clock()
+        began, is_wary = clock(), heirs or files.is_wary(batch.edition)
         deadline = began + (_BULKY_BATCH_SECONDS if batch.bulky else _BATCH_SECONDS)
         inner, passing, failure = batch.inner, Passing(batch, self._origins), None
         unit_deadline, doubts = began + UNIT_SECONDS, batch.doubts
@@ -233,8 +235,8 @@ class Runner:
                         call = functools.partial(unlisted.lifting, call)
                 if doubts and (failure := self._refusal(doubts, recipe, map(values.get, sources))):
                     break
-                if heirs and self._assignment in heirs:
-                    files.inherit()
+                if is_wary:
+                    files.start_run(batch.edition, is_heir=self._assignment in heirs)
                 stage = _DECODING
                 met.clear()
                 inputs: list[Any] = []
@@ -364,6 +366,7 @@ class Runner:
         opened = self._graph.opened
         notices.after_failure()
         streams.forget()
+        self._files.fail(error)
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
@@ -455,7 +458,7 @@ class Runner:
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 
     def minds_reads(self) -> object:
-        return self._files.inherited or self._early_reads.unfinished
+        return self._files.left.watched or self._early_reads.unfinished
 
     def use_file(self, path: str, use: Use) -> Finish | None:
         """As ``file_uses`` wants it."""

@@ -164,7 +164,9 @@ class Driver:
             self.state,
             self.graphs,
         )
-        self.files = BegunFiles(self.core, self.inbox, self.state, workers)
+        self.files = BegunFiles(
+            self.core, self.inbox, self.state, workers, lambda n: self.members.clients.get(n)
+        )
         self._context = Context(
             cluster,
             self.origin,

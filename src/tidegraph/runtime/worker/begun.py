@@ -3,32 +3,46 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Callable
+from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.protocol.begun import Event, FileNews, FileNewsHeard, Run
+from tidegraph.protocol.begun import Event, FileNews, FileNewsHeard, Heirs, Run
+from tidegraph.protocol.names import client_of
 
 Waiter = Callable[[FileNewsHeard], object]
+
+_MOST_CLIENTS: Final = 1024
+_MAY_WAIT: Final = Event.INHERITS, Event.BEGINS, Event.ENTERS, Event.MEETS
 
 
 class FileReports:
     def __init__(self, send: Callable[[FileNews], None]) -> None:
         self.heirs = defaultdict[int, set[int]](set)  # assignments, by graph
+        self.editions: dict[int, int] = {}  # by client
         self._send = send
         self._requests = itertools.count(1)
         self._asked: dict[int, tuple[FileNews, Waiter]] = {}  # by request
 
+    def warned(self, heirs: Heirs) -> None:
+        self.heirs[heirs.graph].update(heirs.assignments)
+        if heirs.edition:
+            self._revise(heirs.graph, heirs.edition)
+
     def tell(self, news: FileNews, waiter: Waiter) -> None:
         news = replace(news, request=next(self._requests))
-        if news.event is not Event.ADDS:
-            self._asked[news.request] = news, waiter
+        if news.event is Event.DIED:
+            # It may be started again here, as may those in the queue, with no word of warning.
+            self.heirs[news.run.graph].add(news.run.assignment)
+            self._revise(news.run.graph, -news.request)
+        self._asked[news.request] = news, waiter
         self._send(news)
 
     def died(self, run: Run) -> None:
-        """This worker may start the same assignment again, without a word from the scheduler."""
-        self.heirs[run.graph].add(run.assignment)
         self._asked = {
-            n: asked for n, asked in self._asked.items() if not _would_begin(asked[0], run)
+            n: (news, waiter)
+            for n, (news, waiter) in self._asked.items()
+            if news.run != run or news.event not in _MAY_WAIT or not news.is_awaited
         }
         self.tell(FileNews(run, Event.DIED), bool)
 
@@ -41,6 +55,8 @@ class FileReports:
         for news, _ in self._asked.values():
             self._send(news)
 
-
-def _would_begin(news: FileNews, run: Run) -> bool:
-    return news.run == run and news.event in (Event.INHERITS, Event.BEGINS)
+    def _revise(self, graph: int, edition: int) -> None:
+        self.editions.pop(client := client_of(graph), None)
+        self.editions[client] = edition
+        if len(self.editions) > _MOST_CLIENTS:
+            del self.editions[next(iter(self.editions))]

@@ -19,7 +19,15 @@ import msgspec
 
 from tidegraph.errors import PythonMismatch
 from tidegraph.graph.recipes.environment import unpack_preamble
-from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
+from tidegraph.protocol.begun import (
+    LONGEST_PATH,
+    MOST_UNAWAITED,
+    Event,
+    FileNews,
+    FileNewsHeard,
+    Run,
+    SetAside,
+)
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.wire import CacheWrites, Draw, Look, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
@@ -125,7 +133,7 @@ class Executor:
         self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
-        self._additions = Allowance(*_PRINTS)  # to files, news of which awaits no answer either
+        self._unawaited = 0  # pieces of news of files, since the last that awaited an answer
         self._writer: Run | None = None  # the latest run of its batch to have had files
         self.handover = Handover(pool.segments)
         self._pool = pool
@@ -153,6 +161,8 @@ class Executor:
 
     def send_batch(self, batch: Batch) -> None:
         self.graph, self.is_busy = batch.graph, True
+        if edition := self._pool.blobs.files.editions.get(self.client):
+            batch = msgspec.structs.replace(batch, edition=edition)
         if heirs := self._pool.blobs.files.heirs.get(batch.graph):
             batch = msgspec.structs.replace(batch, heirs=[*heirs.intersection(batch.assignments)])
         packed = pack(self._encoder, batch)
@@ -279,13 +289,14 @@ class Executor:
             run.task >> 31 or run.assignment >> 62
         )
         is_long = file and max(map(len, (file.path, *file.place))) > LONGEST_PATH
-        if not is_own or is_long or (unanswered and news.event is not Event.ADDS):
+        self._unawaited = 0 if news.is_awaited else self._unawaited + 1
+        is_hasty = unanswered if news.is_awaited else self._unawaited > MOST_UNAWAITED
+        if not is_own or is_long or is_hasty:
             raise ValueError("impossible news of a file")
-        if news.event is not Event.ADDS:
-            self.awaits_blob, self._writer = True, run
-        elif not self._additions.take():
-            return
-        self._pool.blobs.files.tell(news, self._pass_on)
+        if news.event in (Event.BEGINS, Event.AMENDS):
+            self._writer = run
+        self.awaits_blob |= news.is_awaited
+        self._pool.blobs.files.tell(news, self._pass_on if news.is_awaited else bool)
 
     def _pass_on(self, heard: FileNewsHeard) -> None:
         self.awaits_blob = False
@@ -340,12 +351,16 @@ class Executor:
 class _Errand:
     """Holds an executor that is to do one thing for no client, and then end."""
 
-    def __init__(self, pool: "ExecutorPool", order: Record, done: Callable[[], None]) -> None:
-        self._pool, self._done = pool, done
+    def __init__(
+        self, pool: "ExecutorPool", order: SetAside, done: Callable[[SetAside], None]
+    ) -> None:
+        self._pool, self._done, self._remaining = pool, done, order
         self._executor = pool.take(NO_CLIENT, self)
         self._executor.send(order)
 
     def batch_ended(self, error: Raised | None) -> None:
+        if error is not None:
+            self._remaining = msgspec.msgpack.decode(error.failure, type=SetAside)
         self._executor.child.kill()
 
     def stop_for_argument(self, size: int) -> bool:
@@ -353,7 +368,7 @@ class _Errand:
 
     def executor_gone(self, executor: Executor, status: int) -> None:
         if not self._pool.closed:
-            self._done()
+            self._done(self._remaining)
 
 
 class ExecutorPool:
@@ -448,7 +463,7 @@ class ExecutorPool:
         """Tasks named these paths, so the worker must not touch them with its own rights."""
         try:
             if not self.closed:
-                _Errand(self, order, lambda: send(SetAside(order.ticket, [])))
+                _Errand(self, order, send)
         except OSError:
             asyncio.get_running_loop().call_later(1.0, self.set_aside, order, send)
 

@@ -277,7 +277,7 @@ class Incarnation:
             case begun.FileNewsHeard():
                 self._blobs.files.answered(message)
             case begun.Heirs():
-                self._blobs.files.heirs[message.graph].update(message.assignments)
+                self._blobs.files.warned(message)
             case begun.SetAside():
                 self._executors.set_aside(message, self._send)
             case wire.Look(seen=None):

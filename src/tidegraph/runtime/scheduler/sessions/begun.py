@@ -1,234 +1,167 @@
-"""Remember the files that runs have begun, and pass a lost run's on. See ``protocol.begun``.
+"""Join ``core.begun`` to the scheduler's core, its state and its workers."""
 
-A file is an *orphan* once its task will not run again. Until a user's orphans have been set aside,
-or for a lease at most, that user's new runs wait, since they might take one for a result.
-"""
-
-import itertools
-import logging
-import os
-from collections import defaultdict
-from collections.abc import Mapping
+import math
+import time
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Final
 
 from msgspec.structs import replace
 
+from tidegraph.core.begun import BegunCore
 from tidegraph.core.scheduler import SchedulerCore, views
-from tidegraph.protocol.begun import (
-    BegunFile,
-    Event,
-    FileNews,
-    FileNewsHeard,
-    Heirs,
-    Run,
-    SetAside,
-    Start,
-)
+from tidegraph.protocol.begun import BegunFile, Event, FileEntry, FileNews, Heirs, Run, SetAside
 from tidegraph.protocol.control import Assign
+from tidegraph.protocol.names import client_of
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.sessions.outbox import Party
-from tidegraph.runtime.scheduler.state.ledger import FileEnded, FileEntry, Ledger, file_key
+from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.writer import NoState
 
-logger = logging.getLogger(__name__)
-
-_MOST_OF_A_TASK: Final = 512  # so that they fit in one message. The oldest are taken to be whole
+_MOSTLY_QUESTIONS: Final = Event.ENTERS, Event.MEETS, Event.ADDS
 
 
 class BegunFiles:
     def __init__(
-        self, core: SchedulerCore, inbox: Inbox, state: NoState, workers: Mapping[int, Party]
+        self,
+        core: SchedulerCore,
+        inbox: Inbox,
+        state: NoState,
+        workers: Mapping[int, Party],
+        client: Callable[[int], Party | None],
     ) -> None:
         self._core, self._inbox, self._state, self._workers = core, inbox, state, workers
-        self._entries: dict[bytes, FileEntry] = {}  # by ``file_key``, as are the rest
-        self._by_graph: dict[int, dict[int, dict[bytes, FileEntry]]] = {}  # and then by task
-        self._lost: set[bytes] = set()
-        self._orphans: dict[bytes, float] = {}  # since when
-        self._errands: dict[int, tuple[int, list[FileEntry]]] = {}  # by ticket, with their workers
-        self._tickets = itertools.count(1)
-        self._waiting: list[tuple[Party, FileNews]] = []
+        self._world = _World(core, workers, client)
+        self._files = BegunCore(self._world, time.time_ns())
+        self._editions: dict[str, int] = {}  # by user, since the last step
+        self._editions_at = 0.0
 
     def restore(self, ledger: Ledger) -> None:
         for entry in ledger.files.values():
-            self._index(entry)
+            self._files.restore(entry)
 
     def heard(self, worker: Party, news: FileNews) -> None:
-        run, answer = news.run, FileNewsHeard(news.request)
-        if news.event in (Event.INHERITS, Event.BEGINS):
-            if self._is_superseded(run):
-                answer = FileNewsHeard(news.request, is_superseded=True)
-            elif self._must_wait(user := self._core.graphs[run.graph].user.name, news.file):
-                self._waiting.append((worker, news))
-                return
-            elif news.file is None:
-                answer = FileNewsHeard(news.request, inherited=self._bequeath(run, worker.id))
-            else:
-                self._begin(FileEntry(user, run, worker.id, news.file, self._core.now))
-        elif news.event is Event.ADDS:
-            self._share(run, news.file)
-            return
-        else:
-            self._conclude(news)
-        send = partial(worker.send, [answer])
-        self._inbox.post(partial(self._state.once_synced_or_lapsed, send))
+        g = self._core.graphs.get(news.run.graph)
+        if news.call and not (g and g.submit.separate):
+            news = replace(news, call=0)
+        self._world.heard_at[worker.id] = time.time()
+        self._files.hear(worker.id, g.user.name if g else None, news)
+        self._files.review()
+        self._carry_out()
 
     def heirs_in(self, assign: Assign, user: str) -> list[Heirs]:
-        left, must_wait = self._by_graph.get(assign.graph, {}), self._must_wait(user, None)
-        if not must_wait and (not left or left.keys().isdisjoint(assign.tasks)):
-            return []
-        runs = enumerate(assign.tasks, assign.first)
-        return [Heirs(assign.graph, [name for name, task in runs if must_wait or task in left])]
+        if self._editions_at != self._core.now:
+            self._editions, self._editions_at = {}, self._core.now
+        if user not in self._editions:
+            self._editions[user] = self._files.edition(user)
+        heirs = self._files.heirs_among(user, assign.graph, enumerate(assign.tasks, assign.first))
+        edition = self._editions[user]
+        return [Heirs(assign.graph, heirs, edition)] if heirs or edition else []
 
-    def were_set_aside(self, ticket: int) -> None:
-        for entry in self._errands.pop(ticket, (0, []))[1]:
-            self._end(entry)
-        self.review()
+    def were_set_aside(self, report: SetAside) -> None:
+        self._files.errand_done(report)
+        self._carry_out()
 
     def survey(self) -> None:
-        """Look for runs that have lost their workers or their graphs."""
-        for key, entry in list(self._entries.items()):
-            if entry.is_running and entry.worker not in self._core.workers:
-                self._put(replace(self._dated(entry), is_running=False))
-            if entry.has_raised:  # it stays as it is, unless a retry inherits it
-                if self._is_over(entry.run):
-                    self._end(entry)
-            elif self._is_orphan(entry.run):
-                self._orphans.setdefault(key, self._core.now)
-        self.review()
+        self._files.survey()
+        self._world.take_roll()
+        self._carry_out()
 
     def review(self) -> None:
-        """After each step, so that a file goes about as soon as its graph is known to have."""
-        if not (self._lost or self._waiting):
-            return
-        self._errands = {n: x for n, x in self._errands.items() if x[0] in self._workers}
-        due = defaultdict[Run, list[FileEntry]](list)
-        for key in self._lost - self._being_set_aside():
-            if self._is_orphan((entry := self._entries[key]).run):
-                if entry.file.start is Start.NEW:
-                    self._orphans.setdefault(key, self._core.now)
-                    due[entry.run].append(entry)
-                else:
-                    self._give_up(entry)
-        for entries in due.values():
-            self._send_errand(entries)
-        waiting, self._waiting = self._waiting, []
-        for worker, news in waiting:
-            self.heard(worker, news)
+        self._files.review()
+        self._carry_out()
 
     def left_by_all(self) -> list[BegunFile]:
         """For when the whole cluster ends."""
-        return [self._dated(x).file for x in self._entries.values() if not x.has_raised]
+        entries = (x for x in self._files.entries() if not (x.has_raised or x.file.is_named))
+        return [x.file._replace(time=time.time()) if x.is_running else x.file for x in entries]
 
-    def _begin(self, entry: FileEntry) -> None:
-        """Whoever empties a file answers for it from then on."""
-        other = self._entries.get(entry.key)
-        if other and other.run != entry.run and other.is_running and entry.file.start is Start.NEW:
-            entry = _shared(entry)
-        self._share(entry.run, entry.file._replace(path=os.path.dirname(entry.file.path)))
-        self._put(entry)
-        if len(own := self._of_task(entry.run)) > _MOST_OF_A_TASK:
-            self._end(own[0])
+    def _carry_out(self) -> None:
+        files = self._files
+        if not (files.notes or files.answers or files.errands):
+            return
+        for note in files.notes:
+            self._inbox.note(note)
+        for worker, news, answer in files.answers:
+            if party := self._workers.get(worker):
+                send = partial(party.send, [answer])
+                if files.notes or news.event not in _MOSTLY_QUESTIONS:
+                    self._inbox.post(partial(self._state.once_synced_or_lapsed, send))
+                else:
+                    send()
+        for worker, errand in files.errands:
+            if party := self._workers.get(worker):
+                party.send([errand])
+        files.notes, files.answers, files.errands = [], [], []
 
-    def _share(self, run: Run, file: BegunFile | None) -> None:
-        """It has this run's work too, and so has any store that it is in."""
-        while file and file.path and (g := self._core.graphs.get(run.graph)):
-            entry = self._entries.get(file_key(g.user.name, file))
-            if entry and entry.file.start is Start.NEW:
-                self._put(_shared(entry))
-            file = file._replace(path=file.path.rpartition(b"/")[0])
 
-    def _conclude(self, news: FileNews) -> None:
-        self._waiting = [asked for asked in self._waiting if asked[1].run != news.run]
-        for entry in self._of_task(news.run):
-            if entry.run != news.run or (news.file and news.file.path != entry.file.path):
-                continue
-            if news.event in (Event.FINISHED, Event.RETURNED):
-                self._end(entry)
-            elif entry.is_running:
-                has_raised = news.event is Event.RAISED
-                self._put(replace(self._dated(entry), is_running=False, has_raised=has_raised))
+class _World:
+    """As ``core.begun`` wants it."""
 
-    def _bequeath(self, heir: Run, worker: int) -> list[BegunFile]:
-        for entry in map(self._dated, self._of_task(heir)):
-            self._put(FileEntry(entry.user, heir, worker, entry.file, None))
-        return [entry.file for entry in self._of_task(heir)]
+    def __init__(
+        self,
+        core: SchedulerCore,
+        workers: Mapping[int, Party],
+        client: Callable[[int], Party | None],
+    ) -> None:
+        self._core, self._workers, self._client = core, workers, client
+        self.heard_at: dict[int, float] = {}
 
-    def _dated(self, entry: FileEntry) -> FileEntry:
-        """The core's time stands still while no scheduler runs, when anybody may have written."""
-        if entry.since is None:
-            return entry
-        file = entry.file._replace(time=entry.file.time + self._core.now - entry.since)
-        return replace(entry, file=file, since=None)
+    def take_roll(self) -> None:
+        now, known = time.time(), filter(self.is_member, self.heard_at)
+        self.heard_at = {x: now if self.is_in_touch(x) else self.heard_at[x] for x in known}
 
-    def _send_errand(self, entries: list[FileEntry]) -> None:
-        """The run's own worker is surest to see its files."""
-        for worker in itertools.chain([entries[0].worker], self._workers):
-            if worker in self._workers and views.is_responsive(self._core, worker):
-                self._errands[ticket := next(self._tickets)] = worker, entries
-                self._orphans |= {entry.key: self._core.now for entry in entries}
-                self._workers[worker].send([SetAside(ticket, [x.file for x in entries])])
-                return
+    def now(self) -> float:
+        return self._core.now
 
-    def _give_up(self, entry: FileEntry) -> None:
-        path = os.fsdecode(entry.file.path)
-        logger.warning("a stopped task of %s may have left %r half written", entry.user, path)
-        self._end(entry)
+    def patience(self) -> float:
+        return 2 * self._core.settings.lease
 
-    def _must_wait(self, user: str, file: BegunFile | None) -> bool:
-        if not self._orphans:
-            return False
-        if file is not None:
-            return file_key(user, file) in self._being_set_aside()
-        recent = self._core.now - self._core.settings.lease
-        return any(at > recent and self._entries[x].user == user for x, at in self._orphans.items())
-
-    def _being_set_aside(self) -> set[bytes]:
-        return {entry.key for _, entries in self._errands.values() for entry in entries}
-
-    def _is_superseded(self, run: Run) -> bool:
+    def is_current(self, run: Run) -> bool:
         g = self._core.graphs.get(run.graph)
-        if g is None or g.setback.is_suspended or run.task >= len(g.assignment):
-            return True
-        return g.assignment[run.task] > run.assignment
+        if g is None or g.setback.report is not None or run.task in g.lending.dropped:
+            return False
+        return run.task < len(g.assignment) and g.assignment[run.task] <= run.assignment
 
-    def _is_orphan(self, run: Run) -> bool:
-        return self._is_over(run) or self._core.graphs[run.graph].setback.report is not None
+    def is_heeded(self, run: Run) -> bool:
+        is_live = self.is_current(run) and not self._is_over(run)
+        return is_live and not self._core.graphs[run.graph].setback.is_suspended
+
+    def is_due(self, run: Run) -> bool:
+        if self._is_over(run):
+            return False
+        latest = self._core.graphs[run.graph].assignment[run.task]
+        return views.holder_of(self._core, run.graph, run.task, latest) is None
+
+    def may_be_retried(self, entry: FileEntry) -> bool:
+        if entry.call and client_of(entry.run.graph) in self._core.clients:
+            return True
+        return not self._is_over(entry.run)
+
+    def submitted_at(self, graph: int) -> float:
+        return g.submitted_at if (g := self._core.graphs.get(graph)) else math.inf
+
+    def is_attended(self, graph: int) -> bool:
+        if (g := self._core.graphs[graph]).submit.keep_seconds or not g.client:
+            return True
+        client = self._client(g.client)
+        return client is not None and client.stream.link is not None
+
+    def is_member(self, worker: int) -> bool:
+        return worker in self._core.workers
+
+    def is_in_touch(self, worker: int) -> bool:
+        is_linked = worker in self._workers and self._workers[worker].stream.link is not None
+        return is_linked and views.is_responsive(self._core, worker)
+
+    def last_heard(self, worker: int) -> float:
+        return self.heard_at.get(worker, 0.0)
+
+    def workers(self) -> Iterable[int]:
+        return self._workers
 
     def _is_over(self, run: Run) -> bool:
         g = self._core.graphs.get(run.graph)
-        return g is None or g.failure is not None or run.task in g.lending.dropped
-
-    def _of_task(self, run: Run) -> list[FileEntry]:
-        return list(self._by_graph.get(run.graph, {}).get(run.task, {}).values())
-
-    def _put(self, entry: FileEntry) -> None:
-        self._unindex(entry.key)
-        self._index(entry)
-        self._inbox.note(entry)
-
-    def _end(self, entry: FileEntry) -> None:
-        self._unindex(entry.key)
-        self._inbox.note(FileEnded(entry.key))
-
-    def _index(self, entry: FileEntry) -> None:
-        self._entries[key := entry.key] = entry
-        self._by_graph.setdefault(entry.run.graph, {}).setdefault(entry.run.task, {})[key] = entry
-        if not (entry.is_running or entry.has_raised):
-            self._lost.add(key)
-
-    def _unindex(self, key: bytes) -> None:
-        if (entry := self._entries.pop(key, None)) is None:
-            return
-        self._lost.discard(key)
-        self._orphans.pop(key, None)
-        by_task = self._by_graph[entry.run.graph]
-        del by_task[entry.run.task][key]
-        if not by_task[entry.run.task]:
-            del by_task[entry.run.task]
-        if not by_task:
-            del self._by_graph[entry.run.graph]
-
-
-def _shared(entry: FileEntry) -> FileEntry:
-    return replace(entry, file=entry.file._replace(start=Start.PARTIAL))
+        if g is None or g.failure is not None:
+            return True
+        return run.task in g.lending.dropped or run.task >= len(g.assignment)

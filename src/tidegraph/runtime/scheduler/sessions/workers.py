@@ -187,7 +187,7 @@ class WorkerSession(Party):
             case FileNews():
                 self._context.files.heard(self, message)
             case SetAside():
-                self._context.files.were_set_aside(message.ticket)
+                self._context.files.were_set_aside(message)
             case Look():
                 looks.pass_on(self._context, self, message)
             case PullBlob():
@@ -272,8 +272,6 @@ class WorkerSession(Party):
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
                 assert data is not None, "the core used a graph after ForgetGraph"
-                if not data.briefed:  # it may follow one that has just been cancelled
-                    self._context.files.survey()
                 retried = views.times_retried(self._context.core, data.id)
                 if retried > data.preamble.retried:
                     data.preamble = msgspec.structs.replace(data.preamble, retried=retried)

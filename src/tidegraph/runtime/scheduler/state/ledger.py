@@ -8,7 +8,7 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
-from tidegraph.protocol.begun import BegunFile, Run
+from tidegraph.protocol.begun import FileEnded, FileEntry
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.turns import (
     DoubtBegan,
@@ -79,30 +79,6 @@ class Cached(_Entry):
     client: int
     written: dict[int, float] = {}
     fetched: dict[int, tuple[float, int]] = {}
-
-
-class FileEntry(_Entry):
-    """A file that a run has begun. See ``sessions.begun``."""
-
-    user: str
-    run: Run
-    worker: int
-    file: BegunFile
-    since: float | None  # the core's time when it was begun, until the file has that of its loss
-    is_running: bool = True
-    has_raised: bool = False
-
-    @property
-    def key(self) -> bytes:
-        return file_key(self.user, self.file)
-
-
-class FileEnded(_Entry):
-    key: bytes
-
-
-def file_key(user: str, file: BegunFile) -> bytes:
-    return f"{user}\0{file.place.disk}\0".encode() + file.path
 
 
 Entry = (

@@ -1,0 +1,98 @@
+"""Guess which files a run writes out of Python's sight: by programs, ``os.open`` or C code.
+
+They are those that it has found missing, or has named to a program. A guess moves no file, and
+comes to nothing unless the run is lost, the file has changed, and a later run then meets it.
+"""
+
+import os
+import stat
+from collections import Counter
+from typing import Final
+
+from tidegraph.protocol.begun import LONGEST_PATH, BegunFile, Event, Start
+from tidegraph.runtime import half_files
+from tidegraph.runtime.executor import open_files
+from tidegraph.runtime.executor.file_news import Teller
+from tidegraph.runtime.executor.file_watch import Use
+
+_MOST_MISSING: Final = 256  # at a time
+_MOST_PASSED: Final = 128  # besides
+_POLLS: Final = 4  # a run that misses a path so often is waiting for somebody else
+_LATEST: Final = 40  # those that are looked at whenever the run moves on
+
+
+class Guesses:
+    """Of one run."""
+
+    def __init__(self, teller: Teller) -> None:
+        self.files: dict[str, BegunFile] = {}
+        self._teller = teller
+        self._missed = Counter[str]()
+        self._passed: set[str] = set()
+        self._unfinished: set[str] = set()  # though nothing has them open
+
+    def note(self, path: str, use: Use) -> None:
+        if use is Use.MISS:
+            self._miss(path)
+        else:
+            was_sought = use is Use.PASS and 0 < self._missed[path] < _POLLS
+            self._pass(path, is_likely=was_sought or use is Use.REDIRECT)
+
+    def _miss(self, path: str) -> None:
+        if path not in self._missed and len(self.files) >= _MOST_MISSING:
+            return
+        self._missed[path] += 1
+        if self._missed[path] < _POLLS:
+            self._guess(path, Start.POSSIBLE)
+        elif path not in self._passed:
+            self.withdraw(path)
+
+    def _pass(self, path: str, *, is_likely: bool) -> None:
+        self._unfinished.discard(path)
+        self._guess(path, Start.LIKELY if is_likely else Start.POSSIBLE)
+        if path in self.files:
+            self._passed.add(path)
+            self.files[path] = self.files.pop(path)
+        if len(self.files) > _MOST_MISSING + _MOST_PASSED:
+            self.withdraw(next(iter(self.files)))
+
+    def added_to(self, path: str) -> None:
+        """Nothing says which addition is the last."""
+        if path in self.files:
+            self._unfinished.add(path)
+
+    def program_failed(self) -> None:
+        self._unfinished.update(x for x, file in self.files.items() if half_files.is_left(file))
+
+    def move_on(self) -> None:
+        """Those that have been written, and that nothing can still be writing, are whole."""
+        for path, file in list(self.files.items())[-_LATEST:]:
+            if path in self._unfinished:
+                continue
+            if half_files.is_left(file):
+                if open_files.is_at_rest(path):
+                    self.withdraw(path, Event.FINISHED)
+            elif path in self._passed and not (self._missed[path] or open_files.has_children()):
+                self.withdraw(path)
+
+    def withdraw(self, path: str, event: Event = Event.CLEARS) -> None:
+        self._passed.discard(path)
+        if file := self.files.pop(path, None):
+            self._teller.tell(event, file)
+
+    def _guess(self, path: str, start: Start) -> None:
+        if file := self.files.get(path):
+            if file.start <= start:
+                return
+            file = file._replace(start=start)
+        else:
+            file = half_files.describe(path, start)
+            try:
+                if not stat.S_ISREG(os.lstat(path).st_mode):
+                    return
+                file = file._replace(before=half_files.sight_of(path))
+            except OSError as error:
+                if not isinstance(error, FileNotFoundError) or len(file.path) > LONGEST_PATH:
+                    return
+        self.files[path] = file
+        self._teller.tell(Event.BEGINS, file, waits=start is Start.LIKELY)

@@ -1,0 +1,196 @@
+"""The half-written files that a run inherits or meets. It must write them again, or fail."""
+
+import fnmatch
+import itertools
+import math
+import os
+import posixpath
+from collections.abc import Callable, Container, Iterator
+from dataclasses import dataclass, field
+from typing import Any, Final
+
+from tidegraph.protocol.begun import BegunFile, Event, Sight, Start
+from tidegraph.runtime import half_files
+from tidegraph.runtime.executor.file_news import Teller
+from tidegraph.runtime.executor.file_watch import Use
+
+_WRITES: Final = Use.REPLACE, Use.UPDATE, Use.FILL, Use.SCRATCH
+_PROGRAMS: Final = Use.PASS, Use.REDIRECT, Use.RAW
+_MOST_NAMED: Final = 20
+
+
+class UnfinishedFile(RuntimeError):
+    """It is no ``OSError``, which readers take for a missing file."""
+
+    def __str__(self) -> str:
+        return (
+            f"{listed(self.args)} may be half written: an earlier run was cut short as it wrote "
+            "it, and this run did not begin it afresh. Remove or restore it, or touch it if it is "
+            "whole, and run again"
+        )
+
+
+@dataclass
+class _Met:
+    file: BegunFile
+    sight: Sight | None  # as this run met it
+    is_only_inherited: bool = False
+    is_written: bool = False
+    is_afresh: bool = False
+    is_passed: bool = False  # to a program, which may have written it
+    chunks: dict[str, Any] = field(default_factory=dict)  # that Zarr wrote: ``StorePath`` by key
+    has_filled_a_gap: bool = False
+
+
+class LeftFiles:
+    """Of one run."""
+
+    def __init__(self, teller: Teller, watched: frozenset[str]) -> None:
+        self.watched = watched
+        self.met: dict[str, _Met] = {}
+        self.misread: str | None = None
+        self._teller = teller
+        self._asked: set[str] = set()
+
+    def inherit(self, call: int) -> None:
+        """It answers for those that were surely begun, whether or not we see it meet them."""
+        files = self._teller.ask(Event.INHERITS, call=call).left
+        self.watched |= {os.fsdecode(file.path) for file in files}
+        for file in files:
+            if not (file.start.is_guess or file.is_remote):
+                self._take(file, is_only_inherited=True)
+
+    def use(self, path: str, use: Use) -> None:
+        """The task is about to. This may wait, until the file is whole or has been set aside."""
+        is_remote = not path.startswith("/")
+        if use is Use.LIST:
+            self._meet_within(*posixpath.split(path))
+        elif use in (Use.READ, Use.PASS) or (is_remote and use in (Use.LOOK, Use.MISS)):
+            self._meet_within(path, "*")
+        elif use is Use.REPLACE:
+            self._meet_within(path, "*", only_watched=True)
+        self._meet(path)
+        if use is Use.REPLACE or (is_remote and use is Use.MISS):
+            for own, met in self.met.items():
+                met.is_afresh |= f"{own}/".startswith(f"{path}/")
+        for own in list(around(path, self.met)):
+            met = self.met[own]
+            met.is_only_inherited = False
+            met.is_afresh |= use is Use.FILL and own == path
+            is_spoilt = met.file.start is Start.EMPTIED and use in (Use.READ, *_WRITES)
+            if is_spoilt and not self._is_mended(met):
+                self.misread = own
+                raise UnfinishedFile(own)
+            met.is_written |= use in _WRITES
+            met.is_passed |= use in _PROGRAMS
+
+    def wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
+        if not posixpath.basename(address).startswith((".z", "zarr.json")):
+            for own in around(address, self.met):
+                if (met := self.met[own]).file.start is Start.EMPTIED:
+                    continue
+                met.chunks[address[len(own) + 1 :]], met.is_written = key, True
+                met.has_filled_a_gap |= was_missing
+
+    def conclude(self, was_temporary: Callable[[str], bool]) -> None:
+        """The run has returned. Raises if its result cannot be trusted."""
+        self.watched = frozenset()  # or Zarr's thread would report our own looks, and wait for us
+        unfinished = [self.misread] if self.misread else []  # whether or not it caught that error
+        for path, met in list(self.met.items()):
+            if self._is_mended(met):
+                self._teller.tell(Event.CLEARS, self.met.pop(path).file)
+            elif not (met.is_only_inherited and (was_temporary(path) or _is_a_lock(met.file))):
+                unfinished.append(path)
+        if unfinished:
+            raise UnfinishedFile(*dict.fromkeys(unfinished))
+
+    def named(self, error: UnfinishedFile) -> None:
+        for path in error.args[:_MOST_NAMED]:
+            if met := self.met.get(path):
+                sight = None if met.file.is_remote else half_files.sight_of(path)
+                self._teller.tell(Event.NAMES, met.file._replace(left_as=sight))
+
+    def _meet(self, path: str) -> None:
+        """If many are left, their folders are watched in their place."""
+        near = list(around(path, self.watched))
+        if path not in self._asked and not all(own in self.met for own in near):
+            self._asked.add(path)
+            self._ask(path, lambda own: f"{path}/".startswith(f"{own}/"))
+
+    def _meet_within(self, folder: str, pattern: str, *, only_watched: bool = False) -> None:
+        def is_sought(path: str) -> bool:
+            parent, name = posixpath.split(path)
+            return parent == folder and fnmatch.fnmatch(name, pattern)
+
+        for path in filter(is_sought, self.watched):
+            self.use(path, Use.LOOK)
+        is_unknown = any(own not in self.met for own in around(folder, self.watched))
+        if is_unknown and not only_watched and os.path.isdir(folder):
+            self._ask(folder, is_sought)
+
+    def _ask(self, path: str, is_met: Callable[[str], bool]) -> None:
+        for file in self._teller.ask(Event.MEETS, half_files.describe(path, Start.PARTIAL)).left:
+            if is_met(os.fsdecode(file.path)):
+                self._take(file)
+
+    def _take(self, file: BegunFile, *, is_only_inherited: bool = False) -> None:
+        if file.is_remote:
+            self.met.setdefault(os.fsdecode(file.path), _Met(file, None))
+        elif not half_files.is_in_sight(file):
+            return
+        elif half_files.is_left(file):
+            met = _Met(file, half_files.sight_of(file.path), is_only_inherited)
+            self.met.setdefault(os.fsdecode(file.path), met)
+        else:
+            self._teller.tell(Event.CLEARS, file)
+
+    def _is_mended(self, met: _Met) -> bool:
+        file = met.file
+        if met.is_afresh:
+            return True
+        if met.is_written:
+            return not met.chunks or _is_filled(met)
+        if file.is_remote:
+            return False
+        # A lost run may still be writing, so a change counts only if this one could have made it.
+        may_grow = file.may_grow and not (met.is_passed or file.start is Start.POSSIBLE)
+        if file.start.is_guess and not may_grow and half_files.sight_of(file.path) != met.sight:
+            return True
+        return not half_files.is_left(file._replace(left_as=met.sight, may_grow=may_grow))
+
+
+def around(path: str, among: Container[str]) -> Iterator[str]:
+    """The path itself and the folders above it, if they are among these."""
+    while among and path:
+        if path in among:
+            yield path
+        path = path.rpartition("/")[0]
+
+
+def listed(paths: tuple[str, ...] | list[str]) -> str:
+    more = len(paths) - _MOST_NAMED
+    return ", ".join(paths[:_MOST_NAMED]) + f" and {more} more" * (more > 0)
+
+
+def _is_a_lock(file: BegunFile) -> bool:
+    """It was empty before, and is empty still."""
+    return file.was_empty and os.path.getsize(file.path) == 0
+
+
+def _is_filled(met: _Met) -> bool:
+    """Whether the run wrote all of an array's chunks, or else all that were missing."""
+    import zarr
+    from zarr.core.sync import sync
+
+    name, key = next(iter(met.chunks.items()))
+    path = key.path.removesuffix(name).rstrip("/")
+    try:
+        array = zarr.open_array(key.store.with_read_only(True), path=path, mode="r")
+    except (ValueError, FileNotFoundError):  # it is a group, whose arrays have their own records
+        return True
+    if not key.path.endswith(name):  # likewise, and the store is within it
+        return True
+    sizes = zip(array.shape, array.shards or array.chunks, strict=True)
+    grid = itertools.product(*(range(math.ceil(size / step)) for size, step in sizes))
+    others = (x for x in map(array.metadata.encode_chunk_key, grid) if x not in met.chunks)
+    return all(met.has_filled_a_gap and sync((array.store_path / x).exists()) for x in others)

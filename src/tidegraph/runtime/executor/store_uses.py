@@ -1,0 +1,144 @@
+"""See what a task does to Zarr's stores, and to remote storage through fsspec."""
+
+import functools
+import os
+import posixpath
+from collections.abc import Callable
+from typing import Any, Final
+
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.runtime.executor import file_watch
+from tidegraph.runtime.executor.file_watch import Finish, Use
+
+_BY_METHOD: Final = {
+    **dict.fromkeys(("exists", "isfile", "isdir", "info", "size"), Use.LOOK),
+    **dict.fromkeys(("cat", "cat_file", "get", "get_file", "ls", "find"), Use.READ),
+    **dict.fromkeys(("rm", "rm_file", "pipe", "pipe_file"), Use.MISS),  # the old one is gone
+    "glob": Use.LIST,
+}
+
+
+def place_of(store: Any) -> str | None:
+    """Its folder or its URL."""
+    if isinstance(store, str | os.PathLike):
+        return os.path.expanduser(os.fsdecode(store))
+    from tidegraph.graph.writes import zarr_identity  # which imports numpy
+
+    if hasattr(store, "fs") and hasattr(store, "root"):  # a mapper of fsspec's
+        return _address(store.root, store.fs).replace(":/", "://", 1)
+    if (root := zarr_identity.local_root(store)) is not None:
+        return root
+    if type(zarr_identity.unwrapped(store)).__name__ in ("FsspecStore", "ObjectStore"):
+        return zarr_identity.store_address(store)
+    return None
+
+
+def report(place: str | None, use: Use) -> Finish | None:
+    if place and "://" in place.removeprefix("file://"):
+        return _report_remote(place, None, use)
+    return file_watch.report(place, use)
+
+
+@functools.cache
+def mind_readers(wrote_chunk: Callable[[str, Any, bool], None]) -> None:
+    """These hooks are installed only once there is a half-written file to meet.
+
+    That function is given a chunk's address, its ``StorePath``, and whether it was missing.
+    """
+
+    async def writes(original: Any, key: Any, *args: Any, **named: Any) -> None:
+        if file_watch.minds_reads() and (place := place_of(key.store)):
+            was_missing = bool(args or named) and not await key.exists()
+            report(f"{place}/{key.path}", Use.LOOK)
+            wrote_chunk(_address(f"{place}/{key.path}"), key, was_missing)
+        await original(key, *args, **named)
+
+    asking: dict[str, Hook] = {f"AbstractFileSystem.{name}": _calls for name in _BY_METHOD}
+    keys: dict[str, Hook] = {"StorePath.set": writes, "StorePath.delete": writes}
+    keys["StorePath.get"] = _gets
+    hooks = {"fsspec.spec": asking, "fsspec.asyn": {"sync": _awaits}, "zarr.storage": keys}
+    Hooks(hooks, everywhere=False).activate(True)
+
+
+def _address(path: str, file_system: Any = None) -> str:
+    from tidegraph.graph.writes import addresses  # which imports numpy
+
+    return addresses.of(path, file_system)
+
+
+def _report_remote(path: Any, file_system: Any, use: Use) -> Finish | None:
+    if not isinstance(path, str) or getattr(file_system, "local_file", False):
+        return None
+    from tidegraph.graph.writes import addresses
+
+    is_remote = addresses.is_remote(address := _address(path, file_system))
+    return file_watch.report_address(address, use) if is_remote else None
+
+
+def _asks(name: str, args: tuple[Any, ...], call: Callable[[], Any]) -> Any:
+    """The arguments are a file system and a path."""
+    if not (file_watch.minds_reads() and args[1:] and (use := _BY_METHOD.get(name))):
+        return call()
+    if use is not Use.MISS:
+        _report_remote(args[1], args[0], use)
+    answer = call()
+    if use is Use.MISS or (name == "exists" and not answer):
+        _report_remote(args[1], args[0], Use.MISS)
+    return answer
+
+
+def _calls(original: Any, *args: Any, **named: Any) -> Any:
+    return _asks(original.__name__, args, lambda: original(*args, **named))
+
+
+def _awaits(original: Any, loop: Any, func: Any, *args: Any, **named: Any) -> Any:
+    given = (func.__self__, *args) if hasattr(func, "__self__") else args
+    name = getattr(func, "__name__", "")[1:] if given and hasattr(given[0], "protocol") else ""
+    return _asks(name, given, lambda: original(loop, func, *args, **named))
+
+
+async def _gets(original: Any, key: Any, *args: Any, **named: Any) -> Any:
+    value = await original(key, *args, **named)
+    if value is not None and file_watch.minds_reads() and (place := place_of(key.store)):
+        report(f"{place}/{key.path}", Use.LOOK)
+    return value
+
+
+def _opens(original: Any, own: Any, path: Any, mode: Any = "rb", *args: Any, **named: Any) -> Any:
+    """A text file comes here again in binary. Dask's own writers have their own safeguards."""
+    finish = None
+    if mode in ("wb", "xb") and next(file_watch.own_frames(), None):
+        finish = _report_remote(path, own, Use.REPLACE)
+    with file_watch.opening(finish) as closed:
+        opened = original(own, path, mode, *args, **named)
+    if closed is not None:
+        file_watch.after_close(opened, closed)
+    elif mode == "rb" and file_watch.minds_reads():
+        _report_remote(path, own, Use.READ)
+    return opened
+
+
+async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> None:
+    """That makes its folder, before Zarr knows what is to be in it."""
+    if not store.read_only and not os.path.exists(store.root):
+        file_watch.report(store.root, Use.ROOT)
+    await original(store, *args, **named)
+
+
+async def _save_metadata(original: Any, node: Any, *args: Any, **named: Any) -> None:
+    """Zarr makes the parents of an array or a group only when it creates it."""
+    if named.get("ensure_parents") and (root := place_of(node.store)):
+        if hasattr(node, "shape"):
+            report(f"{root}/{node.path}", Use.FILL)
+        else:
+            report(posixpath.join(root, node.path), Use.SCRATCH)
+    await original(node, *args, **named)
+
+
+HOOKS: Final[dict[str, dict[str, Hook]]] = {
+    "fsspec.spec": {"AbstractFileSystem.open": _opens},
+    "zarr.storage": {"LocalStore._open": _open_store},
+    "zarr": dict.fromkeys(
+        ("AsyncArray._save_metadata", "AsyncGroup._save_metadata"), _save_metadata
+    ),
+}

@@ -1,0 +1,194 @@
+"""See which paths a task asks the system about, or gives to programs.
+
+A task that skips what exists must first look. So looks show both that it has met a half-written
+file, and that it may be about to write one where we cannot see.
+"""
+
+import contextlib
+import functools
+import os
+import re
+import sys
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import Any, Final
+
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.runtime.executor import early_reads, file_watch
+from tidegraph.runtime.executor.file_watch import Use, report, report_address
+
+_GO_BETWEENS: Final = frozenset({"genericpath", "posixpath", "pathlib", "glob", "fsspec", "upath"})
+_WORD: Final = re.compile(r"""(>*)\s*(?:'([^']*)'|"([^"]*)"|([^\s'"<>|;&=()]+))""")
+_NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
+_MOST_WORDS: Final = 16  # at each end of a command, that are taken for possible outputs
+
+
+def install() -> None:
+    _replace(os, "stat", _stat(os.stat))
+    for module, name, hook in (
+        *((os, name, _moves_on) for name in ("rename", "replace", "remove", "unlink")),
+        (os, "mkdir", _makes_folder),
+        (os, "open", _opens),
+        (os, "access", _tests),
+        (os.path, "lexists", _tests),
+        (os, "system", _system),
+    ):
+        _replace(module, name, _hooked(getattr(module, name), hook))
+    hooks: dict[str, Hook] = {"Popen.__init__": _starts, "Popen._handle_exitstatus": _ends}
+    Hooks({"subprocess": hooks}, everywhere=False).activate(True)
+
+
+@functools.cache
+def mind_readers() -> None:
+    """These hooks are installed only once there is a half-written file to meet."""
+    hooks = {module: dict.fromkeys(names, _reads) for module, names in early_reads.OPENERS.items()}
+    Hooks({**hooks, "os": {"listdir": _lists, "scandir": _lists}}).activate(True)
+
+
+def _replace(module: Any, name: str, wrapper: Callable[..., Any]) -> None:
+    """In its first home too, which is where a pickle names it."""
+    functools.update_wrapper(wrapper, original := getattr(module, name))
+    for abilities in (getattr(os, x) for x in dir(os) if x.startswith("supports_")):
+        if isinstance(abilities, set) and original in abilities:
+            abilities.add(wrapper)
+    setattr(module, name, wrapper)
+    if name == "stat":  # which every import would pay for
+        wrapper.__module__ = "os"
+    else:
+        setattr(sys.modules[original.__module__], name, wrapper)
+
+
+def _hooked(original: Any, hook: Hook) -> Callable[..., Any]:
+    return lambda *args, **named: hook(original, *args, **named)
+
+
+def _caller() -> FrameType:
+    frame = sys._getframe(1)
+    while frame.f_back and (_is_a_hook(frame) or file_watch.package_of(frame) in _GO_BETWEENS):
+        frame = frame.f_back
+    return frame
+
+
+def _is_a_hook(frame: FrameType) -> bool:
+    return frame.f_globals.get("__name__") in (__name__, early_reads.__name__, Hooks.__module__)
+
+
+def _is_ours() -> bool:
+    return file_watch.package_of(_caller()) == "tidegraph"
+
+
+def _look(path: Any) -> None:
+    if not _is_ours():
+        report(path, Use.LOOK)
+
+
+def _miss(path: Any, passing: BaseException | None) -> None:
+    if not file_watch.thread.is_ours and file_watch.is_own(_caller()):
+        if passing is None:
+            report_address("", Use.MOVE_ON)
+        report(path, Use.MISS)
+
+
+def _stat(original: Any) -> Callable[..., Any]:
+    def stat(path: Any, *, dir_fd: int | None = None, follow_symlinks: bool = True) -> Any:
+        if dir_fd is None and file_watch.minds_reads():
+            _look(path)
+        try:
+            return original(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks)
+        except FileNotFoundError as error:
+            if dir_fd is None:
+                _miss(path, error.__context__)
+            raise
+
+    return stat
+
+
+def _path_in(args: tuple[Any, ...], named: dict[str, Any]) -> Any:
+    return None if named.get("dir_fd") is not None else args[0] if args else named.get("path")
+
+
+def _tests(original: Any, *args: Any, **named: Any) -> Any:
+    path = _path_in(args, named)
+    if file_watch.minds_reads():
+        _look(path)
+    if not (answer := original(*args, **named)):
+        _miss(path, sys.exception())
+    return answer
+
+
+def _moves_on(original: Any, *args: Any, **named: Any) -> None:
+    original(*args, **named)
+    if sys.exception() is None:
+        report_address("", Use.MOVE_ON)
+
+
+def _makes_folder(original: Any, *args: Any, **named: Any) -> None:
+    if next(file_watch.own_frames(), None):
+        report(_path_in(args, named), Use.FOLDER)
+    original(*args, **named)
+
+
+def _opens(original: Any, *args: Any, **named: Any) -> Any:
+    flags = args[1] if args[1:] else named.get("flags")
+    if isinstance(flags, int) and file_watch.is_own(_caller()):
+        use = Use.RAW if flags & (os.O_CREAT | os.O_TRUNC) else Use.LOOK
+        report(_path_in(args, named), Use.SCRATCH if flags & os.O_APPEND else use)
+    return original(*args, **named)
+
+
+def _reads(original: Any, *args: Any, **named: Any) -> Any:
+    for given in (*args, *named.values())[:2]:
+        for path in given if type(given) in (list, tuple) else [given]:
+            report(path, Use.READ)
+    return original(*args, **named)
+
+
+def _lists(original: Any, path: Any = None) -> Any:
+    is_named = path is None or isinstance(path, str | bytes | os.PathLike)
+    counts = is_named and file_watch.minds_reads() and not _is_ours()
+    if counts and (pattern := early_reads.sought()):
+        report(os.path.join(os.fsdecode(path or "."), pattern), Use.LIST)
+    return original(path)
+
+
+def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    _run(args[0] if args else named.get("args"), named.get("cwd"))
+    original(own, *args, **named)
+
+
+def _ends(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    original(own, *args, **named)
+    report_address("", Use.FAIL if own.returncode else Use.MOVE_ON)
+
+
+def _system(original: Any, command: Any) -> Any:
+    _run(command, None)
+    status = original(command)
+    report_address("", Use.FAIL if status else Use.MOVE_ON)
+    return status
+
+
+def _run(command: Any, folder: Any) -> None:
+    words: list[tuple[str, Use]] = []
+    with contextlib.suppress(TypeError):  # the library will say what is wrong with it
+        parts = command[1:] if isinstance(command, list | tuple) else [command]
+        found = dict(word for part in parts for word in _words(os.fsdecode(part)))
+        words = [(os.path.join(os.fsdecode(folder or ""), x), use) for x, use in found.items()]
+    for number, (path, use) in enumerate(words):
+        is_inner = _MOST_WORDS <= number < len(words) - _MOST_WORDS
+        report(path, Use.LIST if "*" in path else Use.LOOK if is_inner else use)
+
+
+def _words(text: str, redirection: str = "") -> Iterator[tuple[str, Use]]:
+    """It may be one path, or a shell's command."""
+    is_plain = not re.search(r"""[\s'"<>|;&=()]""", text)
+    if not _NO_PATH.fullmatch(text) and (is_plain or redirection or not _is_command(text)):
+        use = {"": Use.PASS, ">": Use.REDIRECT}.get(redirection, Use.SCRATCH)
+        yield os.path.expanduser(text), use
+    if not (is_plain or redirection):
+        for arrows, *forms in _WORD.findall(text):
+            yield from _words("".join(forms), arrows)
+
+
+def _is_command(text: str) -> bool:
+    return len(text) > 1024 or bool(re.search(r"[\n<>|;]| [-/]", text))

@@ -1,0 +1,314 @@
+"""No task takes a half-written file for a result, whatever wrote it and whoever meets it."""
+
+import contextlib
+import glob
+import os
+import pickle
+import subprocess
+import tempfile
+import time
+
+import pytest
+
+from tests.faults import half_writers
+from tests.faults.half_writers import (
+    fill,
+    for_ever,
+    lazy_ones,
+    text,
+    unless_there,
+    values,
+)
+from tests.faults.rig import PATIENCE
+from tests.support.s3 import Bucket, s3_server
+from tests.support.waiting import eventually
+from tidegraph import TaskError
+
+crash = half_writers.crash
+
+
+def fails(client, path, *task):
+    with pytest.raises(TaskError, match=f"{path}.* may be half written"):
+        client.submit(*task).result(PATIENCE)
+
+
+def by_program(path, midway):
+    with subprocess.Popen(["tee", path], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as tee:
+        tee.stdin.write(b"1\n")
+        tee.stdin.flush()
+        subprocess.run(["sh"], input=f"until [ -s {path} ]; do sleep 0.01; done", text=True)
+        midway()
+        tee.stdin.write(b"1\n")
+
+
+def by_descriptor(path, midway):
+    os.write(file := os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b"1\n")
+    midway()
+    os.write(file, b"1\n")
+    os.close(file)
+
+
+def by_c(path, midway):
+    libc = __import__("ctypes").CDLL(None)
+    libc.write(file := libc.creat(bytes(path), 0o644), b"1\n", 2)
+    midway()
+    libc.write(file, b"1\n", 2)
+    libc.close(file)
+
+
+def add_one(path):
+    with open(path, "a") as file:
+        print(1, file=file)
+
+
+def header_first(path, midway):
+    path.write_text("1\n")
+    midway()
+    add_one(path)
+
+
+def by_appends(path, midway):
+    add_one(path)
+    midway()
+    add_one(path)
+
+
+UNSEEN = [by_program, by_descriptor, by_c, header_first]
+
+
+@pytest.mark.parametrize("write", [*UNSEEN, by_appends])
+def test_skipping_what_was_written_out_of_sight_is_an_error(client, tmp_path, crash, write):
+    fails(client, path := tmp_path / "day", unless_there, write, path, crash)
+    assert values(text, path) == [1]
+
+
+@pytest.mark.parametrize("write", UNSEEN)
+def test_writing_it_again_is_not(client, tmp_path, crash, write):
+    client.submit(write, path := tmp_path / "day", crash).result(PATIENCE)
+    assert client.submit(values, text, path).result(PATIENCE) == [1, 1]
+
+
+@pytest.mark.parametrize("write", UNSEEN)
+def test_nor_is_skipping_those_from_which_the_run_had_moved_on(client, tmp_path, crash, write):
+    client.submit(lambda: (unless_there(write, tmp_path / "day", bool), crash())).result(PATIENCE)
+
+
+def test_a_file_that_a_lost_run_was_waiting_for_is_not_its_own(client, tmp_path, crash):
+    def wait():
+        for _ in range(10):
+            path.exists()
+        (tmp_path / "waiting").mkdir(exist_ok=True)
+        while not (tmp_path / "gate").exists():
+            time.sleep(0.01)
+        with open(path) as file:
+            crash()
+            return file.read()
+
+    path = tmp_path / "input"
+    future = client.submit(wait)
+    eventually((tmp_path / "waiting").exists)
+    path.write_text("whole")
+    (tmp_path / "gate").touch()
+    assert future.result(PATIENCE) == "whole"
+
+
+@pytest.fixture
+def emptied(client, tmp_path):
+    """A cancelled run has left it, and it cannot be set aside."""
+    (path := tmp_path / "day.csv").touch()
+    future = client.submit(text, path, for_ever)
+    eventually(path.read_text)
+    future.cancel()
+    return path
+
+
+@pytest.mark.parametrize(
+    "meet",
+    [
+        lambda path: os.path.exists(path),
+        lambda path: os.path.lexists(path),
+        lambda path: path.stat(),
+        lambda path: path.read_text(),
+        lambda path: os.listdir(path.parent),
+        lambda path: glob.glob(f"{path.parent}/*.csv"),
+        lambda path: subprocess.run(["test", "-e", path]).returncode,
+        lambda path: os.system(f"wc {path.parent}/*.csv >/dev/null"),
+    ],
+)
+def test_any_task_that_meets_a_left_file_fails_however_often(client, emptied, meet):
+    fails(client, emptied, meet, emptied)
+    with pytest.raises(TaskError, match="may be half written"):
+        client.get({"a": (meet, emptied)}, "a", retries=2)
+
+
+def test_a_task_that_does_not_meet_it_succeeds(client, emptied):
+    assert client.submit(glob.glob, f"{emptied.parent}/*.nc").result(PATIENCE) == []
+    client.submit(unless_there, text, emptied.parent / "other", bool).result(PATIENCE)
+
+
+@pytest.mark.parametrize("by", ["removing", "restoring", "touching", "task", "program"])
+def test_a_left_file_can_be_mended(client, emptied, by):
+    fails(client, emptied, values, text, emptied)
+    {
+        "removing": emptied.unlink,
+        "restoring": lambda: text(emptied, bool),
+        "touching": emptied.touch,
+        "task": lambda: client.submit(text, emptied, bool).result(PATIENCE),
+        "program": lambda: client.submit(by_program, emptied, bool).result(PATIENCE),
+    }[by]()
+    client.submit(unless_there, text, emptied, bool).result(PATIENCE)
+    assert client.submit(values, text, emptied).result(PATIENCE) == [1] + [1] * (by != "touching")
+
+
+def in_one_line(path, midway):
+    open(path, "w").writelines(f"{(n and midway()) or 1}\n" for n in range(2))  # noqa: SIM115
+
+
+def with_no_block(path, midway):
+    print(1, file=(file := open(path, "w")))  # noqa: SIM115
+    midway()
+    print(1, file=file)
+    file.close()
+
+
+@pytest.mark.parametrize("write", [text, in_one_line, with_no_block])
+@pytest.mark.parametrize("how", ["retries", "future", "job"])
+def test_no_retry_skips_what_an_exception_cut_short(client, tmp_path, write, how):
+    def fail_once():
+        with contextlib.suppress(FileExistsError):
+            (tmp_path / "failed").mkdir()
+            raise ValueError
+
+    task = unless_there, write, (path := tmp_path / "day"), fail_once
+    if how == "retries":
+        client.get({"a": task}, "a", retries=1)
+    else:
+        handle = client.submit(*task) if how == "future" else client.submit({"a": task}, "a")
+        with pytest.raises(TaskError) as caught:
+            handle.result(PATIENCE)
+        assert f"not finished writing {path}" in str(caught.value.__cause__.__notes__)
+        (handle.retry() or handle).result(PATIENCE)
+    assert values(text, path) == [1, 1]
+
+
+def test_nor_what_a_failed_program_left(client, tmp_path):
+    def convert(path, _):
+        subprocess.run(f"echo 1 > {path}; false", shell=True, check=True)
+
+    with pytest.raises(TaskError, match="day may be half written"):
+        client.get({"a": (unless_there, convert, tmp_path / "day", 0)}, "a", retries=1)
+
+
+def test_a_file_that_a_caught_exception_closed_is_kept_and_named(client, tmp_path, crash):
+    def try_it():
+        with contextlib.suppress(ZeroDivisionError):
+            unless_there(text, path, lambda: 1 / 0)
+        crash()
+
+    fails(client, path := tmp_path / "day", try_it)
+    assert values(text, path) == [1]
+
+
+@pytest.mark.parametrize("kind", ["name", "descriptor", "object", "folder", "program"])
+def test_a_lost_runs_draft_is_taken_out_of_sight(client, tmp_path, crash, kind):
+    def by_way_of_a_draft():
+        if kind == "object":
+            with tempfile.NamedTemporaryFile("w", dir=tmp_path, suffix=".csv", delete=False) as own:
+                print(1, file=own, flush=True)
+                crash()
+            draft = own.name
+        elif kind == "folder":
+            text(draft := tempfile.mkdtemp(dir=tmp_path) + "/a.csv", crash)
+        else:
+            number, draft = tempfile.mkstemp(dir=tmp_path, suffix=".csv")
+            write = by_program if kind == "program" else text
+            write(number if kind == "descriptor" else draft, crash)
+        os.replace(draft, tmp_path / "day.csv")
+
+    client.submit(by_way_of_a_draft).result(PATIENCE)
+    assert [path.name for path in tmp_path.rglob("*.csv")] == ["day.csv"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("then", ["patches", "resumes", "rewrites"])
+def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, then):
+    def write():
+        import zarr
+
+        is_new = not path.exists()
+        array = zarr.open(path, shape=3, chunks=(1,), dtype="f8")
+        if is_new:
+            fill(array, crash)
+        array[{"patches": 2, "resumes": 1, "rewrites": 0}[then] :] = 1
+
+    path = tmp_path / "day"
+    error = client.submit(write).exception(PATIENCE)
+    assert "day may be half written" in str(error) if then == "patches" else error is None
+
+
+@pytest.fixture(scope="module")
+def server():
+    with s3_server() as options:
+        yield options
+
+
+def remote_text(url, options, midway):
+    with __import__("fsspec").open(url, "w", **options) as file:
+        print(1, file=file)
+        midway()
+
+
+def remote_array(url, options, midway):
+    named = {"shape": 2, "chunks": (1,), "dtype": "f8", "storage_options": options}
+    fill(__import__("zarr").create_array(url, overwrite=True, **named), midway)
+
+
+def remote_dataset(url, options, midway):
+    lazy_ones(midway).to_zarr(url, mode="w", consolidated=False, storage_options=options)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [remote_text, remote_array, remote_dataset])
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_retry_does_not_skip_what_is_half_written_in_a_bucket(
+    client, tmp_path, server, write, skips
+):
+    def export():
+        import s3fs
+
+        with contextlib.suppress(FileExistsError):
+            (tmp_path / "tried").mkdir()
+            write(url, server, lambda: 1 / 0)
+        if not (s3fs.S3FileSystem(skip_instance_cache=True, **server).exists(url) and skips):
+            write(url, server, bool)
+
+    url = f"{Bucket(server).url}/day"
+    outcome = pytest.raises(TaskError, match=r"day.* may be half written")
+    with outcome if skips else contextlib.nullcontext():
+        client.get({"a": (export,)}, "a", retries=1)
+
+
+def test_what_is_hooked_passes_for_the_original(client, emptied):
+    def look():
+        import pyarrow as pa
+
+        functions = os.stat, os.open, os.remove, os.path.lexists, os.system, os.listdir, os.scandir
+        with pa.OSFile(str(emptied.parent / "a"), "wb") as file:
+            assert isinstance(file, pa.NativeFile) and type(file) is pa.OSFile
+        assert {os.stat, os.open, os.unlink} <= os.supports_dir_fd
+        return all(pickle.loads(pickle.dumps(x)) is x for x in functions)
+
+    assert client.submit(look).result(PATIENCE)
+
+
+@pytest.mark.slow
+def test_a_left_file_is_remembered_through_a_restart(rig, diary):
+    rig.start(1)
+    (path := rig.folder / "day").touch()
+    future = rig.client.submit(text, path, for_ever)
+    eventually(path.read_text, PATIENCE)
+    future.cancel()
+    fails(rig.client, path, values, text, path)
+    rig.scheduler.kill()
+    rig.start_scheduler()
+    fails(rig.client, path, unless_there, text, path, bool)
