@@ -138,7 +138,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     os.register_at_fork(after_in_child=disown)
     _hold_signals_across_forks()
     gc.freeze()
-    unwinding.install(lambda: None)
+    unwinding.install(runner.note_stop)
     try:
         runner.serve()
     finally:

@@ -200,6 +200,10 @@ class Runner:
                 channel.send(Raised(mounts.look(message)))
             del message
 
+    def note_stop(self) -> None:
+        """As ``unwinding`` wants it."""
+        self._files.is_stopped = True
+
     def describe(self) -> CurrentTask:
         if self._graph.opened is None:
             raise RuntimeError("no task is running")

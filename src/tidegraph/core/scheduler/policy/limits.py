@@ -204,8 +204,8 @@ def _doubled(s: Cluster) -> list[Graph]:
 
 def _make_room(s: Cluster, full: list[int]) -> bool:
     """Free what is also on disk, or on another worker. False if there is nothing."""
-    freed = [commands.make_room(s, g, full) for g in _doubled(s) if g.copies.backed_up]
-    return _spare_workers(s, s.graphs.values()) or any(freed)
+    freed = commands.make_room(s, [g for g in _doubled(s) if g.copies.backed_up], full)
+    return _spare_workers(s, s.graphs.values()) or freed
 
 
 def relieve_at_once(s: Cluster) -> None:

@@ -12,6 +12,7 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import calls, copies, imports, keeping
 from tidegraph.core.scheduler.tuning import MAX_STRIKES, PATIENT_TICKS
@@ -90,12 +91,20 @@ def copy_again(g: Graph) -> None:
     g.copies.refusals, g.copies.short = {}, True
 
 
-def make_room(s: Cluster, g: Graph, full: list[int]) -> bool:
-    """Take second copies off these workers, where the first is sound. False if none."""
-    outputs, found = view(g.outputs), False
-    for column in g.copies.backups:
-        for task in outputs[np.isin(view(column).take(outputs), full)].tolist():
-            if task not in g.copies.pinned and keeping.is_sound(s, g.holder[task]):
-                copies.strike_off(s, g, task, column[task])
+def make_room(s: Cluster, graphs: list[Graph], full: list[int]) -> bool:
+    """Take second copies off these workers, if ``keeping`` allows it. False if none."""
+    spare: dict[tuple[User, int], list[tuple[Graph, int]]] = {}
+    for g in graphs:
+        outputs = view(g.outputs)
+        for column in g.copies.backups:
+            for task in outputs[np.isin(view(column).take(outputs), full)].tolist():
+                if task not in g.copies.pinned and keeping.is_sound(s, g.holder[task]):
+                    spare.setdefault((g.user, column[task]), []).append((g, task))
+    found = False
+    for (user, worker), values in spare.items():
+        size = sum([g.size[task] for g, task in values])
+        if keeping.may_lose_second_copies(s, user, s.workers[worker], size):
+            for g, task in values:
+                copies.strike_off(s, g, task, worker)
                 g.copies.refusals[task], found = PATIENT_TICKS, True
     return found

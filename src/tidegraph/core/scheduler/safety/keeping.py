@@ -6,12 +6,14 @@ are. When room is short, what goes is work of which no user has been told that i
 """
 
 import heapq
+from typing import Final
 
 import numpy as np
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, Mask
 from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.tuning import (
     MAX_STRIKES,
@@ -21,6 +23,8 @@ from tidegraph.core.scheduler.tuning import (
 )
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS
+
+_REAL_ROOM: Final = 0.05  # of a worker's memory
 
 
 def is_fragile(g: Graph) -> bool:
@@ -71,6 +75,13 @@ def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
     (most, worker), (second, _), *_ = *largest, (0, 0), (0, 0)
     fits: Mask = sizes <= np.where(holders == worker, second, most)
     return fits
+
+
+def may_lose_second_copies(s: Cluster, user: User, w: Worker, size: int) -> bool:
+    """On a full worker: only if that makes real room, and not merely for strangers' work."""
+    busy = [g for g in s.graphs.values() if g.has_work]
+    is_served = any(x.user is user for g in busy for x in (g, *g.lending.sources.values()))
+    return size >= _REAL_ROOM * w.memory_limit and (is_served or not busy)
 
 
 def may_leave(s: Cluster, g: Graph, task: int) -> bool:
