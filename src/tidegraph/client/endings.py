@@ -96,6 +96,12 @@ def explain(
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:
             return GraphLost(f"the persisted data behind {key!r} has failed or been freed")
+        case Ending.UNREADABLE:
+            return GraphLost(
+                f"the persisted data behind {key!r} could not be made again as it was, and no "
+                "worker can read its checkpoint. That is kept: start a worker that sees "
+                "--checkpoint-dir and has the memory for it"
+            )
         case Ending.NAME_TAKEN:
             return KeyError("another dataset has taken that name meanwhile")
         case Ending.UNKNOWN:

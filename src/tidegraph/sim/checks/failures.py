@@ -103,6 +103,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
             )
+        case Ending.UNREADABLE:
+            return scheduler.witness.has_unread_packs(world.jobs[plan.imports[task][0].name])
         case Ending.SOURCE_LOST:
             source = world.jobs[plan.imports[task][0].name]
             lost = source.removed and (source.failure is not None or job.orphan)

@@ -70,6 +70,8 @@ class Witness:
         self._adrift: list[History] = []  # the last worker of whose environment has gone
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
+        self._restoring: dict[int, int] = {}  # by value: the pack that it was last ordered from
+        self._unread: set[tuple[int, int]] = set()  # those of them that did not come
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
         self._pings: Counter[int] = Counter()
         self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
@@ -93,6 +95,10 @@ class Witness:
     def is_saved(self, name: int, pack: int) -> bool:
         names, saved = self._packs[pack]
         return saved and name in names and not self._scheduler.storage.was_deleted(pack)
+
+    def has_unread_packs(self, job: Job) -> bool:
+        """Whether a worker has failed to restore one of its values, whose pack is still kept."""
+        return any(self.runs[x][0].job is job and self.is_saved(x, n) for x, n in self._unread)
 
     def is_accepting(self, worker: int) -> bool:
         return not self.statuses.get(worker) and worker not in self.unlinked
@@ -199,6 +205,8 @@ class Witness:
             case control.Dropped():
                 for name in filter(ledger.values.__contains__, report.assignments):
                     self._refusals[name] += worker not in self.copies[name]
+                    if name in self._restoring:
+                        self._unread.add((name, self._restoring[name]))
                     self.copies[name].discard(worker)
                     self._dropped.add(name)
             case control.Unreachable(peers, returned):
@@ -355,6 +363,9 @@ class Witness:
                 check(right, "a copy is misdescribed:", order)
                 if holder < 0:
                     check(self.is_saved(name, -holder), "a value is not in its pack:", order)
+                    self._restoring[name] = -holder
+                    if (name, -holder) in self._unread and history.assignments[task][-1] != name:
+                        history.assignments[task].append(name)  # a trial has been undone
                 elif holder != worker and holder not in self._released.get(name, ()):
                     self._check_holder(name, holder)
         elif type(order) is control.Save:
@@ -384,7 +395,7 @@ class Witness:
                     again=False
                 ).isdisjoint(self.runs[name][1] for name in known)
                 unwanted |= history.job.is_suspended or history.job.has_failed
-                unwanted |= history.job.leaving
+                unwanted |= history.job.leaving or self.has_unread_packs(history.job)
                 self._judge_stopping(order.graph, known, order.manner)
                 check(history.changed or unwanted, "a rollback, but nothing changed:", order)
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
@@ -809,6 +820,7 @@ class Witness:
                 suspect = name in self._dropped or complaints >= _FEWEST_COMPLAINTS
                 moving = name <= history.moved
                 moving &= not (history.announced or task in history.job.plan.at_most_once)
+                suspect |= self.has_unread_packs(history.job)  # a trial's values go with it
                 excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)
 

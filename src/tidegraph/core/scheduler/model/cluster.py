@@ -207,7 +207,7 @@ class Cluster:
         """Doom a graph. The gate ignores it from now on, and it is removed as soon as can be.
 
         Among separate calls, only the task that is named is doomed. A suspended graph has failed
-        already, and keeps that cause.
+        already, and keeps that cause. Of one that is on trial, only the trial fails.
         """
         failure = GraphFailed(g.id, ending, task, assignment, amount, cause)
         if g.submit.separate and g.running and task >= 0 and task not in g.lending.imports:
@@ -215,6 +215,9 @@ class Cluster:
                 g.lending.dropped[task] = failure
                 self.tell_client(g.client, CallFailed(g.id, failure))
                 self.schedule_review(g, task)
+        elif g.trial.unread and task >= 0 and g.failure is None:
+            g.trial.failure = g.trial.failure or failure
+            self.changed[g.id] = g
         elif g.failure is None:
             g.failure = g.setback.summary() if g.setback.is_suspended else failure
             self.changed[g.id] = g

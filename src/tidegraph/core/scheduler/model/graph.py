@@ -185,6 +185,25 @@ class Shelf:
     is_inherited: bool = False  # from an earlier release, so nothing of the job can run again
 
 
+@dataclass
+class Unread:
+    """A value as it is in its pack."""
+
+    pack: int
+    assignment: int
+    size: int
+    fingerprint: int
+
+
+@dataclass(eq=False)
+class Trial:
+    """See ``safety.trials``."""
+
+    unread: dict[int, Unread] = field(default_factory=dict)  # by task
+    changed: list[int] = field(default_factory=list)  # tasks whose new values nobody may see
+    failure: GraphFailed | None = None
+
+
 @dataclass(eq=False)
 class Barrier:
     """See ``safety.exchanges``."""
@@ -269,6 +288,7 @@ class Graph:
         self.setback = Setback()
         self.lending = Lending()
         self.shelf = Shelf()
+        self.trial = Trial()
         self.barriers: dict[int, Barrier] = {}
         self.tally = Tally()
 
@@ -407,6 +427,6 @@ class Graph:
             or self.unaccounted
             or self.repairs.fenced
             or self.pruning
-            or bool(self.failure)
+            or bool(self.failure or self.trial.failure)
             or bool(self.user.unwinding and self.follows_unwinding())
         )

@@ -125,6 +125,11 @@ def _see_to_unusual(
             copies.pin(g, task)  # it is collected hours later, when it may not be made the same
         if old_fingerprint:
             repeated.add(task)
+            is_tried = g.trial.unread and (task in g.lending.sealed or g.is_shared(task))
+            if is_tried and g.fingerprint[task] != old_fingerprint:  # nothing else must go for it
+                g.fingerprint[task] = old_fingerprint
+                g.trial.changed.append(task)
+                s.fail(g, Ending.UNSTABLE, task)
             if old_fingerprint != g.fingerprint[task]:
                 rollback.on_changed_value(s, g, task)
             unneeded.append(task)  # if the readers that asked for it have done without it

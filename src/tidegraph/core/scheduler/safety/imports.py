@@ -41,6 +41,7 @@ def importable(source: Graph, task: int) -> bool:
             or source.setback.is_suspended
         )
         and not (source.repairs.fenced or source.lending.doubted or source.failure)
+        and not source.trial.failure
     )
 
 

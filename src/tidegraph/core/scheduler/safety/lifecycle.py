@@ -22,6 +22,7 @@ from tidegraph.core.scheduler.safety import (
     shelving,
     stopping,
     suspending,
+    trials,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError, require
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
@@ -332,6 +333,8 @@ def settle(s: Cluster) -> None:
         g = s.changed.pop(next(iter(s.changed)))
         if g.id not in s.graphs:
             continue
+        if g.trial.unread and g.failure is None:
+            trials.settle(s, g)
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
             if g.failure is None or not stopping.let_finish(s, g):
                 _remove(s, g)

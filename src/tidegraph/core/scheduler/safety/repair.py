@@ -86,7 +86,8 @@ def review(s: Cluster, g: Graph, task: int) -> None:
     if task in g.lending.dropped:
         _drop(s, g, task)
     elif g.closed and state < DONE and _is_unwanted(g, task):
-        _abandon(s, g, task)
+        s.counters["tasks of closed graphs abandoned"] += 1
+        abandon(s, g, task)
     elif state == DONE:
         if not copies.tend(s, g, task):
             _record_loss(s, g.holder[task], values=1)
@@ -155,9 +156,8 @@ def _is_unwanted(g: Graph, task: int) -> bool:
     return g.needed[task] == reasons
 
 
-def _abandon(s: Cluster, g: Graph, task: int) -> None:
-    """See ``pruning``. If an importer comes to need it after all, it is as if it had been lost."""
-    s.counters["tasks of closed graphs abandoned"] += 1
+def abandon(s: Cluster, g: Graph, task: int) -> None:
+    """Give up an active task. If something comes to need it, it is as if it had been lost."""
     g.attempts.granted.discard(task)
     _skip(s, g, task)
     g.state[task] = TO_ABSENT[DONE]

@@ -3,7 +3,7 @@
 A worker writes some of its values into one file, a *pack*. A value that is saved and then lost is
 restored under its old assignment, so nothing that was made from it is in doubt. If the pack cannot
 be read, that is one more loss, and the task runs again. Where that may fail, the pack is first
-tried for a while, and by several workers.
+tried by several workers, until something has long waited for it. See also ``trials``.
 """
 
 from array import array
@@ -17,7 +17,15 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
-from tidegraph.core.scheduler.safety import calls, copies, doubling, finishing, imports, repair
+from tidegraph.core.scheduler.safety import (
+    calls,
+    copies,
+    doubling,
+    finishing,
+    imports,
+    repair,
+    trials,
+)
 from tidegraph.core.scheduler.safety.moves import TO_DONE
 from tidegraph.core.scheduler.tuning import (
     HOT_READERS,
@@ -65,6 +73,7 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
     """Delete all but these, and any that are being written or read."""
     saved = view(g.copies.saved)
     busy = {*g.copies.saving, *saved[view(g.state) == RESTORING].tolist()}
+    busy.update(old.pack for old in g.trial.unread.values())
     if doomed := sorted(g.copies.packs - wanted - busy):
         g.copies.packs.difference_update(doomed)
         g.copies.seen = {x: at for x, at in g.copies.seen.items() if x in g.copies.packs}
@@ -173,6 +182,7 @@ def _is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
 def _give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
     g.copies.sought.pop(task, None)
+    trials.begin(g, task)
     repair.unsave(s, g, task)
     if g.needed[task] > g.copies.kept[task]:
         repair.activate(s, g, task)

@@ -11,6 +11,8 @@ finds it. So after a retry nothing is different from a graph whose task had ``re
 A task that has failed is ``PARKED`` and on no list, which keeps its inputs and stops its readers.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from msgspec.structs import replace
@@ -63,7 +65,7 @@ def settle(s: Cluster, g: Graph) -> None:
             _suspend(s, g)
     if setback.report is not None and g.failure is None:
         for importer in g.lending.importers.values():
-            _fail_readers(s, importer, g)
+            fail_readers(s, importer, g, partial(_is_unfinished, g), Ending.SOURCE_LOST)
 
 
 def _is_at_rest(s: Cluster, g: Graph) -> bool:
@@ -92,18 +94,23 @@ def _suspend(s: Cluster, g: Graph) -> None:
         give_up(s, oldest)
 
 
-def _fail_readers(s: Cluster, g: Graph, source: Graph) -> None:
-    """What a suspended graph has finished can be read. Nobody must wait for the rest."""
+def fail_readers(
+    s: Cluster, g: Graph, source: Graph, is_lacking: Callable[[int], bool], ending: Ending
+) -> None:
+    """Fail this importer's tasks that wait for outputs which the source lacks."""
     for x in sorted(g.lending.claiming) if g.running and g.failure is None else ():
         owner, output = g.lending.imports[x]
-        if owner is source and (
-            source.state[output] not in (DONE, RESTORING) or source.lending.doubted
-        ):
+        if owner is source and is_lacking(output):
             for task in g.readers_of(x) if x in g.lending.links else [x]:
                 if g.state[task] in (WAITING, PARKED) and task not in g.setback.failures:
-                    on_failure(s, g, task, GraphFailed(g.id, Ending.SOURCE_LOST, x))
+                    on_failure(s, g, task, GraphFailed(g.id, ending, x))
                 if g.state[task] == WAITING and task in g.setback.failures:
                     g.state[task] = TO_PARKED[WAITING]
+
+
+def _is_unfinished(g: Graph, output: int) -> bool:
+    """What a suspended graph has finished can be read. Nobody must wait for the rest."""
+    return g.state[output] not in (DONE, RESTORING) or bool(g.lending.doubted)
 
 
 def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:

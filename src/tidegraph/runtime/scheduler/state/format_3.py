@@ -4,6 +4,7 @@ Its snapshot stays until the next is due, even once ``about.json`` is this relea
 """
 
 from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.core.scheduler.model.graph import Trial
 
 
 def fill(core: SchedulerCore) -> None:
@@ -12,3 +13,4 @@ def fill(core: SchedulerCore) -> None:
         vars(user).setdefault("unwinding", {})
     for g in core.graphs.values():
         vars(g.copies).setdefault("tripled", set())
+        vars(g).setdefault("trial", Trial())

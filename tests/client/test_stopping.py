@@ -1,0 +1,164 @@
+"""A task's error cuts no other task short, and a task that is stopped gets to clean up (T92)."""
+
+import os
+import subprocess
+import sys
+import textwrap
+import time
+
+import dask
+import pytest
+
+from tidegraph import Client, LocalCluster, TaskError, at_most_once
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(scope="module")
+def client():
+    with LocalCluster(workers=1, slots=2) as cluster, Client(cluster, set_as_default=False) as own:
+        yield own
+
+
+def await_file(path):
+    deadline = time.monotonic() + 60
+    while not os.path.exists(path):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def add_a_line(folder, seconds=2.0):
+    with open(folder / "ledger", "a") as ledger:
+        (folder / "began").touch()
+        await_file(folder / "raised")
+        time.sleep(seconds)
+        ledger.write("once\n")
+
+
+def raise_once(folder):
+    await_file(folder / "began")
+    if not (folder / "raised").exists():
+        (folder / "raised").touch()
+        raise ValueError("a bad input")
+
+
+def convert(folder, swallow=False):
+    """Skips what exists, and removes its half output if it is stopped."""
+    out = folder / "out"
+    if out.exists():
+        return out.read_text()
+    try:
+        wait = "" if (folder / "again").exists() else "sleep 600;"
+        subprocess.run(f"echo half > {out}; {wait} echo whole > {out}", shell=True, check=True)
+    except BaseException:
+        time.sleep(1)
+        out.unlink()
+        if not swallow:
+            raise
+        return "half an answer"
+    return out.read_text()
+
+
+@pytest.mark.parametrize("mark", [lambda function: function, at_most_once])
+def test_a_sibling_finishes_before_the_error_and_a_retry_does_not_repeat_it(client, tmp_path, mark):
+    calls = dask.delayed(mark(add_a_line))(tmp_path), dask.delayed(raise_once)(tmp_path)
+    job = client.submit(list(calls))
+    with pytest.raises(ValueError, match="a bad input"):
+        job.result()
+    assert (tmp_path / "ledger").read_text() == "once\n"
+    job.retry().result()
+    assert (tmp_path / "ledger").read_text() == "once\n"
+
+
+def test_a_long_wait_says_what_has_failed(client, tmp_path, capsys):
+    calls = dask.delayed(add_a_line)(tmp_path, 600), dask.delayed(raise_once)(tmp_path)
+    job, said = client.submit(list(calls)), ""
+    while "Ctrl-C stops them" not in said:
+        with pytest.raises(TimeoutError):
+            job.result(timeout=1)
+        said += capsys.readouterr().err
+    assert "a bad input" in said and job.progress().state == "failing"
+    assert job.cancel()
+
+
+@pytest.mark.parametrize("as_future", [False, True])
+def test_the_next_submission_waits_for_a_cancelled_tasks_clean_up(client, tmp_path, as_future):
+    def start():
+        return client.submit(
+            *[convert, tmp_path] if as_future else [dask.delayed(convert)(tmp_path)]
+        )
+
+    first = start()
+    await_file(tmp_path / "out")
+    (tmp_path / "again").touch()
+    first.cancel()
+    assert start().result() == "whole\n"
+
+
+@pytest.mark.parametrize("swallow", [False, True])
+def test_a_task_that_times_out_cleans_up_and_gives_no_result(client, tmp_path, swallow):
+    with pytest.raises(TaskError, match="timed out"):
+        client.compute(dask.delayed(convert)(tmp_path, swallow), timeout=5)
+    assert not (tmp_path / "out").exists()
+
+
+def test_a_task_that_will_not_unwind_is_killed(client):
+    def stubborn():
+        while True:
+            try:
+                time.sleep(600)
+            except BaseException:
+                continue
+
+    with pytest.raises(TaskError, match="timed out"):
+        client.compute(dask.delayed(stubborn)(), timeout=1)
+
+
+SCRIPT = """
+import os, pathlib, time
+from tidegraph import Client, LocalCluster
+
+def correct(name):
+    if name == "bad":
+        while not os.path.exists("began"):
+            time.sleep(0.01)
+        raise ValueError(name)
+    try:
+        pathlib.Path("began").touch()
+        time.sleep(SECONDS)
+        pathlib.Path("finished").touch()
+    finally:
+        pathlib.Path("unwound").touch()
+"""
+GATHER = "client.gather(client.map(correct, ['bad', 'good']))"
+
+
+def run_script(folder, seconds, body):
+    text = f"SECONDS = {seconds}\n{SCRIPT}\n{textwrap.dedent(body)}"
+    command = [sys.executable, "-c", text]
+    return subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        f"client = Client(LocalCluster(1, slots=2))\n{GATHER}",
+        f"with LocalCluster(1, slots=2) as c, Client(c) as client:\n  {GATHER}",
+        f"with LocalCluster(1, slots=2) as c:\n  client = Client(c)\n  {GATHER}",
+    ],
+    ids=["at exit", "both closed", "only the cluster closed"],
+)
+def test_a_futures_error_that_ends_the_script_cuts_no_other_call_short(tmp_path, body):
+    assert "ValueError" in run_script(tmp_path, 3, body).stderr
+    assert (tmp_path / "finished").exists()
+
+
+def test_closing_with_no_error_stops_tasks_and_lets_them_unwind(tmp_path):
+    body = """
+        with LocalCluster(1) as cluster, Client(cluster) as client:
+            future = client.submit(correct, "good")
+            while not os.path.exists("began"):
+                time.sleep(0.01)
+    """
+    assert run_script(tmp_path, 600, body).returncode == 0
+    assert (tmp_path / "unwound").exists() and not (tmp_path / "finished").exists()

@@ -1,0 +1,63 @@
+"""A run that may have effects finishes, unless its user stops it. Nothing meets it meanwhile."""
+
+import pytest
+
+from tests.sim.test_keeping import LARGE, cluster
+from tidegraph.protocol import jobs
+from tidegraph.protocol import scheduler_io as io
+from tidegraph.sim.model.plans import Plan
+
+
+def one_bad_input(seconds=20.0, **options):
+    """Task 0 raises while task 1 runs. The rest are yet to start."""
+    shape = [[]] * 6, [1.0, *[seconds] * 5], [LARGE] * 6, [0] * 6
+    return Plan("correct", *shape, raises={0: 1}, **{"harmless": False} | options)
+
+
+def running(world):
+    return [run for w in world.scheduler.members() for e in w.executors if (run := e.running())]
+
+
+@pytest.mark.parametrize("retry_seconds", [0.0, 100.0])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_failure_is_reported_once_the_other_runs_have_finished(retry_seconds, restarts):
+    world = cluster(1, slots=2, durable=restarts)
+    job = world.add_client().submit(one_bad_input(retry_seconds=retry_seconds))
+    world.run_for(5.0)
+    started = list(job.starts)
+    if restarts:
+        world.scheduler.restart()
+    world.run_for(10.0)
+    assert running(world) and not (job.failure or job.suspensions)
+    while not (job.failure or job.suspensions):
+        world.run_for(0.001)
+    assert not running(world) and not +job.interrupted
+    assert list(job.starts) == started and sum(started) <= 3
+
+
+def test_a_harmless_graph_fails_at_once():
+    world = cluster(1, slots=2)
+    job = world.add_client().submit(one_bad_input(harmless=True))
+    world.run_for(2.0)
+    assert job.failure.ending is jobs.Ending.RAISED and not running(world)
+
+
+@pytest.mark.parametrize("retry_seconds", [0.0, 100.0])
+def test_a_failing_graph_can_still_be_cancelled(retry_seconds):
+    world = cluster(1, slots=2)
+    job = world.add_client().submit(one_bad_input(1e6, retry_seconds=retry_seconds))
+    world.run_for(5.0)
+    world.scheduler.post(io.CancelRequested(job.graph))
+    world.run_for(7.0)
+    assert job.failure.ending is jobs.Ending.RAISED and not running(world)
+
+
+def test_no_task_queues_behind_a_run_that_is_left_to_finish():
+    world = cluster(2)
+    plan = Plan("failing", [[], []], [1.0, 1e3], [LARGE] * 2, [0, 1], raises={0: 1}, harmless=False)
+    world.add_client().submit(plan)
+    world.run_for(5.0)
+    assert len(running(world)) == 1
+    later = world.add_client().submit(Plan("later", [[]] * 4, [1.0] * 4, [8] * 4, [0] * 4))
+    world.run_for(10.0)
+    assert later.outcome == "answered"
