@@ -29,6 +29,8 @@ class Graph(Protocol):
 
     def forget(self, task: int) -> None: ...
 
+    def withdraw_call(self, task: int) -> None: ...
+
     def secure(
         self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]
     ) -> Callable[[], None]: ...
@@ -114,6 +116,13 @@ class Call:
         if (place := self.place) is not None:
             place[0].forget(place[1])
         return pending
+
+    def withdraw(self) -> None:
+        """Cancel it unless it has started. It stays pending until that is known, or it ends."""
+        if (place := self.place) is None:
+            self.cancel()
+        else:
+            place[0].withdraw_call(place[1])
 
     def error(self) -> Exception | None:
         outcome = self.outcome

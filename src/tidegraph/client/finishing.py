@@ -4,9 +4,11 @@ The scheduler sees to that within a graph. Futures and other jobs go on beside a
 their client or their local cluster closes. So closing first waits for those that have started.
 """
 
+import asyncio
 import contextlib
 import os
 import sys
+import threading
 import time
 import weakref
 from pathlib import Path
@@ -18,9 +20,11 @@ from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError
 from tidegraph.protocol.jobs import Pause
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress
+from tidegraph.protocol.wire import AskProgress, AskUnwinding
+from tidegraph.protocol.worker_io import UNWIND_SECONDS
 
 _POLL_SECONDS: Final = 0.1
+_ANSWER_SECONDS: Final = 2.0
 _QUIET_SECONDS: Final = 2.0
 
 connections: Final[weakref.WeakSet[Connection]] = weakref.WeakSet()
@@ -31,6 +35,24 @@ def say_why(reason: str) -> None:
     if sys.stderr is not None:
         advice = "Waiting for the tasks that have started to finish. Ctrl-C stops them."
         print(f"{reason}\n{advice}", file=sys.stderr, flush=True)
+
+
+def await_unwinding(connection: Connection, remote: RemoteGraph) -> None:
+    """After a cancellation, or its tasks' clean-up could undo what the script does next."""
+
+    async def watch() -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(UNWIND_SECONDS + _ANSWER_SECONDS):
+                while session.dialer.connected:
+                    question = session.ask(AskUnwinding, remote.graph)
+                    if not (await asyncio.wait_for(question, _ANSWER_SECONDS)).result:
+                        return
+                    await asyncio.sleep(_POLL_SECONDS / 4)
+
+    session, over = remote.session, threading.Event()
+    connection.post(lambda: session.spawn(watch()).add_done_callback(lambda _: over.set()))
+    while not (over.wait(_POLL_SECONDS) or connection.closed):
+        pass
 
 
 def before_closing_cluster(cluster_file: Path) -> None:

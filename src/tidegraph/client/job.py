@@ -149,6 +149,7 @@ class Job:
         self._connection.refuse_forks()
         if self._compiled is None:
             self._failure()  # while the scheduler can still name its task
+        was_running = not remote.settled.is_set()
         self._connection.post(remote.cancel)
         remote.settled.wait()
         if remote.detached:  # nothing else would end it if this process exited now
@@ -157,6 +158,8 @@ class Job:
             except ClusterError as error:
                 fate = "be kept" if remote.failure is None else "run"
                 raise SchedulerUnavailable(f"job {self.id} may still {fate}: {error}") from None
+        if was_running:
+            finishing.await_unwinding(self._connection, remote)
         return self.cancelled()
 
     def retry(self) -> Self:
@@ -266,6 +269,7 @@ class Job:
         except KeyboardInterrupt:
             if not remote.detached:
                 self._connection.post(remote.cancel)
+                finishing.await_unwinding(self._connection, remote)
             raise
         if not ended:
             seen = f"; when last asked, {self._latest()}" if remote.view else ""

@@ -273,6 +273,13 @@ class MakeRoom(Record):
     graph: int
 
 
+class Withdraw(Record):
+    """Have these calls fail as cancelled, except for those that have started."""
+
+    graph: int
+    tasks: list[int]
+
+
 class Forget(Record):
     """Cancel these calls, or release their values once no other graph is reading them."""
 
@@ -291,6 +298,7 @@ ClientMessage = (
     | Pause
     | Find
     | Forget
+    | Withdraw
     | Retry
     | Marks
 )

@@ -388,6 +388,12 @@ class Query(Record):
     request: int
 
 
+class AskUnwinding(Query):
+    """Answered with whether some cancelled run of this graph has yet to unwind."""
+
+    graph: int
+
+
 class AskProgress(Query):
     """Answered with a ``GraphView``."""
 
@@ -573,6 +579,7 @@ class Answer(Record):
         | JobReport
         | History
         | Explanation
+        | bool
         | None
     ) = None
     error: str = ""  # one line, if the query was refused
@@ -634,6 +641,7 @@ ClientToScheduler = (
     | PullBlob
     | RelayPull
     | AskProgress
+    | AskUnwinding
     | AskSaved
     | AskStatus
     | AskDatasets

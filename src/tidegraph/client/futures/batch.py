@@ -29,6 +29,7 @@ from tidegraph.protocol.jobs import (
     Made,
     MakeRoom,
     Submit,
+    Withdraw,
 )
 from tidegraph.protocol.names import MOST_CALLS, NONE_SIZE
 from tidegraph.protocol.wire import Description, Printed
@@ -123,6 +124,10 @@ class Batch(RemoteGraph):
     def forget(self, task: int) -> None:
         """Cancel a call, or release its value. Any thread may ask, and so may a finalizer."""
         self._post(self._forget, task)
+
+    def withdraw_call(self, task: int) -> None:
+        """For any thread."""
+        self._post(self.session.send, Withdraw(self.graph, [task]))
 
     def secure(
         self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]

@@ -2,12 +2,14 @@
 
 import concurrent.futures
 import functools
+import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
 from tidegraph.client.futures.chores import Chores, Pool
 from tidegraph.client.futures.future import Future
+from tidegraph.errors import TaskError
 
 _T = TypeVar("_T")
 
@@ -15,7 +17,11 @@ _FETCHERS = 4
 
 
 class ClientExecutor(concurrent.futures.Executor):
-    """Its futures count as pending until they are done, so even one that runs can be cancelled."""
+    """Its futures count as pending until they are done, so even one that runs can be cancelled.
+
+    But once a call has failed, its siblings are cancelled on its account, by ``map`` or joblib.
+    Then those that have started are left to finish.
+    """
 
     def __init__(
         self, start: Callable[[Any, tuple[Any, ...], dict[str, Any]], Future], chores: Chores
@@ -25,7 +31,7 @@ class ClientExecutor(concurrent.futures.Executor):
         self._lock = threading.Lock()
         self._unfinished: set[concurrent.futures.Future[Any]] = set()
         self._fetchers = Pool(_FETCHERS, "tidegraph-executor")
-        self._shut = False
+        self._shut = self._has_failed = False
 
     def submit(
         self, fn: Callable[..., _T], /, *args: Any, **kwargs: Any
@@ -35,13 +41,37 @@ class ClientExecutor(concurrent.futures.Executor):
             if self._shut:
                 raise RuntimeError("cannot schedule new futures after shutdown")
             self._fetchers.prepare()
+            self._has_failed &= bool(self._unfinished)
             inner = self._start(fn, args, kwargs)
             self._unfinished.add(outer)
             self.awaited.add(outer)
         pass_on = functools.partial(self._pass_on, inner, outer)
-        outer.add_done_callback(lambda _: inner.cancel())  # which also frees its value
+        outer.add_done_callback(lambda _: self._end(inner))
         inner.key.call.watch(lambda _: self._fetchers.put(pass_on))
         return outer
+
+    def map(self, fn: Callable[..., _T], *iterables: Any, **options: Any) -> Iterator[_T]:
+        return self._patiently(super().map(fn, *iterables, **options))
+
+    def _patiently(self, results: Iterator[_T]) -> Iterator[_T]:
+        try:
+            yield from results
+        except Exception:
+            self.await_cancelled()
+            raise
+
+    def await_cancelled(self) -> None:
+        """Wait for those calls that were left to finish."""
+        with self._lock:
+            cancelled = [outer for outer in self._unfinished if outer.cancelled()]
+        concurrent.futures.wait(cancelled)
+
+    def _end(self, inner: Future) -> None:
+        is_for_failure = self._has_failed or isinstance(sys.exception(), TaskError)
+        if is_for_failure and not inner.done():
+            inner.key.call.withdraw()
+        else:
+            inner.cancel()  # which also frees its value
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:
@@ -53,6 +83,7 @@ class ClientExecutor(concurrent.futures.Executor):
             concurrent.futures.wait(unfinished)
 
     def _pass_on(self, inner: Future, outer: concurrent.futures.Future[Any]) -> None:
+        self._has_failed |= inner.status == "error"
         try:
             _copy_outcome(inner, outer)
         finally:

@@ -69,6 +69,7 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
     def abort_everything(self, ensure_ready: bool = True) -> None:
         for future in list(self._running):
             future.cancel()
+        self._executor.await_cancelled()
 
     def stop_call(self) -> None:
         self._met.clear()

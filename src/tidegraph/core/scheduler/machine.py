@@ -391,6 +391,7 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Locate: _on_locate,
     jobs.Find: calls.on_find,
     jobs.Forget: calls.on_forget,
+    jobs.Withdraw: calls.on_withdraw,
     jobs.Retire: lifecycle.on_retire,
     jobs.Pause: stopping.on_pause,
     jobs.Retry: suspending.on_retry,

@@ -223,6 +223,12 @@ def _input_view(s: Cluster, g: Graph, task: int, reader: int) -> InputView:
     return InputView(g.id, task, bundles=bundles)
 
 
+def is_unwinding(s: Cluster, client: int, graph: int) -> bool:
+    """Only of its own user's graphs is a client told."""
+    runs = s.clients[client].user.unwinding.values() if client in s.clients else ()
+    return any(x.graph == graph for x in runs)
+
+
 class GraphWatch:
     """Follows one graph for its job's page. It can still be read once the graph is removed."""
 

@@ -516,8 +516,9 @@ class Witness:
         if history.job.closed and not history.changed:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
             check(wanted, "a closed graph starts what no importer needs:", assign)
-        is_early = not plan.harmless and self.follows_unwinding(history)
-        check(not is_early, "unknown code may meet a run's clean-up:", plan)
+        has_effects = plan.writes or plan.at_most_once or not plan.harmless
+        is_early = has_effects and self.follows_unwinding(history)
+        check(not is_early, "an effect may meet a run's clean-up:", plan)
         self._judge_choice_of_worker(worker, history)
         self._allotted[self.user(history), worker] = assign.slots
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)

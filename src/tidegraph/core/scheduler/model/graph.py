@@ -29,7 +29,7 @@ from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues, Roo
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.protocol.control import Directory, Manner, Running
 from tidegraph.protocol.jobs import GraphFailed, Submit
-from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS, SPLIT
+from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
@@ -166,6 +166,7 @@ class Lending:
     pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
     # Of separate calls. See ``safety.calls``.
+    withdrawn: set[int] = field(default_factory=set)  # to be cancelled, unless they have started
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
     dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
 
@@ -330,13 +331,13 @@ class Graph:
 
     @property
     def manner_of_undoing(self) -> Manner:
-        """For runs that are to be repeated. Dask's writers may be cut off, unless at most once."""
-        return Manner.FINISH if self.any_flags & AT_MOST_ONCE or not self.harmless else Manner.KILL
+        """For runs that are to be repeated."""
+        return Manner.FINISH if self.has_effects else Manner.KILL
 
     def follows_unwinding(self) -> bool:
-        """Whether its code could meet the clean-up of a run that was cancelled before it came."""
+        """Whether its effects could meet the clean-up of a run that was cancelled before it came."""
         earlier = (x.since <= self.submitted_at for x in self.user.unwinding.values())
-        return not self.harmless and any(earlier)
+        return self.has_effects and any(earlier)
 
     @property
     def pruning(self) -> bool:

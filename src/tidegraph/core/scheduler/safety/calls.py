@@ -10,10 +10,11 @@ it be imported or fetched. One that fails or is cancelled is *dropped*: see ``re
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
+from tidegraph.core.scheduler.model.tasks import AHEAD, DONE, RESTORING
 from tidegraph.core.scheduler.safety import imports, keeping, repair
 from tidegraph.core.scheduler.safety.ingest import require
-from tidegraph.protocol.jobs import KEPT, CallFailed, Ending, Find, Forget, Found, Made
+from tidegraph.protocol.control import Halt
+from tidegraph.protocol.jobs import KEPT, CallFailed, Ending, Find, Forget, Found, Made, Withdraw
 from tidegraph.protocol.names import CHUNK_ITEMS, INLINE, MOST_CALLS, NO_WORKER
 
 
@@ -93,6 +94,16 @@ def on_forget(s: Cluster, g: Graph, forget: Forget) -> None:
     imports.release_unclaimed(s, g, forget.tasks)
     imports.review_holds(s, g)
     imports.release_unrepeatable(s, g)
+
+
+def on_withdraw(s: Cluster, g: Graph, withdraw: Withdraw) -> None:
+    _check(g, withdraw.tasks)
+    g.lending.withdrawn.update(withdraw.tasks)
+    for task in withdraw.tasks if g.running else ():
+        if g.state[task] < AHEAD and g.flags[task] & INLINE:
+            s.fail(g, Ending.CANCELLED, task)
+        elif g.state[task] < DONE and g.holder[task] in s.workers:
+            s.outbox(g.holder[task]).append(Halt(g.id))  # the others are simply assigned again
 
 
 def _check(g: Graph, tasks: list[int]) -> None:

@@ -177,6 +177,9 @@ def _check_inputs(s: Cluster, g: Graph, task: int) -> None:
     if task in g.setback.failures:
         g.state[task] = TO_PARKED[g.state[task]]
         return
+    if task in g.lending.withdrawn and g.flags[task] & INLINE:
+        s.fail(g, Ending.CANCELLED, task)
+        return
     if g.lending.imports:
         if imports.fail_if_orphaned(s, g, task):
             return

@@ -1,7 +1,7 @@
 """What becomes of runs whose results are no longer wanted.
 
 A run that may have effects is stopped only if its user says so. It is then interrupted, and may
-unwind. The user's later graphs of unknown code wait for that, since it may delete what they write.
+unwind. The user's later graphs with effects wait for that, since it may delete what they write.
 
 For any other reason it is left to finish, and whatever could meet its unfinished work waits: a
 repeat, or the report of its graph's failure. So to a client a graph has failed only once none of

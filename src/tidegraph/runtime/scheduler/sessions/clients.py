@@ -23,11 +23,13 @@ from tidegraph.protocol.jobs import (
     JobMessage,
     Locate,
     Marks,
+    Pause,
     Retire,
     Retry,
     Start,
     Structure,
     Submit,
+    Withdraw,
 )
 from tidegraph.protocol.names import CHUNK_ITEMS, graph_id, split_graph_id
 from tidegraph.protocol.scheduler_io import (
@@ -128,11 +130,11 @@ class ClientSession(Party):
                     self._spool(message)
                 case Close() | Marks() | Retry() if self._is_anothers(message.graph):
                     pass
-                case Start() | Close() | Locate() | Retire() | Marks():
+                case Start() | Close() | Locate() | Retire() | Marks() | Pause():
                     self._tell_core(message)
                 case Retry():
                     self._retry_graph(message)
-                case Find() | Forget():
+                case Find() | Forget() | Withdraw():
                     self._tell_core(message, MESSAGE_COST + len(message.tasks))
                 case Attach():
                     self._attach(message)

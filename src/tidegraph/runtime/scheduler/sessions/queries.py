@@ -23,6 +23,7 @@ from tidegraph.protocol.wire import (
     AskSaved,
     AskStatus,
     AskStory,
+    AskUnwinding,
     AskWhy,
     Datasets,
     KeyBlobs,
@@ -174,7 +175,7 @@ async def _answer_slowly(
 
 def _look_up(
     context: Context, client: Party, query: Query
-) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | None:
+) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | bool | None:
     core = context.core
     view: GraphView | TaskView | None
     match query:
@@ -196,6 +197,8 @@ def _look_up(
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):
             return _recipe(context, client, graph, task)
+        case AskUnwinding(graph=graph):
+            return views.is_unwinding(core, client.id, graph)
         case AskProgress(graph=graph):
             view = views.progress(core, _visible(context, client, graph).id)
             if view is not None:

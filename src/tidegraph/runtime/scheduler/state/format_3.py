@@ -14,3 +14,4 @@ def fill(core: SchedulerCore) -> None:
     for g in core.graphs.values():
         vars(g.copies).setdefault("tripled", set())
         vars(g).setdefault("trial", Trial())
+        vars(g.lending).setdefault("withdrawn", set())
