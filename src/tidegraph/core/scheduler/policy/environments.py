@@ -1,7 +1,8 @@
 """Keeping each graph to one version of Python, and of every library.
 
-Nobody can tell what a task will import. So a graph takes the workers that are most like its client,
-and any others that have the libraries which it names, and no other version of anything.
+Nobody can tell what a task will import, and libraries choose their code by what else is installed.
+So a graph takes the workers that are most like its client, and only others with the same libraries.
+But one that asks for resources also takes workers that merely have more, as for a GPU, or fewer.
 
 Workers can thus be upgraded a few at a time. A graph stays with the old ones for as long as any is
 left. Only then does it begin again on the others, or fail if that could repeat an effect. So the
@@ -17,6 +18,7 @@ from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.resources import SLOTS
 
 
 def bind(s: Cluster, g: Graph) -> None:
@@ -31,7 +33,7 @@ def bind(s: Cluster, g: Graph) -> None:
     elif suitable[0] not in queues.environments:
         before, versions = queues.versions, _used(s, g, suitable[0])
         queues.environments, queues.versions = (suitable[0],), versions
-        if before and not _conflicts(before, versions):
+        if before and _agree(g, before, versions):
             queues.versions = before | versions
         elif before and not commands.is_confirmed(g):
             commands.begin_again(s, g)
@@ -53,7 +55,7 @@ def _rank(s: Cluster, g: Graph, environment: int) -> tuple[int, ...]:
     offers = [w.resources for w in s.pool.equipped if w.environment == environment]
     return (
         -sum([any(resources.covers(x, need) for x in offers) for need in needs]),
-        _conflicts(g.queues.versions or {}, versions) > 0,
+        not _agree(g, g.queues.versions, _used(s, g, environment)),
         all(w.noticed for w in s.pool.members if w.environment == environment),
         len(g.submit.environment.items() - versions.items()),
         _conflicts(g.installed, versions),
@@ -65,13 +67,20 @@ def _conflicts(ours: dict[str, str], theirs: dict[str, str]) -> int:
     return sum([name in theirs for name, _ in ours.items() - theirs.items()])
 
 
+def _agree(g: Graph, ours: dict[str, str] | None, theirs: dict[str, str]) -> bool:
+    """Whoever retries a graph may have installed what it lacked."""
+    if any(need.keys() - {SLOTS} for need in g.submit.needs) or g.setback.count:
+        return not _conflicts(ours or {}, theirs)
+    return not ours or ours == theirs
+
+
 def _widen(s: Cluster, g: Graph, environments: list[int]) -> None:
     queues = g.queues
     for environment in environments:
         if queues.environments and environment not in queues.environments:
             ours, theirs = queues.versions or {}, _used(s, g, environment)
             named = g.submit.environment.keys() & s.environments[queues.environments[0]].keys()
-            if named <= theirs.keys() and not _conflicts(ours, theirs):
+            if named <= theirs.keys() and _agree(g, ours, theirs):
                 queues.environments += (environment,)
                 queues.versions = ours | theirs
                 s.unblocked[g.id] = g
@@ -128,7 +137,7 @@ def pace_drains(s: Cluster) -> None:
         g.queues.environments
         for g in s.graphs.values()
         if g.has_work and not (commands.is_confirmed(g) or g.failure)
-        if any(_conflicts(g.queues.versions or {}, s.environments[x]) for x in staying)
+        if not all(_agree(g, g.queues.versions, _used(s, g, x)) for x in staying)
         if commands.unrepeatable(g) >= 0
     ]
     for w in working:
