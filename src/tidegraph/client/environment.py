@@ -4,9 +4,7 @@ import functools
 import importlib.util
 import io
 import os
-import site
 import sys
-import sysconfig
 import zipfile
 from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
@@ -16,9 +14,9 @@ from typing import Any
 
 import xxhash
 
-from tidegraph.client import notices
+from tidegraph.client import module_states, notices
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import module_caches, settings
+from tidegraph.graph.recipes import imports, module_caches, settings
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Editions
 from tidegraph.values import heirs, scripts
@@ -41,6 +39,7 @@ def describe(
     cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
     named: dict[str, Any] = {"client": client, "cleared": cleared, "heirs": heirs.in_script()}
     named |= {"packages": _packages(len(imported), imported[-1]), "globals": scripts.roll_call()}
+    named["states"] = module_states.capture()
     if not address.startswith(("127.", "[::1]", "localhost:")):
         return Environment((), cwd, digest, settings=captured, **named)
     candidates, order = _search_path(tuple(sys.path), cwd)
@@ -67,14 +66,14 @@ def _homes(order: tuple[str, ...]) -> tuple[tuple[str, str], ...]:
 
 @functools.lru_cache(maxsize=1)
 def _own_modules(_count: int, _last: str) -> list[str]:
-    installed = tuple(f"{folder}/" for folder in _installed())
+    installed = tuple(f"{folder}/" for folder in imports.INSTALLED)
     specs = filter(None, map(_spec_of, list(sys.modules)))
     return [spec.name for spec in specs if not str(spec.origin).startswith(installed)]
 
 
 @functools.lru_cache(maxsize=1)
 def _own_with_submodules(_count: int, _last: str) -> list[str]:
-    others = (*(f"{folder}/" for folder in _installed()), f"{Path(__file__).parents[1]}/")
+    others = imports.NOT_OWN
     script, modules = sys.modules.get("__main__"), sys.modules.copy().items()
     plain = ((name, x) for name, x in modules if type(x) is ModuleType and x is not script)
     files = ((name, str(vars(module).get("__file__"))) for name, module in plain)
@@ -112,14 +111,10 @@ def _folder_of(origin: str | None, is_package: bool) -> str:
     return os.path.realpath(os.path.dirname(folder) if is_package else folder)
 
 
-def _installed() -> list[str]:
-    return [sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages()]
-
-
 @functools.lru_cache(maxsize=1)
 def _search_path(path: tuple[str, ...], cwd: str) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """The entries of ``sys.path`` that a worker would not have of its own accord, and all."""
-    installed, ours = _installed(), Path(__file__).parents[2]
+    installed, ours = imports.INSTALLED, Path(__file__).parents[2]
     entries = dict.fromkeys(_normalised(Path(cwd, entry)) for entry in path)
     own = tuple(
         str(entry)

@@ -36,6 +36,15 @@ class Unfinished(NamedTuple):
     is_concealed: bool = False  # its fences may have ``permits``
 
 
+class ModuleState(NamedTuple):
+    """One of the analyst's own modules, as the script has it."""
+
+    name: str
+    number: int  # rises with each reload
+    source: int  # a checksum of what the script imported
+    packed: bytes  # the import's folder and ``surroundings``, and the ``module_values``
+
+
 class Logs(msgspec.Struct, array_like=True, frozen=True):
     """Levels, by the names of loggers. The root's is blank."""
 
@@ -63,6 +72,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     logs: Logs = Logs()
     own: Own | None = None
     steady: bool = False  # unless an earlier release sent it: see ``executor.old_fingerprints``
+    states: tuple[ModuleState, ...] = ()
 
 
 def survey() -> dict[str, str]:

@@ -17,10 +17,7 @@ from typing import Any, Final
 from tidegraph.values.definitions import CACHED
 
 Cleared = tuple[tuple[str, str, int], ...]
-"""A module, a name in it, and a number that rises whenever that function's cache is emptied.
-
-A note without a name stands for a reload that emptying caches cannot imitate.
-"""
+"""A module, a name in it, and a number that rises whenever that function's cache is emptied."""
 
 _WRAPPERS: Final = (CACHED, types.FunctionType, staticmethod, classmethod)
 _MOST_WRAPPERS: Final = 8  # around one function
@@ -29,7 +26,6 @@ _MOST_HELD: Final = 1000  # by a dictionary or an object that is searched
 _clock: Final = itertools.count()
 _lock: Final = threading.RLock()
 _watched: Final[dict[str, tuple[Any, dict[str, Any]]]] = {}  # by module: its spec, and functions
-_reloaded: Final[dict[str, int]] = {}  # modules whose new caches were filled before we looked
 
 
 class _Attributes(dict[str, Any]):
@@ -53,20 +49,13 @@ def cleared(modules: Iterable[str]) -> Cleared:
             is_new = name not in _watched or _watched[name][0] is not spec
             if is_new and not getattr(spec, "_initializing", False):
                 found = _cached_in(name, named)
-                if name in _watched and any(CACHED.cache_info(x).currsize for x in found.values()):
-                    _reloaded[name] = emptied
                 _watched[name] = spec, {k: x for k, x in found.items() if _watch(x, emptied)}
         return tuple(
             (module, name, vars(cached).emptied)
             for module, (_, functions) in _watched.items()
             for name, cached in functions.items()
             if getattr(vars(cached), "emptied", 0)
-        ) + tuple((module, "", when) for module, when in _reloaded.items())
-
-
-def reloads(notes: Cleared) -> Cleared:
-    """After each, an executor imports the analyst's modules afresh, as it does after an edit."""
-    return tuple(note for note in notes if not note[1])
+        )
 
 
 def _watch(cached: Any, emptied: int) -> bool:

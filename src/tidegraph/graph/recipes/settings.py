@@ -15,6 +15,7 @@ from typing import Any, Final, NamedTuple
 
 import cloudpickle
 
+from tidegraph.graph.recipes import surroundings
 from tidegraph.values import arrow_tokens, set_keys, units
 
 Values = dict[str, Any]
@@ -195,6 +196,7 @@ def _time_applied(time: Any, values: Values) -> Iterator[None]:
 
 
 LIBRARIES: Final = {
+    "os": Library(lambda _: surroundings.read(), lambda _, x: surroundings.applied(**x)),
     "dask": Library(_read_dask, _config_applied),
     "dask.dataframe": Library(_read_dataframes, _dataframes_applied),
     "pyarrow": Library(_read_arrow, _arrow_applied, per_thread=True),

@@ -126,7 +126,7 @@ class EarlierSource(SourceFileLoader):
 
     def __init__(self, name: str, file: str, copy: str) -> None:
         super().__init__(name, file)
-        self._copy = copy
+        self.copy = copy
 
     def get_code(self, fullname: str) -> CodeType:
-        return self.source_to_code(self.get_data(self._copy), self._copy)
+        return self.source_to_code(self.get_data(self.copy), self.copy)

@@ -24,7 +24,6 @@ from typing import Final
 import msgspec
 
 from tidegraph.graph.recipes.environment import Environment
-from tidegraph.graph.recipes.module_caches import reloads
 from tidegraph.graph.recipes.sources import EarlierSource, Version, earlier_source, version_of
 from tidegraph.runtime.confinement import NOWHERE
 from tidegraph.runtime.executor import libraries, module_generators
@@ -266,7 +265,8 @@ class ModuleSwitcher:
             packages="",
             globals=b"",
             own=None,
-            cleared=reloads(environment.cleared),
+            cleared=(),
+            states=(),
         )
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones

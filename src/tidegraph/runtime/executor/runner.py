@@ -61,6 +61,7 @@ from tidegraph.runtime.executor.messages import (
     WantKernel,
     WarmUp,
 )
+from tidegraph.runtime.executor.module_replay import Replay
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
 from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
 from tidegraph.runtime.executor.passing import UNCOMPARED, Passing
@@ -123,6 +124,7 @@ class Runner:
         self._late = False  # as in ``Batch``
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
+        self._replay = Replay()
         self._settings = Settings()
         self._imports = Imports()
         self._gathered: dict[int, Any] = {}  # ``Bundles``, by the name that stands for them
@@ -426,6 +428,7 @@ class Runner:
                 zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
+        self._replay.switch(graph.environment.states, graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
         self._logs.switch(graph.environment.logs)

@@ -1,0 +1,169 @@
+"""Make the values in an executor's module those that the script has: see ``module_values``.
+
+What is equal already is left as it is, and containers are changed in place, since other objects may
+hold them. What differs and cannot be brought is replaced by something that raises when it is used.
+"""
+
+import collections
+import configparser
+import contextlib
+import enum
+import types
+from typing import Any, Final
+
+from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import module_values
+from tidegraph.graph.recipes.module_values import CODE, COPY, HOLDER, LOCAL, is_whole, leaf, name_of
+from tidegraph.runtime.executor.module_memos import Memos
+from tidegraph.values.unsent import Refusing
+
+_ABSENT: Final = object()
+_PLAIN: Final = type(None), bool, int, float, str, bytes
+
+
+class _Differing(Refusing):
+    """It keeps what the import gave, which a later graph's script may have again."""
+
+    def __init__(self, place: str, imported: Any) -> None:
+        super().__init__(
+            f"{place} is not the same in this task as in your script, and cannot be sent: it is "
+            f"over {module_values.MOST_BYTES >> 20} MiB, or belongs to the script's process. Pass "
+            "it to the task as an argument, or have the module's import give that value"
+        )
+        self._imported = imported
+
+    def _refuse(self, *_: Any, **__: Any) -> Any:
+        raise GraphError(self._reason)
+
+
+for _name in (
+    *(name for name, method in vars(Refusing).items() if method is Refusing._refuse),
+    *("__lt__", "__le__", "__gt__", "__ge__", "__and__", "__or__", "__invert__", "__neg__"),
+    *("__pow__", "__enter__", "__exit__", "__next__", "__hash__", "__reduce_ex__"),
+):
+    setattr(_Differing, _name, _Differing._refuse)
+
+
+class Matcher:
+    def __init__(self, memos: Memos) -> None:
+        self._memos = memos
+
+    def match_globals(
+        self, module: types.ModuleType, described: dict[str, Any], earlier: dict[str, Any]
+    ) -> None:
+        """What tasks have changed stays so, until the script changes it too."""
+        named, left = vars(module), self._memos.among(described)
+        for name in earlier.keys() - described.keys():
+            named.pop(name, None)
+        for name, wanted in described.items():
+            if name not in left and not _is_same(earlier.get(name, _ABSENT), wanted):
+                place = f"{module.__name__}.{name}"
+                named[name] = self._matched(named.get(name, _ABSENT), wanted, place)
+
+    def _matched(self, value: Any, wanted: Any, place: str) -> Any:
+        if type(value) is _Differing:
+            value = value._imported
+        if type(wanted) is not tuple:
+            return value if _is_same(value, wanted) else wanted
+        with contextlib.suppress(Exception):  # as when this worker lacks a library
+            if (found := self._compound(value, wanted, place)) is not _ABSENT:
+                return found
+        return _Differing(place, value)
+
+    def _compound(self, value: Any, wanted: Any, place: str) -> Any:
+        if wanted[0] == HOLDER:
+            return self._holder(value, place, *wanted[1:])
+        if wanted[0] == CODE:
+            return self._code(value, place, *wanted[1:])
+        if wanted[0] == LOCAL:
+            return value if _could_be(value, wanted[1]) else _ABSENT
+        if leaf(value) == wanted:
+            return value
+        return module_values.load(wanted[1]) if wanted[0] == COPY else _ABSENT
+
+    def _code(self, value: Any, place: str, name: str, whole: Any, held: dict[str, Any]) -> Any:
+        inner = module_values.unwrapped(value)
+        if not issubclass(type(inner), type | types.FunctionType) or name_of(inner) != name:
+            return module_values.load(whole[1]) if whole[0] == COPY else _ABSENT
+        self._match_attributes(inner, held, place)
+        return value
+
+    def _holder(self, value: Any, place: str, kind: Any, items: Any, held: dict[str, Any]) -> Any:
+        if kind[0] != COPY and leaf(type(value)) != kind:
+            return _ABSENT
+        cls: Any = module_values.load(kind[1]) if kind[0] == COPY else type(value)
+        base = next(x for x in cls.__mro__ if x.__module__ in ("builtins", "collections", "types"))
+        if type(value) is not cls:
+            value = cls() if cls.__module__ == "configparser" else base.__new__(cls)
+        if issubclass(cls, dict):
+            self._match_entries(value, items, place)
+        elif issubclass(cls, list | tuple):
+            have = dict(enumerate(value))
+            found = [self._matched(have.get(i, _ABSENT), x, f"{place}[{i}]") for i, x in items]
+            if base is list:
+                list.__setitem__(value, slice(None), found)
+            elif list(map(id, found)) != list(map(id, value)):
+                value = tuple.__new__(cls, found)
+        self._match_attributes(value, held, place)
+        if issubclass(cls, configparser.RawConfigParser):
+            value._proxies |= {x: configparser.SectionProxy(value, x) for x in value._sections}
+        return value
+
+    def _match_entries(self, value: Any, items: Any, place: str) -> None:
+        base: Any = collections.OrderedDict if isinstance(value, collections.OrderedDict) else dict
+        keys, found = dict(enumerate(base.keys(value))), {}
+        for at, (described, item) in enumerate(items):
+            key = self._matched(_ABSENT if is_whole(described) else keys[at], described, place)
+            found[key] = self._matched(base.get(value, key, _ABSENT), item, f"{place}[{key!r}]")
+        base.clear(value)
+        for key, item in found.items():
+            base.__setitem__(value, key, item)
+
+    def _match_attributes(self, value: Any, held: dict[str, Any], place: str) -> None:
+        if not held:
+            return
+        have, left = module_values.attributes_of(value), self._memos.among(held)
+        for name, wanted in held.items():
+            if name not in left and (name != "__defaults__" or not _has_cache(have[name], wanted)):
+                found = self._matched(have.get(name, _ABSENT), wanted, f"{place}.{name}")
+                if found is not have.get(name, _ABSENT):
+                    _assign(value, name, found)
+
+
+def _has_cache(defaults: tuple[Any, ...], wanted: Any) -> bool:
+    """As in ``def load(name, _cache={})``."""
+    return dict in map(type, defaults) and not is_whole(wanted)
+
+
+def _could_be(value: Any, kind: str) -> bool:
+    """Whether it is this process's own counterpart of an object of that class."""
+    if value is _ABSENT or type(value) in _PLAIN:
+        return False
+    is_defined = issubclass(type(value), type | types.FunctionType)
+    return (name_of(type(value)) == kind and not is_defined) or leaf(value)[0] == LOCAL
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    """Of descriptions. Equality would take 1 for 1.0, and 0.0 for -0.0."""
+    if (kind := type(one)) is not type(other):
+        return False
+    if kind is dict:
+        return _is_same(list(one.items()), list(other.items()))
+    if kind in (list, tuple):
+        return len(one) == len(other) and all(map(_is_same, one, other))
+    return repr(one) == repr(other) if kind in (float, complex) else bool(one == other)
+
+
+def _assign(holder: Any, name: str, value: Any) -> None:
+    if type(holder) is types.FunctionType and name in (free := holder.__code__.co_freevars):
+        (holder.__closure__ or ())[free.index(name)].cell_contents = value
+    elif issubclass(type(holder), enum.EnumType):
+        if holder._member_type_ is not object:
+            raise TypeError("a member that is a number or a text cannot be changed")
+        holder[name]._value_ = value
+        holder._value2member_map_.clear()
+        holder._value2member_map_.update({member._value_: member for member in holder})
+    elif issubclass(type(holder), type):
+        type.__setattr__(holder, name, value)
+    else:
+        object.__setattr__(holder, name, value)

@@ -1,0 +1,239 @@
+"""Keep an import that the script has already run from changing files a second time.
+
+It may make what is missing, as on a worker's own disk. What it writes over an existing file goes to
+a draft, which it can read back, and what it removes stays. A file that it leaves open, such as a
+log, is then joined to the end of the real one, for tasks to add to. A program that it starts
+only for its effects is not started, where the script's import has had them.
+"""
+
+import builtins
+import contextlib
+import contextvars
+import functools
+import io
+import logging
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import weakref
+from collections.abc import Iterator
+from typing import Any, Final
+
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+
+
+class _Drafts:
+    def __init__(self, is_beside_script: bool) -> None:
+        self.is_beside_script = is_beside_script  # it runs in the same folder
+        self.made: set[str] = set()
+        self.drafts: dict[str, str] = {}  # by the real path
+        self.opened: list[tuple[weakref.ref[Any], str]] = []
+        self.has_removed = False
+        self._folder = ""
+
+    def spares(self, path: str) -> bool:
+        """Asked before a path is written. If nothing is there, it is the import's to change."""
+        if not path or f"{path}/".startswith(tuple(self.made)):
+            return False
+        if not os.path.lexists(path):
+            self.made.add(f"{path}/")
+        return os.path.isfile(path) or os.path.isdir(path)
+
+    def draft_of(self, path: str) -> str:
+        self._folder = self._folder or tempfile.mkdtemp(prefix="import.tidegraph-")
+        self.made.add(f"{os.path.realpath(self._folder)}/")
+        name = f"{self._folder}/{len(self.drafts)}-{os.path.basename(path)[-100:]}"
+        return self.drafts.setdefault(path, name)
+
+    def finish(self) -> None:
+        for held, path in self.opened:
+            if (file := held()) is not None and not file.closed:
+                file.flush()
+                real = os.open(path, os.O_APPEND | (os.O_RDWR if file.readable() else os.O_WRONLY))
+                os.dup2(real, file.fileno(), inheritable=False)
+                os.close(real)
+        if self._folder:
+            shutil.rmtree(self._folder)
+
+
+_current: Final = contextvars.ContextVar[_Drafts | None]("drafts", default=None)
+_lock: Final = threading.Lock()
+_under_way: Final[list[_Drafts]] = []
+_patches: Final = contextlib.ExitStack()
+
+
+@contextlib.contextmanager
+def suspended(drafts: _Drafts | None = None) -> Iterator[None]:
+    token = _current.set(drafts)
+    try:
+        yield
+    finally:
+        _current.reset(token)
+
+
+@contextlib.contextmanager
+def sparing(is_beside_script: bool) -> Iterator[None]:
+    """For this thread, and those that work in its context, as Zarr's do."""
+    if _current.get() is not None:
+        yield
+        return
+    handlers = set(vars(logging)["_handlerList"])
+    with _lock:
+        if not _under_way:
+            _patch()
+        _under_way.append(drafts := _Drafts(is_beside_script))
+    try:
+        with suspended(drafts):
+            yield
+    finally:
+        with _lock:
+            _under_way.remove(drafts)
+            if not _under_way:
+                _patches.close()
+        drafts.finish()
+        for held in set(vars(logging)["_handlerList"]) - handlers:
+            if isinstance(handler := held(), logging.FileHandler):
+                handler.mode = "a"  # it may open its file only for its first line
+
+
+def _patch() -> None:
+    _IN_LIBRARIES.activate(True)
+    _patches.callback(_IN_LIBRARIES.activate, False)
+    for module, name, hook in _HOOKS:
+        _patches.callback(setattr, module, name, original := getattr(module, name))
+        setattr(module, name, _wrapped(hook, original))
+
+
+def _wrapped(hook: Hook, original: Any) -> Any:
+    return functools.wraps(original)(lambda *args, **named: _call(hook, original, *args, **named))
+
+
+def _call(hook: Hook, original: Any, /, *args: Any, **named: Any) -> Any:
+    if (drafts := _current.get()) not in _under_way:
+        return original(*args, **named)
+    with suspended():
+        return hook(drafts, original, *args, **named)
+
+
+def _real(path: Any, folder: int | None = None) -> str:
+    if not isinstance(path, str | bytes | os.PathLike):
+        return ""
+    start = "" if folder is None else f"/proc/self/fd/{folder}"
+    return os.path.realpath(os.path.join(start, os.fsdecode(path)))
+
+
+def _open(drafts: _Drafts, call: Any, file: Any, mode: str = "r", *args: Any, **named: Any) -> Any:
+    path = _real(file)
+    if "r" in mode:
+        return call(file if "+" in mode else drafts.drafts.get(path, file), mode, *args, **named)
+    if not drafts.spares(path) or "x" in mode or os.path.isdir(path):
+        with suspended(drafts if named.get("opener") else None):
+            return call(file, mode, *args, **named)
+    if str(sys._getframe(3).f_globals.get("__name__")).endswith(".memmap"):
+        mapped = call(file, "r+b")  # tasks must share the real one
+        mapped.write = len  # by which NumPy would set its last byte
+        return mapped
+    opened = call(drafts.draft_of(path), mode, *args, **named)
+    buffer = getattr(opened, "buffer", opened)
+    getattr(buffer, "raw", buffer).name = os.fspath(file)
+    drafts.opened.append((weakref.ref(opened), path))
+    return opened
+
+
+def _open_descriptor(
+    drafts: _Drafts, call: Any, path: Any, flags: int, *args: Any, **named: Any
+) -> Any:
+    real = _real(path, named.get("dir_fd"))
+    if flags & (os.O_CREAT | os.O_TRUNC) and drafts.spares(real) and flags & os.O_TRUNC:
+        path, flags = drafts.draft_of(real), flags | os.O_CREAT
+    return call(path, flags, *args, **named)
+
+
+def _remove(drafts: _Drafts, call: Any, path: Any, *args: Any, **named: Any) -> None:
+    if drafts.spares(_real(path, named.get("dir_fd"))):
+        drafts.has_removed = True
+    else:
+        call(path, *args, **named)
+
+
+def _make(drafts: _Drafts, call: Any, *args: Any, **named: Any) -> None:
+    """What it takes to be gone is still there."""
+    with contextlib.suppress(*[FileExistsError] * drafts.has_removed):
+        call(*args, **named)
+
+
+def _make_folder(drafts: _Drafts, call: Any, path: Any, *args: Any, **named: Any) -> None:
+    drafts.spares(_real(path, named.get("dir_fd")))
+    _make(drafts, call, path, *args, **named)
+
+
+def _move(drafts: _Drafts, call: Any, src: Any, dst: Any, **named: Any) -> None:
+    if drafts.spares(_real(src, named.get("src_dir_fd"))):
+        drafts.has_removed = True
+    elif drafts.spares(target := _real(dst, named.get("dst_dir_fd"))):
+        shutil.move(_real(src, named.get("src_dir_fd")), drafts.draft_of(target))
+    else:
+        call(src, dst, **named)
+
+
+def _system(drafts: _Drafts, call: Any, command: Any) -> Any:
+    return 0 if drafts.is_beside_script else call(command)
+
+
+def _start(drafts: _Drafts, call: Any, process: Any, args: Any, *rest: Any, **named: Any) -> None:
+    """One whose output is read, such as ``git describe``, gives the module a value."""
+    if drafts.is_beside_script and not rest and named.get("stdout") != subprocess.PIPE:
+        args, named["executable"] = "true", None
+    call(process, args, *rest, **named)
+
+
+def _in_place_of(path: Any, mode: Any) -> Any:
+    """For a library that opens files in C."""
+    if (drafts := _current.get()) is None or drafts not in _under_way:
+        return path
+    with suspended():
+        if mode in ("w", "wb", "ws") and drafts.spares(_real(path)):
+            return drafts.draft_of(_real(path))
+        return drafts.drafts.get(_real(path), path)
+
+
+def _opener(parameter: str, usual_mode: str) -> Hook:
+    """For a method that takes a path, and then perhaps a mode."""
+
+    def hook(original: Any, own: Any, *args: Any, **named: Any) -> Any:
+        mode = args[1] if args[1:] and type(args[1]) is str else named.get("mode", usual_mode)
+        path = _in_place_of(args[0] if args else named.pop(parameter, None), mode)
+        return original(own, path, *args[1:], **named)
+
+    return hook
+
+
+_IN_LIBRARIES: Final = Hooks(
+    {
+        "netCDF4": {"Dataset.__init__": _opener("filename", "r")},  # ``file_uses``' subclass
+        "h5py": {"File.__init__": _opener("name", "r")},
+        "tables": {"File.__init__": _opener("filename", "r")},
+        "pandas": {"DataFrame.to_parquet": _opener("path", "w")},
+        "pyarrow.parquet": {"ParquetWriter.__init__": _opener("where", "w")},
+        "rasterio": {
+            "open": lambda call, fp, mode="r", *args, **named: call(
+                _in_place_of(fp, mode), mode, *args, **named
+            )
+        },
+    },
+    everywhere=False,
+)
+_HOOKS: Final[list[tuple[Any, str, Hook]]] = [
+    *((module, "open", _open) for module in (builtins, io)),
+    *((os, name, _remove) for name in ("remove", "unlink", "rmdir", "truncate")),
+    *((os, name, _move) for name in ("rename", "replace")),
+    *((os, name, _make) for name in ("link", "symlink")),
+    (os, "open", _open_descriptor),
+    (os, "system", _system),
+    (subprocess.Popen, "__init__", _start),
+    (os, "mkdir", _make_folder),
+    (shutil, "rmtree", _remove),
+]
