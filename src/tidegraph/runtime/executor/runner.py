@@ -21,7 +21,7 @@ from tidegraph.graph.recipes.texts import Texts
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
-from tidegraph.protocol.wire import CacheWrites, Look
+from tidegraph.protocol.wire import FINGERPRINTS_BLOB, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
@@ -32,7 +32,7 @@ from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.early_reads import EarlyRead, EarlyReads
 from tidegraph.runtime.executor.edits import edits
-from tidegraph.runtime.executor.file_uses import Finish, Use
+from tidegraph.runtime.executor.file_watch import Finish, Use
 from tidegraph.runtime.executor.foresight import Foresight, Listings
 from tidegraph.runtime.executor.handed import Handed
 from tidegraph.runtime.executor.journal import (
@@ -64,7 +64,8 @@ from tidegraph.runtime.executor.messages import (
 from tidegraph.runtime.executor.module_replay import Replay
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
 from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
-from tidegraph.runtime.executor.passing import UNCOMPARED, Passing
+from tidegraph.runtime.executor.old_fingerprints import as_stored
+from tidegraph.runtime.executor.passing import Passing, mark_of
 from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
@@ -134,7 +135,10 @@ class Runner:
         self.whole_chunks = WholeChunks()
         self.absent_arrays = AbsentArrays()
         self._files = BegunFiles(
-            channel, lambda: Run(self._graph.id, self._task, self._assignment), self._await_lease
+            channel,
+            lambda: Run(self._graph.id, self._task, self._assignment),
+            self._await_lease,
+            lambda: self.describe().key,
         )
         self._early_reads = EarlyReads()
         self._listings = Listings(self._list_elsewhere)
@@ -192,9 +196,8 @@ class Runner:
                 if news := warmth.news():
                     channel.send(news)
             elif type(message) is SetAside:
-                for file in message.files:
-                    half_files.set_aside(file)
-                channel.ring()
+                remaining = [file and half_files.settle(file) for file in message.files]
+                channel.send(Raised(msgspec.msgpack.encode(SetAside(message.ticket, remaining))))
             elif type(message) is Look:
                 channel.send(Raised(mounts.look(message)))
             del message
@@ -216,7 +219,7 @@ class Runner:
         values[0], notices.signal = _NONE, 0
         row, end = ROWS_AT, DATA_AT
         call, files, early_reads, heirs = None, self._files, self._early_reads, batch.heirs
-        began = clock()
+        began, is_wary = clock(), heirs or files.is_wary(batch.edition)
         deadline = began + (_BULKY_BATCH_SECONDS if batch.bulky else _BATCH_SECONDS)
         inner, passing, failure = batch.inner, Passing(batch, self._origins), None
         unit_deadline, doubts = began + UNIT_SECONDS, batch.doubts
@@ -235,8 +238,8 @@ class Runner:
                         call = functools.partial(unlisted.lifting, call)
                 if doubts and (failure := self._refusal(doubts, recipe, map(values.get, sources))):
                     break
-                if heirs and self._assignment in heirs:
-                    files.inherit()
+                if is_wary:
+                    files.start_run(batch.edition, is_heir=self._assignment in heirs)
                 stage = _DECODING
                 met.clear()
                 inputs: list[Any] = []
@@ -301,10 +304,9 @@ class Runner:
                     mark = _NONE_FINGERPRINT
                 else:
                     encoded = box[1] if len(box) > 1 else encode(result, origin_of)
-                    if type(encoded) is Parts and is_private(recipe):
-                        mark = UNCOMPARED
-                    else:
-                        mark = fingerprint(result, encoded)
+                    mark = mark_of(result, encoded, is_private(recipe))
+                    if not self._graph.environment.steady:
+                        mark = as_stored(result, mark, self._stored_fingerprint, origin_of)
             except RecipeError as error:
                 failure = self._failure(error.__cause__ or error, _LOADING, -1)
                 break
@@ -350,6 +352,13 @@ class Runner:
             row = len(encoded), held.fingerprint, micros, end, spare
             ROW.pack_into(self._journal.memory, held.row, *row)
 
+    def _stored_fingerprint(self) -> int:
+        try:
+            marks = memoryview(self._pull(self._graph.id, FINGERPRINTS_BLOB))
+            return marks.cast("Q")[self._task]
+        except LookupError:  # its graph has ended
+            return 0
+
     def _only_indexes(self, recipe: bytes) -> bool:
         assert self._graph.opened is not None
         selection = self._graph.opened[0].selection(recipe)
@@ -366,6 +375,7 @@ class Runner:
         opened = self._graph.opened
         notices.after_failure()
         streams.forget()
+        self._files.fail(error)
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
@@ -458,7 +468,7 @@ class Runner:
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 
     def minds_reads(self) -> object:
-        return self._files.inherited or self._early_reads.unfinished
+        return self._files.left.watched or self._early_reads.unfinished
 
     def use_file(self, path: str, use: Use) -> Finish | None:
         """As ``file_uses`` wants it."""
