@@ -1,0 +1,11 @@
+# H75: a capped user's task with `cores=` starves
+
+**Found by:** An independent tester.
+
+**How it showed.** A user with a cap of four slots ran 2,000 small tasks. Their task of three cores was still waiting after 65 s, at a higher priority.
+
+**Cause.** By reading: `policy/cores.py` wants three slots free under the cap at once, and `policy/reserving.py` keeps none back for a user at their cap.
+
+**Open.** Nothing has been tried yet.
+
+**Test.** `tests/bugs/core/capped_users_task_with_cores_starves.py`, expected to fail.
