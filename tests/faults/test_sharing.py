@@ -105,14 +105,20 @@ def test_a_cap_on_slots_holds_and_a_change_reaches_a_connected_user(rig, diary):
     ada.close()
 
 
-def test_a_user_past_their_cap_on_memory_loses_their_newest_graph(rig, diary):
+@pytest.mark.parametrize("side_effects", [False, True])
+def test_a_user_past_their_cap_on_memory_loses_their_newest_graph(rig, diary, side_effects):
     rig.start(1, 6.0)
     ada = analyst(rig, "ada")
     rig.command("user", "cap", "ada", "--memory=10MB")
     kept = ada.persist(da.from_delayed(dask.delayed(np.ones)(10**6), (10**6,), float))
     graph = {"large": (os.urandom, 4_000_000), "end": (diary.wait, "gate", 1, "large")}
+    job = ada.submit(graph, "end", side_effects=side_effects)
+    if side_effects:  # its values go at once, but its running task is left to finish
+        eventually(lambda: job.progress().state == "failing")
+        assert sum(graph.held_bytes for graph in ada.status().graphs) < 10_000_000
+        diary.open("gate")
     with pytest.raises(ClusterError, match="may hold no more than"):
-        ada.submit(graph, "end").result(PATIENCE)
+        job.result(PATIENCE)
     assert ada.compute(kept.sum()) == (10**6,)
     ada.close()
 

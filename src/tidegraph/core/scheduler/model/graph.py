@@ -335,7 +335,7 @@ class Graph:
         return Manner.FINISH if self.has_effects else Manner.KILL
 
     def follows_unwinding(self) -> bool:
-        """Whether its effects could meet the clean-up of a run that was cancelled before it came."""
+        """Whether its effects could meet the clean-up of a run cancelled before it came."""
         earlier = (x.since <= self.submitted_at for x in self.user.unwinding.values())
         return self.has_effects and any(earlier)
 

@@ -93,18 +93,19 @@ def copy_again(g: Graph) -> None:
 
 def make_room(s: Cluster, graphs: list[Graph], full: list[int]) -> bool:
     """Take second copies off these workers, if ``keeping`` allows it. False if none."""
-    spare: dict[tuple[User, int], list[tuple[Graph, int]]] = {}
+    spare: dict[tuple[User, int], dict[Graph, list[int]]] = {}
     for g in graphs:
         outputs = view(g.outputs)
         for column in g.copies.backups:
             for task in outputs[np.isin(view(column).take(outputs), full)].tolist():
                 if task not in g.copies.pinned and keeping.is_sound(s, g.holder[task]):
-                    spare.setdefault((g.user, column[task]), []).append((g, task))
+                    spare.setdefault((g.user, column[task]), {}).setdefault(g, []).append(task)
     found = False
-    for (user, worker), values in spare.items():
-        size = sum([g.size[task] for g, task in values])
-        if keeping.may_lose_second_copies(s, user, s.workers[worker], size):
-            for g, task in values:
+    for (_, worker), by_graph in spare.items():
+        size = sum([g.size[task] for g, tasks in by_graph.items() for task in tasks])
+        for g, tasks in by_graph.items():
+            may_go = keeping.may_lose_second_copies(s, g, s.workers[worker], size)
+            for task in tasks if may_go else ():
                 copies.strike_off(s, g, task, worker)
                 g.copies.refusals[task], found = PATIENT_TICKS, True
     return found

@@ -13,7 +13,7 @@ import numpy as np
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, Mask
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.tuning import (
     MAX_STRIKES,
@@ -77,11 +77,13 @@ def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
     return fits
 
 
-def may_lose_second_copies(s: Cluster, user: User, w: Worker, size: int) -> bool:
-    """On a full worker: only if that makes real room, and not merely for strangers' work."""
-    busy = [g for g in s.graphs.values() if g.has_work]
-    is_served = any(x.user is user for g in busy for x in (g, *g.lending.sources.values()))
-    return size >= _REAL_ROOM * w.memory_limit and (is_served or not busy)
+def may_lose_second_copies(s: Cluster, g: Graph, w: Worker, size: int) -> bool:
+    """On a full worker, where its user's take so much. A dataset's do not go for strangers."""
+    if size < _REAL_ROOM * w.memory_limit:
+        return False
+    busy = (x for x in s.graphs.values() if x.has_work)
+    is_published = any(x.submit.publication for x in g.lending.importers.values())
+    return not is_published or any(x.user is g.user or g.id in x.lending.sources for x in busy)
 
 
 def may_leave(s: Cluster, g: Graph, task: int) -> bool:
