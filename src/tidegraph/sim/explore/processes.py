@@ -115,7 +115,7 @@ def step_scheduler(scheduler: Scheduler, now: float, given: Frame, sender: int) 
             to_workers += [(instruction.worker, frame(*x)) for x in (pings[-1:], others) if x]
             sent += others
         elif isinstance(instruction, io.ToClient):
-            to_client += map(frame, instruction.messages)
+            to_client += [frame(x) for x in instruction.messages if type(x) is not Failing]
         check(not isinstance(instruction, io.Expel), "the client was expelled:", instruction)
     orders = sorted((x.first, len(x.tasks)) for x in sent if isinstance(x, control.Assign))
     return SchedulerStep(
