@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.sim.test_keeping import LARGE, cluster
 from tidegraph.protocol import jobs
 from tidegraph.protocol import scheduler_io as io
@@ -27,9 +28,11 @@ def test_a_failure_is_reported_once_the_other_runs_have_finished(retry_seconds, 
     started = list(job.starts)
     if restarts:
         world.scheduler.restart()
+        world.scheduler.thaw()
     world.run_for(10.0)
     assert running(world) and not (job.failure or job.suspensions)
     while not (job.failure or job.suspensions):
+        assert world.now < 60
         world.run_for(0.001)
     assert not running(world) and not +job.interrupted
     assert list(job.starts) == started and sum(started) <= 3
@@ -61,3 +64,29 @@ def test_no_task_queues_behind_a_run_that_is_left_to_finish():
     later = world.add_client().submit(Plan("later", [[]] * 4, [1.0] * 4, [8] * 4, [0] * 4))
     world.run_for(10.0)
     assert later.outcome == "answered"
+
+
+def with_a_stray_run():
+    """A power cut makes the scheduler forget that it has assigned a long task."""
+    world = cluster(2, durable=True)
+    shape = [[], *[[0]] * 7], [1.0, 200.0, *[3.0] * 6], [LARGE] * 8, [0, 1, *[2] * 6]
+    job = world.add_client().submit(Plan("night", *shape, writes={0}, harmless=False))
+    world.run_for(2.0)
+    assert job.starts[1]
+    world.scheduler.restart()
+    world.scheduler.thaw()
+    world.run_for(100.0)
+    assert world.scheduler.core.counters["stray runs cancelled"]
+    return world, job
+
+
+def test_a_run_that_a_restart_has_forgotten_is_left_to_finish():
+    world, job = with_a_stray_run()
+    world.run_for(400.0)
+    assert job.outcome == "answered" and not +job.interrupted
+
+
+@open_bug("H78: a whole graph waits for a run that is left to finish")
+def test_its_other_tasks_go_on_meanwhile():
+    _, job = with_a_stray_run()
+    expect(all(job.starts), f"tasks have started {list(job.starts)} times")

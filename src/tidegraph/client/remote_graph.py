@@ -181,6 +181,7 @@ class RemoteGraph:
             self.upload.admit()
         elif isinstance(message, Failing):
             self.failing, self.ticks_failing = message.failure, self.ticks_failing + 1
+            self.session.note_failure()
         elif message.ending is Ending.UNKNOWN:
             self._displaced = True  # or else it has expired, which ``_watch`` will see
         elif not message.suspension or (self.detached and message.suspension > self._retried):
@@ -191,6 +192,7 @@ class RemoteGraph:
     def _keep(self, failure: GraphFailed) -> None:
         """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""
         self.failure, self.is_kept = failure, True
+        self.session.note_failure()
         listings.forget()
         self.accepted.set()
         self.settled.set()

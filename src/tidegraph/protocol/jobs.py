@@ -211,7 +211,7 @@ class GraphFailed(Record):
 
 
 class Failing(Record):
-    """At each tick, while a graph's failure waits for runs that are left to finish."""
+    """At once and at each tick, while a graph's failure waits for runs that are left to finish."""
 
     graph: int
     failure: GraphFailed

@@ -19,8 +19,8 @@ _FETCHERS = 4
 class ClientExecutor(concurrent.futures.Executor):
     """Its futures count as pending until they are done, so even one that runs can be cancelled.
 
-    But once a call has failed, its siblings are cancelled on its account, by ``map`` or joblib.
-    Then those that have started are left to finish.
+    But one that is cancelled while a task's error is being handled, as by ``map`` or joblib, is
+    left to finish if it has started.
     """
 
     def __init__(
@@ -31,7 +31,7 @@ class ClientExecutor(concurrent.futures.Executor):
         self._lock = threading.Lock()
         self._unfinished: set[concurrent.futures.Future[Any]] = set()
         self._fetchers = Pool(_FETCHERS, "tidegraph-executor")
-        self._shut = self._has_failed = False
+        self._shut = False
 
     def submit(
         self, fn: Callable[..., _T], /, *args: Any, **kwargs: Any
@@ -41,7 +41,6 @@ class ClientExecutor(concurrent.futures.Executor):
             if self._shut:
                 raise RuntimeError("cannot schedule new futures after shutdown")
             self._fetchers.prepare()
-            self._has_failed &= bool(self._unfinished)
             inner = self._start(fn, args, kwargs)
             self._unfinished.add(outer)
             self.awaited.add(outer)
@@ -67,7 +66,7 @@ class ClientExecutor(concurrent.futures.Executor):
         concurrent.futures.wait(cancelled)
 
     def _end(self, inner: Future) -> None:
-        is_for_failure = self._has_failed or isinstance(sys.exception(), TaskError)
+        is_for_failure = isinstance(sys.exception(), TaskError)
         if is_for_failure and not inner.done():
             inner.key.call.withdraw()
         else:
@@ -83,7 +82,6 @@ class ClientExecutor(concurrent.futures.Executor):
             concurrent.futures.wait(unfinished)
 
     def _pass_on(self, inner: Future, outer: concurrent.futures.Future[Any]) -> None:
-        self._has_failed |= inner.status == "error"
         try:
             _copy_outcome(inner, outer)
         finally:

@@ -6,6 +6,7 @@ ends, the executor ends with it, and reports nothing.
 """
 
 import contextlib
+import ctypes
 import os
 import signal
 from collections.abc import Callable
@@ -22,8 +23,8 @@ class Stopped(KeyboardInterrupt):
 
 def request(executor: int) -> None:
     """For the worker. The executor is told first, or it could go on from a subprocess's end."""
+    ctypes.CDLL(None).tgkill(executor, executor, int(_SIGNAL))  # to wake the main thread
     with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.kill(executor, _SIGNAL)
         os.killpg(executor, signal.SIGINT)
 
 

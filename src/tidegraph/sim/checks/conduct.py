@@ -121,6 +121,10 @@ class Conduct:
         batches = ((x.slot, x.batch) for x in self._worker.executors)
         return {slot: x.order.assignments[x.next] for slot, x in batches if x and x.running}
 
+    def is_finishing(self, graph: int) -> bool:
+        """Whether one of its cancelled runs is executing, and has been left to."""
+        return any(self.finishing.get(run) == graph for run in self._running().values())
+
     def awaits_a_run(self, ticket: int) -> bool:
         """Whether its graph has one that is left to finish, or is unwinding."""
         spared = (x for x in self._running().values() if x in self.finishing or x in self.unwinding)

@@ -268,6 +268,8 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
         return []
     if g.is_failing or g.follows_unwinding():  # ``deadlines`` sees that neither lasts needlessly
         return []
+    if any(w.conduct.is_finishing(g.id) for w in _working(world)):
+        return []  # known issue H78
     roots_held = _may_hold_roots(world, g)
 
     def exists(task: int) -> bool:

@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.tuning import TICKS_PER_LEASE
 from tidegraph.core.worker import WorkerCore
 from tidegraph.protocol import control, worker_io
 from tidegraph.protocol import scheduler_io as io
+from tidegraph.protocol.jobs import Failing
 from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.sim.model.plans import Plan
 from tidegraph.sim.model.timeline import NEVER, check

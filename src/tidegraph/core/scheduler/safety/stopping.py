@@ -35,7 +35,11 @@ def has_effects_under_way(g: Graph) -> bool:
 
 def halt(s: Cluster, g: Graph) -> None:
     """Have no more of a halted graph's runs start. Those that finish still count."""
-    for worker, load in g.loads.items() if has_effects_under_way(g) else ():
+    if not has_effects_under_way(g):
+        return
+    if g.is_failing:
+        tell_of_wait(s, g)
+    for worker, load in g.loads.items():
         if load.runs:
             s.outbox(worker).append(Halt(g.id))
 
@@ -66,6 +70,7 @@ def let_finish(s: Cluster, g: Graph) -> bool:
         return False
     if any(load.runs for load in g.loads.values()):
         cancel_runs(s, g, Manner.FINISH)
+        tell_of_wait(s, g)
     if g.tally.held_bytes:
         copies.discard(s, g, (view(g.state) == DONE).nonzero()[0].tolist())
     return bool(g.repairs.stopping)
