@@ -14,12 +14,22 @@ import dask.array as da
 import dask.dataframe as dd
 import pytest
 import xarray as xr
+import zarr
 
 from chaos import attacks
 from chaos.analyst import connect
-from tests.cli.test_cli_confinement import call, skip_unless_confinable, started, undeclared_folder
+from tests.cli.test_cli_confinement import (
+    Lab,
+    call,
+    skip_unless_confinable,
+    started,
+    undeclared_folder,
+)
+from tests.support.s3 import Bucket, Front
+from tests.support.shell import Shell
 from tests.support.waiting import eventually
 from tidegraph import GraphError, TaskError
+from tidegraph.client import overwriting
 
 
 @pytest.fixture(scope="module")
@@ -87,6 +97,67 @@ def test_what_tasks_could_not_write_again_is_not_emptied(lab, outside, kind):
             assert contents(outside / name) == before[name]
         write(da.arange(6, chunks=2), str(outside / "outputs" / kind))
     assert contents(outside / "outputs") != before["outputs"]
+
+
+def test_an_overwrite_needs_every_worker_or_else_the_last_ones(tmp_path, outside, monkeypatch):
+    def overwrite(name):
+        return da.zeros(4, chunks=2).to_zarr(f"{outside}/{name}/a", overwrite=True, compute=False)
+
+    monkeypatch.setattr(overwriting, "_FIRST_WORKER_SECONDS", 0.1)
+    monkeypatch.setattr(overwriting, "_JOINING_SECONDS", 120)
+    for name in ("outputs", "other"):
+        da.ones(4).to_zarr(f"{outside}/{name}/a", compute=False).compute(scheduler="sync")
+    before = contents(outside / "other")
+    skip_unless_confinable()
+    with (
+        contextlib.closing(Shell(tmp_path)) as shell,
+        (lab := Lab(shell, f"--data={outside}")).client("ada"),
+    ):
+        second = lab.shell.start(
+            "worker", "--cluster-file=worker.json", f"--data={outside}/outputs"
+        )
+        lab.shell.await_workers(2)
+        with pytest.raises(GraphError, match=r"left as it is.*1 of 2 workers"):
+            overwrite("other")
+        for worker in (lab.worker, second):
+            worker.terminate()
+        eventually(lambda: not lab.shell.status()["scheduler"]["worker_pids"], 120)
+        with pytest.raises(GraphError, match=r"left as it is.*no worker has come"):
+            overwrite("other")
+        assert contents(outside / "other") == before
+        assert dask.is_dask_collection(overwrite("outputs"))
+
+
+@pytest.mark.slow
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("kind", ["array", "dataset", "mapping", "store", "frame"])
+def test_a_bucket_that_tasks_may_not_write_is_not_emptied(lab, kind):
+    def write(count):
+        values, url, options = da.ones(count, chunks=2), f"{bucket.url}/a", bucket.options
+        if kind == "array":
+            values.to_zarr(url, overwrite=True, **options)
+        elif kind == "frame":
+            dd.from_dask_array(values[:, None], ["v"]).to_parquet(url, overwrite=True, **options)
+        elif kind == "dataset":
+            dataset(values).to_zarr(url, mode="w", **options)
+        elif kind == "mapping":
+            dataset(values).to_zarr(bucket.files().get_mapper(url), mode="w")
+        else:
+            dataset(values).to_zarr(zarr.storage.FsspecStore.from_url(url, **options), mode="w")
+
+    with contextlib.closing(Front()) as front:
+        bucket = Bucket(front.options)
+        with lab.client("ada") as ada, dask.config.set(scheduler=ada.get):
+            write(4)
+            write(6)
+            before = bucket.contents()
+            assert not any(".tidegraph" in name for name in before)
+            front.rule = lambda request: (
+                request["REQUEST_METHOD"] == "PUT" and (403, "AccessDenied")
+            )
+            with pytest.raises(GraphError, match=r"left as it is.*credentials"):
+                write(8)
+        assert bucket.contents() == before
 
 
 @pytest.mark.parametrize("name", ["other", "hidden"])

@@ -24,6 +24,7 @@ from fsspec.utils import stringify_path
 
 from tidegraph.client import retrying
 from tidegraph.client.holding import holding, is_scheduler
+from tidegraph.client.overwriting import Remote
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import cache_downloads, listings
 from tidegraph.graph.recipes.library_hooks import Hooks
@@ -299,6 +300,7 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
         writes=parts,
         empties=given["overwrite"],
         is_refilled=is_refilled,
+        remote=Remote(path, given["storage_options"], own),
     ):
         return original(*bound.args, **bound.kwargs)
 
@@ -357,6 +359,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         writes=writes,
         empties=empties,
         is_refilled=is_refilled,
+        remote=Remote(store, kwargs.get("storage_options")),
     )
     again = partial(_to_zarr, original, *args, **kwargs)
     with turn, zarr_appends.watching(partial(retrying.note_saver, again)):
@@ -394,6 +397,7 @@ def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         writes=writes,
         empties=empties,
         is_refilled=empties,
+        remote=Remote(url, given["storage_options"]),
     ):
         return original(*args, **kwargs)
 

@@ -28,6 +28,7 @@ def holding(
     writes: Iterable[str] = (),
     empties: bool = False,
     is_refilled: bool = False,
+    remote: overwriting.Remote | None = None,
     stays_in_sight: bool = False,
 ) -> Iterator[Caution]:
     """Have a turn at these addresses while a library changes them, before there is any graph.
@@ -69,7 +70,9 @@ def holding(
         require = functools.partial(_require, claims)
         with claims.enclosing(), own_writes.under(claims, require, roots):
             if is_refilled and client and (is_default or not for_graph):
-                overwriting.require_writable(client, trees, waits=for_graph, removes=empties)
+                overwriting.require_writable(
+                    client, trees, remote, waits=for_graph, removes=empties
+                )
             yield claims.caution
         if not (for_graph and is_default):  # or else it was checked when the graph had its turn
             if isinstance(claims.scheduler, SessionTurns):

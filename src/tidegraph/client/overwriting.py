@@ -1,48 +1,127 @@
-"""Find out whether workers can write in a folder, before a library empties it from the client.
+"""Find out whether workers can write a data set again, before a library empties it from the client.
 
-Only a task can tell: its worker may be confined, have another account, or lack the mount.
+Only a task can tell: its worker may be confined, have another account, or lack the mount or the
+credentials. One task speaks for all, unless the scheduler knows that workers' folders differ.
 """
 
 import contextlib
 import errno
 import os
 import tempfile
-from collections.abc import Iterable
+import time
+from collections.abc import Callable, Iterable
 from functools import partial
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 from uuid import uuid4
 
+from dask.base import get_annotations
+from fsspec.core import url_to_fs
+
+from tidegraph.client.connection import TICK
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import cleanup, skeletons
-from tidegraph.protocol.wire import NOT_CONFINED
+from tidegraph.graph.writes import addresses, cleanup, skeletons
+from tidegraph.protocol.wire import AskWriters, WritersView
 
 _REFUSALS: Final = errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOENT
 _KEY: Final = "try-writing"
+_FIRST_WORKER_SECONDS: Final = 15.0
+_JOINING_SECONDS: Final = 5.0
 
 
-def require_writable(client: Any, trees: Iterable[str], *, waits: bool, removes: bool) -> None:
-    """Only a call that ``waits`` for its graph anyway will wait for a first worker."""
-    at_stake = [tree for tree in trees if os.path.isdir(tree) and os.listdir(tree)]
-    if not at_stake:
-        return
-    view = client._connection.status().driver
-    confined = view.worker_pids.keys() - view.unconfined.get(NOT_CONFINED, ())
-    if not confined and (view.worker_pids or not waits):
-        return
+class Remote(NamedTuple):
+    """A data set as its caller names it: a URL with options, or a path on a file system."""
+
+    path: Any
+    options: dict[str, Any] | None = None
+    file_system: Any = None
+
+    def opened(self) -> tuple[Any, str]:
+        """A mapping or a Zarr store has both, but the latter's file system is asynchronous."""
+        if not hasattr(own := getattr(self.path, "fs", self.file_system), "storage_options"):
+            own, path = url_to_fs(os.fspath(self.path), **self.options or {})
+            return own, path
+        own = type(own)(*own.storage_args, **own.storage_options | {"asynchronous": False})
+        return own, getattr(self.path, "root", None) or getattr(self.path, "path", self.path)
+
+
+def require_writable(
+    client: Any, trees: Iterable[str], remote: Remote | None, *, waits: bool, removes: bool
+) -> None:
+    """Only a call that ``waits`` for its graph anyway will wait long for a first worker."""
+    for tree in trees:
+        if addresses.is_remote(tree):
+            refusal = remote and removes and _try_remote(client, remote, waits)
+            advice = "Give workers credentials that their tasks can use"
+        else:
+            has_data = os.path.isdir(tree) and os.listdir(tree)
+            refusal = _try_local(client, os.path.realpath(tree), waits, removes) if has_data else ""
+            advice = "Write elsewhere, or start every worker with its parent folder in --data"
+        if refusal:
+            raise GraphError(
+                f"{tree} was left as it is, since tasks might not be able to write it again "
+                f"({refusal}). {advice}. To do without the old data, remove it first"
+            )
+
+
+def _try_local(client: Any, tree: str, waits: bool, removes: bool) -> str:
+    fresh = os.path.join(os.path.dirname(tree), _trial_name())  # as its successor will be
+    view = _writers(client, [tree, *[fresh] * removes])
+    if not view.workers and not waits and all(view.able):
+        return ""
+    if view.workers and len({*view.able}) > 1 and not get_annotations().get("resources"):
+        return f"{view.able.count(False)} of {view.workers} workers may not write there"
+    if _are_like_us(view):
+        return ""
     with contextlib.ExitStack() as stack:
-        folders = at_stake.copy()
-        for tree in at_stake if removes else ():  # each will be made afresh, as this one is
+        folders = [tree]
+        if removes:
             with contextlib.suppress(OSError):
-                os.mkdir(fresh := os.path.join(os.path.dirname(tree), f".tidegraph-try-{uuid4()}"))
+                os.mkdir(fresh)
                 stack.callback(skeletons.close_folder, fresh)
                 cleanup.watch(fresh)
                 folders.append(fresh)
-        refusal = client._start_unnoticed({_KEY: (partial(_refusal, folders),)}, _KEY).result()
-    if refusal:
-        raise GraphError(
-            f"{at_stake[0]} was left as it is, since a worker's tasks could not write it again "
-            f"({refusal}). Write elsewhere, or start workers with its parent folder in --data"
-        )
+        return _ask_a_task(client, partial(_refusal, folders), waits or bool(view.workers))
+
+
+def _try_remote(client: Any, remote: Remote, waits: bool) -> str:
+    if _are_like_us(view := _writers(client, [])):
+        return ""
+    try:
+        file_system, path = remote.opened()
+        if not file_system.exists(path):
+            return ""
+    except Exception:  # it is not fsspec's, or else the library will say what is wrong
+        return ""
+    trial = partial(_remote_refusal, file_system, f"{path.rstrip('/')}/{_trial_name()}")
+    return _ask_a_task(client, trial, waits or bool(view.workers))
+
+
+def _trial_name() -> str:
+    return f".tidegraph-try-{uuid4()}"
+
+
+def _writers(client: Any, folders: list[str]) -> WritersView:
+    """A worker says where it may write just after it has joined."""
+    deadline = time.monotonic() + _JOINING_SECONDS
+    while True:
+        view: WritersView = client._connection.ask(AskWriters, folders).result
+        if len(view.able) >= view.workers or time.monotonic() > deadline:
+            return view
+        time.sleep(TICK)
+
+
+def _are_like_us(view: WritersView) -> bool:
+    return not view.is_confined and view.accounts == [os.geteuid()]
+
+
+def _ask_a_task(client: Any, trial: Callable[[], str], waits: bool) -> str:
+    """A script that is going to start the workers itself must not wait for ever."""
+    job = client._start_unnoticed({_KEY: (trial,)}, _KEY)
+    try:
+        return str(job.result(None if waits else _FIRST_WORKER_SECONDS))
+    except TimeoutError:
+        job.cancel()
+        return "no worker has come to try it, so compute something first"
 
 
 def _refusal(folders: list[str]) -> str:
@@ -52,4 +131,14 @@ def _refusal(folders: list[str]) -> str:
         except OSError as error:
             if error.errno in _REFUSALS:  # a full disk may have room once it is emptied
                 return os.strerror(error.errno)
+    return ""
+
+
+def _remote_refusal(file_system: Any, path: str) -> str:
+    try:
+        file_system.pipe_file(path, b"")
+    except Exception as error:  # each kind of storage has its own
+        return repr(error)
+    with contextlib.suppress(OSError):  # or it goes with the old data
+        file_system.rm_file(path)
     return ""

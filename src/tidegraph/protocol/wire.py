@@ -7,7 +7,7 @@ A client submits a graph as ``Submit``, ``Description``, ``Preamble``, ``Structu
 ``RecipeChunk``s. It sends every piece of a blob before the first recipe that needs the blob.
 """
 
-from typing import Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 import msgspec
 
@@ -117,6 +117,14 @@ class Unconfined(Record):
     """What a worker's tasks can do that confinement should prevent. Each follows "tasks can"."""
 
     gaps: list[str]
+
+
+class Writable(Record):
+    """Where a worker's tasks may write. Of these folders, the innermost prevails."""
+
+    account: int
+    data: tuple[str, ...] | None  # None if they are not confined
+    closed: tuple[str, ...] = ()
 
 
 class Mounts(Record):
@@ -489,6 +497,21 @@ class AskTurnHeld(Query):
     risk: Risk | None = None  # of what the owner sends by itself from now on
 
 
+class AskWriters(Query):
+    """Whose tasks may write in all these? Answered with a ``WritersView``."""
+
+    folders: Annotated[list[str], msgspec.Meta(max_length=2)]
+
+
+class WritersView(msgspec.Struct, tag=True):
+    """With no workers, all but the first field are of those that there last were."""
+
+    workers: int
+    able: list[bool]  # for each that has said
+    is_confined: bool  # any of them
+    accounts: list[int]
+
+
 class AskRelease(Query):
     """These silent writers will never wake. A ``TurnView`` lists those that there were."""
 
@@ -567,6 +590,7 @@ class Answer(Record):
         | Datasets
         | Recipe
         | TurnView
+        | WritersView
         | JobReport
         | History
         | Explanation
@@ -581,6 +605,7 @@ WorkerToScheduler = (
     WorkerMessage
     | WorkerCounters
     | Unconfined
+    | Writable
     | Mounts
     | Preloaded
     | Uploaded
@@ -645,6 +670,7 @@ ClientToScheduler = (
     | AskTurn
     | EndTurn
     | AskRelease
+    | AskWriters
     | AskTurnHeld
 )
 

@@ -35,6 +35,7 @@ NOWHERE: Final = "/proc/self/ns"
 """A working folder with no data, in which nobody can make a file."""
 
 SHARED_MEMORY: Final = "/dev/shm"
+TEMPORARY: Final = "/tmp", "/var/tmp", SHARED_MEMORY
 
 _KERNELS: Final = "/dev", "/proc"
 

@@ -16,7 +16,7 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from tidegraph.net.spawn import working_folder
-from tidegraph.runtime.confinement import SHARED_MEMORY, Policy
+from tidegraph.runtime.confinement import TEMPORARY, Policy
 from tidegraph.runtime.confinement.paths import all_but, is_within, links_in, mount_table, real_path
 from tidegraph.runtime.worker.config import WorkerConfig
 
@@ -26,7 +26,6 @@ _USUAL_DATA: Final = (
     *("/data", "/scratch", "/work", "/project", "/projects", "/shared"),
     *("/mnt", "/media", "/nfs", "/lustre", "/gpfs"),
 )
-_TEMPORARY: Final = "/tmp", "/var/tmp", SHARED_MEMORY
 _SYSTEM: Final = (
     *("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/opt", "/etc", "/sys"),
     *("/nix/store", "/snap", "/apps", "/sw", "/software", "/cvmfs"),
@@ -45,7 +44,7 @@ class Allowance(NamedTuple):
 
 def allow(means: Policy, config: WorkerConfig) -> Allowance:
     home, declared = real_path(os.path.expanduser("~")), set(map(real_path, named(config.data)))
-    usual = [*_TEMPORARY, *([] if declared else [*_USUAL_DATA, os.getenv("SCRATCH")])]
+    usual = [*TEMPORARY, *([] if declared else [*_USUAL_DATA, os.getenv("SCRATCH")])]
     hidden = list(map(real_path, named(config.hide)))
     data = {x for x in map(real_path, named(usual)) if not is_within(x, hidden)}
     data = declared | data.union(busiest()[bool(declared) :]) - {"", "/proc", *_SYSTEM}

@@ -29,7 +29,14 @@ from tidegraph.net.sockets import (
 )
 from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.net.transfer.server import TransferServer
-from tidegraph.protocol.wire import Roster, SchedulerToWorker, Unconfined, Welcome, WorkerHello
+from tidegraph.protocol.wire import (
+    Roster,
+    SchedulerToWorker,
+    Unconfined,
+    Welcome,
+    WorkerHello,
+    Writable,
+)
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 from tidegraph.runtime.executor.journal import clock
@@ -307,6 +314,9 @@ class _Worker:
         self._report_gaps(gaps)
 
     def _report_gaps(self, gaps: list[str]) -> None:
+        policy = self._policy
+        data = policy.data if policy.protects_paths else None
+        self._dialer.send([Writable(os.geteuid(), data, policy.read_only + policy.withheld)])
         if gaps or self._gaps:
             self._dialer.send([Unconfined(gaps)])
             if self._config.confine and gaps and gaps != self._gaps:

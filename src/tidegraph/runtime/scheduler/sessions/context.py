@@ -17,6 +17,7 @@ from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
 from tidegraph.runtime.scheduler.sessions.turns import Turns
+from tidegraph.runtime.scheduler.sessions.writable import WritableFolders
 from tidegraph.runtime.scheduler.state.writer import NoState
 from tidegraph.runtime.scheduler.storage.disk import Disk
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -43,6 +44,7 @@ class Context:
     save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log
     client_left: Callable[[int], None]  # called once the core has heard
     mounts: MountTables = field(default_factory=MountTables)
+    writable: WritableFolders = field(default_factory=WritableFolders)
     analysts: dict[str, int] = field(default_factory=dict)  # each one's ``Principal.serial``
     received: defaultdict[type, int] = field(default_factory=lambda: defaultdict(int))
     worker_counters: Counter[str] = field(default_factory=Counter)

@@ -24,11 +24,13 @@ from tidegraph.protocol.wire import (
     AskStatus,
     AskStory,
     AskWhy,
+    AskWriters,
     Datasets,
     KeyBlobs,
     Query,
     Recipe,
     StatusReport,
+    WritersView,
 )
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
 from tidegraph.runtime.scheduler.sessions import sharing
@@ -174,7 +176,7 @@ async def _answer_slowly(
 
 def _look_up(
     context: Context, client: Party, query: Query
-) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | None:
+) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | None:
     core = context.core
     view: GraphView | TaskView | None
     match query:
@@ -192,6 +194,8 @@ def _look_up(
             return Datasets(sharing.open_to(context, client))
         case AskSaved(graph=graph):
             return _obstacle_to_saving(context, client, graph)
+        case AskWriters(folders=folders):
+            return context.writable.view(folders, context.workers)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):

@@ -56,6 +56,7 @@ from tidegraph.protocol.wire import (
     WorkerCounters,
     WorkerHello,
     WorkerToScheduler,
+    Writable,
 )
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.sessions import looks
@@ -164,6 +165,8 @@ class WorkerSession(Party):
                 self._last_words, self._spoken_at = [message.report], time.monotonic()
             case Unconfined():
                 self.gaps = message.gaps
+            case Writable():
+                self._context.writable.note(self.id, message, self._context.workers)
             case Mounts():
                 self._context.mounts.note(self.id, message.table)
             case Preloaded():
