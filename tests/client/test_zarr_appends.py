@@ -1,5 +1,6 @@
 """An append to Zarr that does not finish is undone, or written over, or stops the next."""
 
+import errno
 import os
 import re
 import signal
@@ -240,3 +241,38 @@ def test_two_appends_that_failed_together_are_mended_as_the_error_says(local):
             os.remove(record)
     local.append(days(8, 10))
     assert local.holds(10)
+
+
+@pytest.mark.parametrize("start", [4, 5])
+def test_what_an_append_has_not_filled_is_not_read_as_data(store, start):
+    def both(*arguments):
+        data = days(*arguments)
+        return data.assign(a=data.v)
+
+    url, options = f"{store.url}-both", store.options
+    both(0, start).to_zarr(url, **options)
+    chunks = (2, 2) if start == 4 else (1,)  # the latter is in a chunk that exists
+    stop = start + sum(chunks)
+    more = both(start, stop, bad_file, (chunks,))
+    with pytest.raises(OSError, match="bad file"):
+        more.to_zarr(url, append_dim="time", compute=False, **options).compute()
+    for how in ({}, None):
+        stored = xr.open_zarr(url, chunks=how, **options)
+        for read in (stored.a, stored.v, stored.a[-1], stored.v[[0, stop - 1]]):
+            with pytest.raises(GraphError, match="did not finish"):
+                read.compute()
+        assert stored.a[:start].values.tolist() == list(range(start))
+    both(start, stop, int, (chunks,)).to_zarr(url, append_dim="time", **options)
+    assert xr.open_zarr(url, **options).a.values.tolist() == list(range(stop))
+
+
+def test_a_write_does_not_go_ahead_if_its_arrays_layout_cannot_be_read(local, monkeypatch):
+    async def unreadable(*_, **__):
+        raise OSError(errno.EIO, "a passing error")
+
+    write = days(0, 4).to_zarr(local.url, mode="w", compute=False)
+    days(0, 4, chunks=4).to_zarr(local.url, mode="w")
+    with monkeypatch.context() as patch, pytest.raises(GraphError, match="a passing error"):
+        patch.setattr("zarr.core.array.get_array_metadata", unreadable)
+        write.compute()
+    assert local.holds(4)

@@ -45,6 +45,7 @@ from tidegraph.graph.writes import (
     skeletons,
     sources,
     staging,
+    unfilled,
     zarr_appends,
     zarr_identity,
     zarr_layouts,
@@ -440,8 +441,9 @@ def _selecting(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
     """Dask selects nothing to learn a type, and xarray looks at the store that it saves to."""
     if _saving_zarr.get() or not (earlier := reads.writers_of_array(array)):
         return original(array, *args, **kwargs)
-    if getattr(selected := original(array, *args, **kwargs), "size", 1) == 0:
-        return selected
+    with contextlib.suppress(unfilled.UnfilledError):
+        if getattr(selected := original(array, *args, **kwargs), "size", 1) == 0:
+            return selected
     claims.await_end(earlier)
     return original(array, *args, **kwargs)
 
@@ -530,6 +532,7 @@ _hooks: Final = Hooks(
     {
         **own_writes.HOOKS,
         **zarr_appends.HOOKS,
+        **unfilled.HOOKS,
         "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
         | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {
@@ -568,6 +571,7 @@ _hooks: Final = Hooks(
         "h5py": {"File.__init__": _opening_handle},
         "rasterio": {"open": _reading},
         "zarr.core.array": {
+            **unfilled.HOOKS["zarr.core.array"],
             **{f"Array.get_{kind}_selection": _selecting for kind in _SELECTIONS},
             **{f"AsyncArray.get_{kind}_selection": _selecting_later for kind in _SELECTIONS},
             "AsyncArray.getitem": _selecting_later,

@@ -7,51 +7,25 @@ again, while it still has its turn and nobody else can have written there.
 A killed client cannot, and a graph from ``compute=False`` fails after the call's turn has ended.
 For those, a *record* stays in the store until the append has finished. The next append that finds
 one writes over that stretch if it has the same coordinates, and is otherwise refused.
+So is a read of it: see ``unfilled``.
 
 With ``compute=False``, the record is made when the graph has its turn, and its last task removes
 it. One that is never computed leaves none, since that is how room is made for regions.
 """
 
-import asyncio
-import contextlib
 import logging
-import os
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any, Final, NamedTuple
-
-import msgspec
+from typing import Any, Final
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.library_hooks import Hook
-from tidegraph.graph.writes import interrupts, staging, zarr_cells, zarr_identity, zarr_layouts
+from tidegraph.graph.writes import append_records, interrupts, unfilled, zarr_cells, zarr_layouts
+from tidegraph.graph.writes.append_records import Record, Stretch
 
 logger = logging.getLogger(__name__)
-
-# In an array's folder, since Zarr warns of anything strange in a group's.
-_FOLDER: Final = ".unfinished-appends"
-
-
-class _Stretch(NamedTuple):
-    axis: int
-    start: int  # the array's length before
-
-
-class _Record(msgspec.Struct):
-    dimension: str
-    length: int
-    stretches: dict[str, _Stretch]  # by array
-    labels: list[str]  # its first and last coordinate, if it has any
-
-    def place(self, group: Any) -> Any:
-        name, stretch = max(self.stretches.items(), key=lambda pair: (pair[1].start, pair[0]))
-        return group.store_path / f"{name}/{_FOLDER}/{stretch.axis}-{stretch.start}.json"
-
-    def growth(self, arrays: dict[str, Any]) -> set[int]:
-        own = [(arrays[name], *self.stretches[name]) for name in arrays.keys() & self.stretches]
-        return {array.shape[axis] - start for array, axis, start in own}
 
 
 @dataclass
@@ -60,20 +34,20 @@ class _Append:
 
     group: Any = None
     consolidates: bool = False
-    record: _Record | None = None  # once something may have changed
+    record: Record | None = None  # once something may have changed
     repeats: bool = False  # it writes over an unfinished one
     handles: list[Any] = field(default_factory=list)
     is_deferred: bool = False  # a graph is to finish it
 
 
 _running: Final = ContextVar[_Append | None]("append", default=None)
-_deferred: Final[dict[int, tuple[Any, _Record]]] = {}  # with its group, by the id of a handle
+_deferred: Final[dict[int, tuple[Any, Record]]] = {}  # with its group, by the id of a handle
 
 
 @interrupts.contextmanager
 def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
     """Around a call that may append, and inside its turn. ``failed`` is told if it was one."""
-    token = _running.set(append := _Append())
+    token, exemption = _running.set(append := _Append()), unfilled.is_exempt.set(True)
     try:
         yield
     except BaseException as error:
@@ -84,32 +58,33 @@ def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
         raise
     finally:
         _running.reset(token)
+        unfilled.is_exempt.reset(exemption)
     if append.record is None:
         return
     for handle in append.handles if append.is_deferred else ():
         _deferred[id(handle)] = append.group, append.record
         weakref.finalize(handle, _deferred.pop, id(handle), None)
     if not (append.is_deferred and append.repeats):
-        _remove(append.record.place(append.group))
+        append_records.remove(append.record.place(append.group.store_path))
 
 
 def defer() -> Any:
     """What a graph must give to ``finish``, if the running call appends and keeps a record."""
     if (append := _running.get()) is None or append.record is None:
         return None
-    append.is_deferred = _keeps_records(append.group.store)
-    return append.record.place(append.group) if append.is_deferred else None
+    append.is_deferred = append_records.are_kept(append.group.store)
+    return append.record.place(append.group.store_path) if append.is_deferred else None
 
 
 def begin(handles: list[Any]) -> None:
     """A graph that stores to these has its turn, or has failed to get it."""
     found = [_deferred[id(handle)] for handle in handles if id(handle) in _deferred]
     for group, record in {id(pair[1]): pair for pair in found}.values():
-        _save(group, record)
+        append_records.save(group.store_path, record)
 
 
 def finish(result: Any, place: Any) -> Any:
-    _remove(place)
+    append_records.remove(place)
     return result
 
 
@@ -128,14 +103,14 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
         # xarray transposes a variable to the order that is stored.
         stored = store.open_store_variable(name) if name in arrays else own[{dimension: slice(0)}]
         if dimension in stored.dims:
-            stretches[name] = _Stretch(stored.dims.index(dimension), stored.sizes[dimension])
+            stretches[name] = Stretch(stored.dims.index(dimension), stored.sizes[dimension])
     if arrays.keys().isdisjoint(stretches):
         return
     length = next(iter(along.values())).sizes[dimension]
-    record = _Record(str(dimension), length, stretches, _labels(along.get(dimension), length))
-    for earlier in (unfinished := _records(group, arrays)):
+    record = Record(str(dimension), length, stretches, _labels(along.get(dimension), length))
+    for earlier in (unfinished := append_records.of_arrays(group.store_path, arrays)):
         if max(earlier.growth(arrays), default=0) <= 0:  # it changed nothing, or has been cut off
-            _remove(earlier.place(group))
+            append_records.remove(earlier.place(group.store_path))
         elif (
             (earlier.dimension, earlier.stretches.keys()) == (record.dimension, stretches.keys())
             and earlier.growth(arrays) <= {0, earlier.length}
@@ -144,9 +119,10 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
             append.repeats, record.stretches = True, earlier.stretches
         else:
             is_last = len(unfinished) == 1 and earlier.growth(arrays) <= {0, earlier.length}
-            raise _refusal(group, earlier, may_repeat=is_last and bool(earlier.labels))
+            advice = earlier.advice(group.store_path, may_repeat=is_last)
+            raise GraphError(f"nothing was written: {advice}")
     append.group, append.consolidates, append.record = group, store._consolidate_on_close, record
-    _save(group, record)
+    append_records.save(group.store_path, record)
 
 
 def _open_existing_array(original: Any, store: Any, *, name: str) -> Any:
@@ -165,11 +141,11 @@ def _labels(coordinate: Any, length: int) -> list[str]:
     return [str(coordinate.values[at]) for at in (0, length - 1)]
 
 
-def _before(array: Any, stretch: _Stretch) -> tuple[int, ...]:
+def _before(array: Any, stretch: Stretch) -> tuple[int, ...]:
     return (*array.shape[: stretch.axis], stretch.start, *array.shape[stretch.axis + 1 :])
 
 
-def _undo(append: _Append, record: _Record) -> bool:
+def _undo(append: _Append, record: Record) -> bool:
     """If this fails, as when the call has lost its turn, the record stays."""
     import zarr
 
@@ -184,76 +160,22 @@ def _undo(append: _Append, record: _Record) -> bool:
             _shorten(array, record.stretches[name])
         if append.consolidates:
             zarr.consolidate_metadata(store, zarr_format=version)
-        _remove(record.place(group))
+        append_records.remove(record.place(group.store_path))
     except Exception as error:
         logger.warning("A failed append to %s could not be undone: %s", store, error)
         return False
     return True
 
 
-def _shorten(array: Any, stretch: _Stretch) -> None:
+def _shorten(array: Any, stretch: Stretch) -> None:
     axis, start = stretch
     if array.shape[axis] == start:
         return
     # What is past the end in the last cells would show again when the array next grows.
     if (widths := zarr_cells.cell_shape_of(array)) and (rest := -start % widths[axis]):
-        blank = array.dtype.type() if array.fill_value is None else array.fill_value
+        blank = append_records.blank_of(array)
         array[(*[slice(None)] * axis, slice(start, start + rest))] = blank
     array.resize(_before(array, stretch))
-
-
-def _refusal(group: Any, record: _Record, *, may_repeat: bool) -> GraphError:
-    name, start = record.dimension, max(own.start for own in record.stretches.values())
-    labels = f" ({' to '.join(record.labels)})" if record.labels else ""
-    root, place = zarr_identity.store_address(group.store), record.place(group).path
-    advice = "Compute that append again, or write" if may_repeat else "Write"
-    return GraphError(
-        f"nothing was written: an earlier append to {root} did not finish, so "
-        f"{record.length} steps of {name!r}{labels} may hold only fill values. {advice} "
-        f"them with region={{{name!r}: slice({start}, {start + record.length})}} "
-        f"and then remove {root}/{place}. To drop them instead, with all that follows them, "
-        f"resize {', '.join(sorted(record.stretches))} to {start} along {name!r} and consolidate"
-    )
-
-
-def _keeps_records(store: Any) -> bool:
-    """The others die with their process, or like Icechunk's show nothing before a commit."""
-    place = zarr_identity.location(zarr_identity.innermost(store))
-    return place is not None and place[0] not in ("memory", "zip")
-
-
-def _records(group: Any, arrays: dict[str, Any]) -> list[_Record]:
-    from zarr.core.sync import sync
-
-    async def read(folder: Any) -> list[Any]:
-        names = [name async for name in folder.store.list_dir(folder.path)]
-        return [await (folder / name).get() for name in names if name.endswith(".json")]
-
-    async def read_all() -> list[list[Any]]:
-        return await asyncio.gather(*(read(own.store_path / _FOLDER) for own in arrays.values()))
-
-    found = sync(read_all()) if _keeps_records(group.store) else []
-    return [msgspec.json.decode(x.to_bytes(), type=_Record) for own in found for x in own if x]
-
-
-def _save(group: Any, record: _Record) -> None:
-    from zarr.core.buffer import default_buffer_prototype
-    from zarr.core.sync import sync
-
-    if _keeps_records(group.store):
-        data = default_buffer_prototype().buffer.from_bytes(msgspec.json.encode(record))
-        sync(record.place(group).set(data))
-
-
-def _remove(place: Any) -> None:
-    from zarr.core.sync import sync
-
-    if _keeps_records(place.store):
-        sync(place.delete())
-    if (root := zarr_identity.local_root(place.store)) is not None:
-        with contextlib.suppress(OSError):  # another append's may be there
-            staging.sync(folder := os.path.dirname(zarr_identity.absolute(root, place.path)))
-            os.rmdir(folder)
 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {

@@ -6,9 +6,11 @@ Tasks cut, pad and encode chunks by the handle's metadata, whatever another writ
 import asyncio
 import json
 import weakref
+from functools import partial
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import storage_errors
 from tidegraph.graph.writes import caches, zarr_cells, zarr_identity
 
 _LAYOUT: Final = (
@@ -38,8 +40,13 @@ def are_current(handles: list[Any]) -> bool:
     for start in range(0, len(known), _AT_ONCE):
         some = known[start : start + _AT_ONCE]
         for handle, stored in zip(some, sync(_read_all(some)), strict=True):
-            if not isinstance(stored, BaseException):  # it may be only in consolidated metadata
+            if not isinstance(stored, BaseException):
                 are_same &= _compare(handle, *stored)
+            elif not isinstance(stored, FileNotFoundError):  # it may have only been consolidated
+                raise GraphError(
+                    f"nothing was written, since the metadata of {handle.store_path} cannot be "
+                    f"read to see whether it has changed: {stored!r}"
+                ) from stored
     return are_same
 
 
@@ -58,7 +65,9 @@ async def _read(handle: Any) -> tuple[dict[str, Any], Any]:
     """As it is spelt in the store, and as Zarr takes it."""
     from zarr.core.array import get_array_metadata, parse_array_metadata
 
-    spelt = await get_array_metadata(handle.store_path, zarr_format=handle.metadata.zarr_format)
+    request = partial(get_array_metadata, handle.store_path, handle.metadata.zarr_format)
+    server = storage_errors.server_of(getattr(handle.store, "fs", None))
+    spelt = await storage_errors.outlast(request, server)
     return spelt, parse_array_metadata(json.loads(json.dumps(spelt)))
 
 

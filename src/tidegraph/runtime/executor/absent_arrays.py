@@ -32,7 +32,9 @@ class AbsentArrays:
         hooks: dict[str, Any] = {"StorePath.get": self._get, "StorePath.get_sync": self._get_sync}
         for name in ("StorePath.set", "StorePath.delete"):
             hooks |= {name: self._change, f"{name}_sync": self._change_sync}
-        Hooks({"zarr.storage._common": hooks}, everywhere=False).activate(True)
+        reads: dict[str, Any] = {"AsyncArray._get_selection": _select}
+        by_module = {"zarr.storage._common": hooks, "zarr.core.array": reads}
+        Hooks(by_module, everywhere=False).activate(True)
 
     def forget(self) -> None:
         self._seen = set()
@@ -74,6 +76,12 @@ class AbsentArrays:
         store, keys = _in_doubt(path)
         if keys and all(store.get_sync(key) is None for key in keys):
             raise _absent(path)
+
+
+def _select(*args: Any, **named: Any) -> Any:
+    from tidegraph.graph.writes import unfilled  # which imports numpy
+
+    return unfilled.select(*args, **named)
 
 
 def _may_be_hidden(path: Any) -> bool:

@@ -1,0 +1,130 @@
+"""The records that a Zarr store keeps of its unfinished appends. See ``zarr_appends``.
+
+Each has one place. The other arrays have copies for their readers, which count while it is there.
+"""
+
+import asyncio
+import contextlib
+import os
+import posixpath
+from typing import Any, Final, NamedTuple
+
+import msgspec
+
+from tidegraph.graph.writes import staging, zarr_identity
+
+# In an array's folder, since Zarr warns of anything strange in a group's.
+FOLDER: Final = ".unfinished-appends"
+
+
+class Stretch(NamedTuple):
+    axis: int
+    start: int  # the array's length before
+
+
+class Record(msgspec.Struct):
+    """A ``group`` is given by its store path."""
+
+    dimension: str
+    length: int
+    stretches: dict[str, Stretch]  # by array
+    labels: list[str]  # its first and last coordinate, if it has any
+
+    def place(self, group: Any) -> Any:
+        return self.places(group)[-1]
+
+    def places(self, group: Any) -> list[Any]:
+        """Its copies', and then its own."""
+        ordered = sorted(self.stretches.items(), key=lambda pair: (pair[1].start, pair[0]))
+        return [group / f"{name}/{FOLDER}/{own.axis}-{own.start}.json" for name, own in ordered]
+
+    def growth(self, arrays: dict[str, Any]) -> set[int]:
+        own = [(arrays[name], *self.stretches[name]) for name in arrays.keys() & self.stretches]
+        return {array.shape[axis] - start for array, axis, start in own}
+
+    def advice(self, group: Any, *, may_repeat: bool) -> str:
+        name, start = self.dimension, max(own.start for own in self.stretches.values())
+        labels = f" ({' to '.join(self.labels)})" if self.labels else ""
+        root, place = zarr_identity.store_address(group.store), self.place(group).path
+        first = "Compute that append again, or write" if may_repeat and self.labels else "Write"
+        return (
+            f"an earlier append to {root} did not finish, so "
+            f"{self.length} steps of {name!r}{labels} may hold only fill values. {first} "
+            f"them with region={{{name!r}: slice({start}, {start + self.length})}} "
+            f"and then remove {root}/{place}. To drop them instead, with all that follows them, "
+            f"resize {', '.join(sorted(self.stretches))} to {start} along {name!r} and consolidate"
+        )
+
+
+def are_kept(store: Any) -> bool:
+    """The others die with their process, or like Icechunk's show nothing before a commit."""
+    place = zarr_identity.location(zarr_identity.innermost(store))
+    return place is not None and place[0] not in ("memory", "zip")
+
+
+def blank_of(array: Any) -> Any:
+    fill = array.metadata.fill_value
+    return array.dtype.type() if fill is None else fill
+
+
+def group_of(array: Any) -> Any:
+    return _above(array.store_path, 1)
+
+
+def _above(place: Any, levels: int) -> Any:
+    return type(place)(place.store, posixpath.join("", *place.path.split("/")[:-levels]))
+
+
+async def _read(place: Any) -> Record | None:
+    found = await place.get()
+    return msgspec.json.decode(found.to_bytes(), type=Record) if found else None
+
+
+async def of_array(array: Any) -> list[Record]:
+    folder = array.store_path / FOLDER
+    names = [name async for name in folder.store.list_dir(folder.path) if name.endswith(".json")]
+    copies = filter(None, [await _read(folder / name) for name in names])
+    own = [x for x in copies if array.basename in x.stretches]
+    return [x for x in own if await _read(x.place(group_of(array))) == x]
+
+
+def of_arrays(group: Any, arrays: dict[str, Any]) -> list[Record]:
+    found = _all(map(of_array, arrays.values())) if are_kept(group.store) else []
+    return list({x.place(group).path: x for own in found for x in own}.values())
+
+
+def _all(requests: Any) -> list[Any]:
+    """None is left under way if one fails."""
+    from zarr.core.sync import sync
+
+    async def gather() -> list[Any]:
+        return await asyncio.gather(*requests, return_exceptions=True)
+
+    for answer in (answers := sync(gather())):
+        if isinstance(answer, BaseException):
+            raise answer
+    return answers
+
+
+def save(group: Any, record: Record) -> None:
+    from zarr.core.buffer import default_buffer_prototype
+
+    if are_kept(group.store):
+        data = default_buffer_prototype().buffer.from_bytes(msgspec.json.encode(record))
+        _all(place.set(data) for place in record.places(group))
+
+
+def remove(place: Any) -> None:
+    """With its copies."""
+    from zarr.core.sync import sync
+
+    if not are_kept(place.store):
+        return
+    record = sync(_read(place))
+    places = record.places(_above(place, 3)) if record else [place]
+    _all(own.delete() for own in places)
+    for own in places if (root := zarr_identity.local_root(place.store)) is not None else ():
+        with contextlib.suppress(OSError):  # another append's may be there
+            folder = os.path.dirname(zarr_identity.absolute(str(root), own.path))
+            staging.sync(*[folder] * (own is places[-1]))
+            os.rmdir(folder)
