@@ -55,7 +55,7 @@ from tidegraph.graph.recipes import frozen
 from tidegraph.graph.recipes.environment import Own, survey
 from tidegraph.graph.recipes.known_code import libraries_named
 from tidegraph.graph.recipes.sources import Editions
-from tidegraph.graph.writes import interrupts, reads
+from tidegraph.graph.writes import interrupts, reads, zarr_appends
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
 from tidegraph.protocol.wire import AskProgress, StatusReport
@@ -598,6 +598,7 @@ class Client(Publishing):
         restore: Callable[[Any], Any] | None = None,
     ) -> Job:
         connection = self._connection
+        interrupts.on_failure(lambda: zarr_appends.note_refusal(dsk, (Client, Future, Job)))
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
             connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
         compiled = _compile(dsk, keys, options.persist)

@@ -49,6 +49,7 @@ from tidegraph.graph.writes import (
     zarr_appends,
     zarr_identity,
     zarr_layouts,
+    zarr_sessions,
     zarr_shards,
 )
 from tidegraph.values import authors, foreign
@@ -335,6 +336,9 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         for name, values in node.variables.items()
     }
     in_memory = [array for array in arrays if arrays[array].chunks is None]
+    reads.await_writers_within(
+        arrays[array]._data for array in in_memory
+    )  # some are yet to be loaded
     has_region = given.get("region") is not None
     is_new = given["mode"] in ("w", "w-") or (given["mode"] is None and not has_region)
     trees, empties = [root], given["mode"] == "w"
@@ -362,7 +366,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         is_refilled=is_refilled,
         remote=Remote(store, kwargs.get("storage_options")),
     )
-    again = partial(_to_zarr, original, *args, **kwargs)
+    again = partial(_same_call, original, args, kwargs)
     with turn, zarr_appends.watching(partial(retrying.note_saver, again)):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
@@ -371,6 +375,21 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         durability.sync_trees(own, began)
         durability.sync_prepared([root, *own])
     return result
+
+
+def _same_call(original: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Callable[[], Any]:
+    """``to_zarr``, with its data as it is now."""
+    return partial(_to_zarr, original, args[0].copy(deep=True), *args[1:], **kwargs)
+
+
+def _set_variables(original: Any, store: Any, variables: Any, *args: Any, **kwargs: Any) -> Any:
+    """The call writes those in memory itself, and may share their chunks with other regions."""
+    top, _ = _saving_zarr.get() or ("", True)
+    group = "/".join(filter(None, (top, store.zarr_group.path)))
+    own = [f"{group}/{name}" for name in variables if top and variables[name].chunks is None]
+    trees = [address for address in own if not own_writes.has_turn(address)]
+    with holding(trees=trees, store=top, writes=trees):
+        return original(store, variables, *args, **kwargs)
 
 
 def _consolidate(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -437,9 +456,15 @@ def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     return _opening(original, *args, **kwargs)
 
 
+def _writers_to_await(array: Any) -> list[claims.Claims]:
+    """xarray looks at the store that it saves to."""
+    top, _ = _saving_zarr.get() or ("", True)
+    return reads.writers_of_array(array, unless_in=top)
+
+
 def _selecting(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
-    """Dask selects nothing to learn a type, and xarray looks at the store that it saves to."""
-    if _saving_zarr.get() or not (earlier := reads.writers_of_array(array)):
+    """Dask selects nothing to learn a type."""
+    if not (earlier := _writers_to_await(array)):
         return original(array, *args, **kwargs)
     with contextlib.suppress(unfilled.UnfilledError):
         if getattr(selected := original(array, *args, **kwargs), "size", 1) == 0:
@@ -449,7 +474,7 @@ def _selecting(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 async def _selecting_later(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
-    if not _saving_zarr.get() and (earlier := reads.writers_of_array(array)):
+    if earlier := _writers_to_await(array):
         await asyncio.to_thread(claims.await_end, earlier)
     return await original(array, *args, **kwargs)
 
@@ -499,7 +524,7 @@ def _delayed_close(original: Any, writes: Any, store: Any) -> Any:
 
 def _store_dask(original: Any, *, targets: Any, **kwargs: Any) -> Any:
     """In a serial run, the targets' own sessions have the changes too."""
-    merged = original(targets=targets, **kwargs)
+    merged = zarr_sessions.merging(original, targets=targets, **kwargs)
     for target in targets if isinstance(targets, list | tuple) else [targets]:
         target.store.session.merge(merged)
     return merged
@@ -533,6 +558,8 @@ _hooks: Final = Hooks(
         **own_writes.HOOKS,
         **zarr_appends.HOOKS,
         **unfilled.HOOKS,
+        "xarray.backends.zarr": zarr_appends.HOOKS["xarray.backends.zarr"]
+        | {"ZarrStore.set_variables": _set_variables},
         "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
         | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {
@@ -568,6 +595,7 @@ _hooks: Final = Hooks(
         "numpy": dict.fromkeys(("load", "loadtxt", "genfromtxt"), _reading),
         "pyarrow.parquet": {"read_table": _reading, "ParquetFile.__init__": _opening_handle},
         "pyarrow.dataset": {"dataset": _reading},
+        "tables.file": {"open_file": _reading},
         "h5py": {"File.__init__": _opening_handle},
         "rasterio": {"open": _reading},
         "zarr.core.array": {
@@ -593,7 +621,10 @@ _hooks: Final = Hooks(
         },
         "iris.loading": {"_generate_cubes": _reading},
         "zarr.api.synchronous": {"consolidate_metadata": _consolidate},
-        "icechunk.dask": {"store_dask": _store_dask},
+        "icechunk.dask": {
+            "store_dask": _store_dask,
+            "session_merge_reduction": zarr_sessions.merging,
+        },
         "iris.io": {"find_saver": _iris_find_saver},
         "iris.fileformats.netcdf.saver": {"save": _iris_netcdf_save},
         "iris.fileformats.netcdf._dask_locks": {

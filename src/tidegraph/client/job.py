@@ -117,6 +117,7 @@ class Job:
         self._result: tuple[Any] | None = None
         self._error: Exception | None = None
         self._retrying = threading.Lock()
+        self._on_retry: Callable[[Job], object] = bool
 
     @property
     def id(self) -> str:
@@ -174,10 +175,11 @@ class Job:
         for job in sorted(kept, key=lambda job: job._remote.graph):
             with job._retrying:
                 if job._has_failed():
-                    if writers := writers_before_retry(job._plan.claims):
+                    if writers := writers_before_retry():
                         job._suspension()  # so as not to wait in vain
                         await_end(writers)
                     job._go_on(job._suspension())
+                    job._on_retry(job)
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
         return self

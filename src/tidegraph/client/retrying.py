@@ -11,6 +11,7 @@ from tidegraph.client import callers
 from tidegraph.client.job import Job
 from tidegraph.client.writing import WritingJob
 from tidegraph.errors import CannotRetry, TaskError, TidegraphError, task_error
+from tidegraph.net.spawn import working_folder
 
 _T = TypeVar("_T")
 
@@ -61,7 +62,9 @@ def attempt_of(error: BaseException) -> Attempt:
     return attempt
 
 
-def note_saver(again: Callable[[], Any], error: BaseException, is_append: bool) -> None:
+def note_saver(
+    same_call: Callable[[], Callable[[], Any]], error: BaseException, is_append: bool
+) -> None:
     """A library has tidied its target after the job failed, and still has the turn.
 
     An append is begun again, since it has been undone, and so is all that its job wrote.
@@ -71,4 +74,10 @@ def note_saver(again: Callable[[], Any], error: BaseException, is_append: bool) 
         return
     job.mark_now()
     if is_append:
-        attempt.redo = partial(job.replace_by, again)
+        attempt.redo = partial(_redo, job, same_call(), working_folder())
+
+
+def _redo(job: WritingJob, again: Callable[[], Any], folder: str) -> Any:
+    if working_folder() != folder:
+        raise CannotRetry(f"an append must be made again, so go back to {folder} to retry it")
+    return job.replace_by(again)

@@ -77,7 +77,8 @@ class Chores:
         self._watcher = Pool(1, "tidegraph-awaited")
 
     def await_at_close(self, job: Job, owner: object) -> None:
-        if self._jobs.get(job) is None or owner is not job:
+        job._on_retry = lambda retried: self.await_at_close(retried, retried)
+        if not job.done() and (self._jobs.get(job) is None or owner is not job):
             self._watcher.prepare()
             self._jobs[job] = owner
             self._watcher.put(self._watch)

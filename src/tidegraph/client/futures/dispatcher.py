@@ -114,6 +114,7 @@ class Dispatcher:
     def __init__(self, connection: Connection) -> None:
         self.chores = Chores()
         self._awaited: dict[Call, Key] = {}
+        self._ever_awaited = weakref.WeakSet[Call]()  # for their retries
         self._connection = connection
         self._notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self._versions: deque[dict[str, str]] = deque()
@@ -266,6 +267,8 @@ class Dispatcher:
                     described = replace(again.terms.environment, unfinished=())
                     terms = again.terms._replace(refusable=False, environment=described)
                     items.append(Unsent(key, again.frozen, terms, self._silences))
+                    if call in self._ever_awaited:
+                        self.await_at_close(key)
             self._news.put(Postponed(frozenset(reads.writers_before_retry()), items))
 
     def attend(self) -> None:
@@ -276,6 +279,7 @@ class Dispatcher:
 
     def await_at_close(self, key: Key) -> None:
         self._awaited[key.call] = key
+        self._ever_awaited.add(key.call)
         key.call.watch(lambda call: self._awaited.pop(call, None))
 
     def finish_awaited(self) -> None:

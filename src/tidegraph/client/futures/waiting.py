@@ -177,7 +177,7 @@ def fire_and_forget(futures: Any) -> None:
     for item in _leaves(futures):
         if isinstance(item, Future):
             item.key.owner.await_at_close(item.key)
-        elif not ((job := _job_of(item)).done() or job._remote.detached):
+        elif not (job := _job_of(item))._remote.detached:
             client: Any = job._client
             client._dispatcher.chores.await_at_close(job, item)
 

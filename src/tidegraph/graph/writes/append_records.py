@@ -10,6 +10,7 @@ import posixpath
 from typing import Any, Final, NamedTuple
 
 import msgspec
+import numpy as np
 
 from tidegraph.graph.writes import staging, zarr_identity
 
@@ -52,7 +53,8 @@ class Record(msgspec.Struct):
             f"{self.length} steps of {name!r}{labels} may hold only fill values. {first} "
             f"them with region={{{name!r}: slice({start}, {start + self.length})}} "
             f"and then remove {root}/{place}. To drop them instead, with all that follows them, "
-            f"resize {', '.join(sorted(self.stretches))} to {start} along {name!r} and consolidate"
+            f"resize {', '.join(sorted(self.stretches))} to {start} along {name!r}, consolidate, "
+            "and delete that file"
         )
 
 
@@ -65,6 +67,11 @@ def are_kept(store: Any) -> bool:
 def blank_of(array: Any) -> Any:
     fill = array.metadata.fill_value
     return array.dtype.type() if fill is None else fill
+
+
+def is_blank(values: Any, array: Any) -> bool:
+    fill = np.full((), blank_of(array), values.dtype)
+    return bool(np.all((values == fill) | ((values != values) & (fill != fill))))
 
 
 def group_of(array: Any) -> Any:

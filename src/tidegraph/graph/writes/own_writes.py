@@ -55,6 +55,10 @@ def under(claims: Claims, require: Callable[[str], None], roots: list[str]) -> I
         _turns.reset(token)
 
 
+def has_turn(address: str) -> bool:
+    return _turn_over(address) is not None
+
+
 def fence_of(path: str) -> str | None:
     """The running call's, over this real path. Raises if that call has lost its turn."""
     if (turn := _turn_over(path)) is None:

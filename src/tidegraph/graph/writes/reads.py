@@ -37,8 +37,16 @@ def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
         claims.await_end(below + [x for x in earlier if any(map(x.covers, folders))])
 
 
-def writers_of_array(array: Any) -> list[claims.Claims]:
-    return [x for x in claims.under_way() if _address_of_array(array) in x.addresses]
+def writers_of_array(array: Any, unless_in: str = "") -> list[claims.Claims]:
+    earlier = [x for x in claims.under_way() if _address_of_array(array) in x.addresses]
+    is_exempt = earlier and unless_in and _address_of_array(array).startswith(f"{unless_in}/")
+    return [] if is_exempt else earlier
+
+
+def await_writers_within(holders: Iterable[Any]) -> None:
+    """Those of the Zarr arrays that these hold."""
+    arrays = filter(zarr_identity.is_zarr, held_by(holders)) if claims.under_way() else ()
+    claims.await_end([x for array in arrays for x in writers_of_array(array)])
 
 
 def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
@@ -58,16 +66,13 @@ def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
 
 
 def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type, ...]) -> None:
-    """What the graph writes itself is left to its turn, so that regions can be written at once."""
+    """What the graph only writes is left to its turn, so that regions can be written at once."""
     claims.await_end(earlier_writers(graph, own, opaque))
 
 
-def writers_before_retry(own: claims.Claims | None = None) -> list[claims.Claims]:
-    """What is retried can no longer be searched, nor be told of new writes, so it awaits them all.
-
-    As at first, what it writes itself is left to its turn.
-    """
-    return [x for x in claims.under_way() if own is None or not x.addresses <= own.addresses]
+def writers_before_retry() -> list[claims.Claims]:
+    """What is retried can no longer be searched, nor be told of new writes, so it awaits all."""
+    return claims.under_way()
 
 
 def earlier_writers(
@@ -78,7 +83,7 @@ def earlier_writers(
     written = {x: _with_folders(x.addresses) for x in earlier}
     endings = {posixpath.basename(name) for names in written.values() for name in names}
     trees = {name for x in earlier for name in x.tree_names}
-    read, texts, links = set(), set[str](), _Links()
+    read, named, texts, links = set(), set[str](), set[str](), _Links()
     for item in held_by([graph], opaque):
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
             texts.add(str.__str__(item))
@@ -89,8 +94,12 @@ def earlier_writers(
     for text in texts:
         is_path = len(text) < _LONGEST_PATH and not _IN_NO_PATH.search(text)
         if is_path and (_may_name(text, endings, trees) or links.are_on_the_way_to(text)):
-            read.add(_address(text))
-    read -= _with_folders(own.claims.addresses) if own else set()
+            named.add(_address(text))
+    read |= named
+    if own is not None:
+        read -= _with_folders(own.claims.addresses)
+        read.update(map(_address_of_array, own.also_read))
+        read.update(named if own.claims.has_zarr else ())  # a store names its target by a handle
     return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
 
 

@@ -21,7 +21,7 @@ from tidegraph.graph.writes.append_records import Record
 _REMEMBERED_SECONDS: Final = 10.0
 _UNLISTED: Final = ("http", "https", "reference")
 
-is_exempt: Final = ContextVar("is_exempt", default=False)
+_is_exempt: Final = ContextVar("_is_exempt", default=False)
 """The running call does not take what it reads for data."""
 
 _whole_until: Final[dict[tuple[str, tuple[int, ...]], float]] = {}  # remote arrays, with shapes
@@ -40,18 +40,18 @@ def may_have_records(array: Any) -> bool:
 
 async def select(original: Any, array: Any, indexer: Any, *args: Any, **named: Any) -> Any:
     """Every read of an array comes here, with the cells that it takes."""
-    if math.prod(indexer.shape) and not is_exempt.get() and may_have_records(array):
+    if math.prod(indexer.shape) and not _is_exempt.get() and may_have_records(array):
         for record in await _records(array):
             await _require_filled(array, indexer, record)
     return await original(array, indexer, *args, **named)
 
 
 def exempting(original: Any, *args: Any, **named: Any) -> Any:
-    token = is_exempt.set(True)
+    token = _is_exempt.set(True)
     try:
         return original(*args, **named)
     finally:
-        is_exempt.reset(token)
+        _is_exempt.reset(token)
 
 
 async def _records(array: Any) -> list[Record]:
@@ -75,13 +75,12 @@ async def _require_filled(array: Any, indexer: Any, record: Record) -> None:
         taken = np.arange(box[axis].start, box[axis].stop)[selection[axis]]
         if np.any((start <= taken) & (taken < stop)):
             box[axis] = slice(max(start, box[axis].start), min(stop, box[axis].stop))
-            token = is_exempt.set(True)
+            token = _is_exempt.set(True)
             try:
                 values = await array.getitem(tuple(box))
             finally:
-                is_exempt.reset(token)
-            fill = np.full((), append_records.blank_of(array), values.dtype)
-            if np.all((values == fill) | ((values != values) & (fill != fill))):
+                _is_exempt.reset(token)
+            if append_records.is_blank(values, array):
                 raise UnfilledError(record.advice(append_records.group_of(array), may_repeat=True))
 
 

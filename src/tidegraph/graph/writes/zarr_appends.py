@@ -20,10 +20,13 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, Final
 
+import numpy as np
+
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import append_records, interrupts, unfilled, zarr_cells, zarr_layouts
 from tidegraph.graph.writes.append_records import Record, Stretch
+from tidegraph.graph.writes.referents import held_by
 
 logger = logging.getLogger(__name__)
 
@@ -47,7 +50,7 @@ _deferred: Final[dict[int, tuple[Any, Record]]] = {}  # with its group, by the i
 @interrupts.contextmanager
 def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
     """Around a call that may append, and inside its turn. ``failed`` is told if it was one."""
-    token, exemption = _running.set(append := _Append()), unfilled.is_exempt.set(True)
+    token = _running.set(append := _Append())
     try:
         yield
     except BaseException as error:
@@ -58,7 +61,6 @@ def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
         raise
     finally:
         _running.reset(token)
-        unfilled.is_exempt.reset(exemption)
     if append.record is None:
         return
     for handle in append.handles if append.is_deferred else ():
@@ -81,6 +83,12 @@ def begin(handles: list[Any]) -> None:
     found = [_deferred[id(handle)] for handle in handles if id(handle) in _deferred]
     for group, record in {id(pair[1]): pair for pair in found}.values():
         append_records.save(group.store_path, record)
+
+
+def note_refusal(graph: Any, opaque: tuple[type, ...]) -> None:
+    """The graph has failed, perhaps before it was planned. So its appends are no templates."""
+    if _deferred:
+        begin([item for item in held_by([graph], opaque) if id(item) in _deferred])
 
 
 def finish(result: Any, place: Any) -> Any:
@@ -116,6 +124,7 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
             and earlier.growth(arrays) <= {0, earlier.length}
             and earlier.labels == _labels(along.get(dimension), earlier.length) != []
         ):
+            _require_same_steps(store, earlier, along[dimension])
             append.repeats, record.stretches = True, earlier.stretches
         else:
             is_last = len(unfinished) == 1 and earlier.growth(arrays) <= {0, earlier.length}
@@ -123,6 +132,26 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
             raise GraphError(f"nothing was written: {advice}")
     append.group, append.consolidates, append.record = group, store._consolidate_on_close, record
     append_records.save(group.store_path, record)
+
+
+def _require_same_steps(store: Any, earlier: Record, coordinate: Any) -> None:
+    """The stretch may have been dropped, and as many other steps appended by another program."""
+    from xarray.conventions import decode_cf_variable
+
+    name, group = earlier.dimension, store.zarr_group
+    if name not in group:
+        return
+    start = earlier.stretches[name].start
+    stored = unfilled.exempting(store.open_store_variable(name)[start:].load)
+    if append_records.is_blank(stored.values, group[name]):
+        return
+    found = decode_cf_variable(name, stored).values
+    if not np.array_equal(found, coordinate.values[: earlier.length].astype(found.dtype)):
+        raise GraphError(
+            f"nothing was written: an earlier append of {' to '.join(earlier.labels)} did not "
+            f"finish, but other steps of {name!r} are now in its place. If those are whole, "
+            f"remove {earlier.place(group.store_path)}"
+        )
 
 
 def _open_existing_array(original: Any, store: Any, *, name: str) -> Any:
@@ -156,6 +185,8 @@ def _undo(append: _Append, record: Record) -> bool:
         arrays: dict[str, Any] = {name: group[name] for name in record.stretches if name in group}
         if not record.growth(arrays) <= {0, record.length}:  # another program has appended
             return False
+        for name in sorted(arrays, key=lambda name: -arrays[name].nbytes):  # the disk may be full
+            _drop_cells(arrays[name], record.stretches[name])
         for name, array in arrays.items():
             _shorten(array, record.stretches[name])
         if append.consolidates:
@@ -165,6 +196,14 @@ def _undo(append: _Append, record: Record) -> bool:
         logger.warning("A failed append to %s could not be undone: %s", store, error)
         return False
     return True
+
+
+def _drop_cells(array: Any, stretch: Stretch) -> None:
+    """Those that hold nothing from before the stretch."""
+    axis, start = stretch
+    widths = zarr_cells.cell_shape_of(array)
+    if widths and (kept := start + -start % widths[axis]) < array.shape[axis]:
+        array.resize(_before(array, Stretch(axis, kept)))
 
 
 def _shorten(array: Any, stretch: Stretch) -> None:

@@ -3,17 +3,29 @@
 Icechunk notes a write in the session object that made it, and a worker has only a copy of that.
 """
 
-from typing import Any
+from contextvars import ContextVar
+from typing import Any, Final
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.writes import zarr_cells
 from tidegraph.graph.writes.zarr_identity import is_zarr
 
+_is_merging: Final = ContextVar("is_merging", default=False)
+
+
+def merging(original: Any, *args: Any, **named: Any) -> Any:
+    """Make a call of Icechunk's that gathers the sessions which its graph's stores return."""
+    token = _is_merging.set(True)
+    try:
+        return original(*args, **named)
+    finally:
+        _is_merging.reset(token)
+
 
 def can_be_merged(arguments: dict[str, Any]) -> bool:
-    """Whether this store returns its session, and no other's can disagree about its cells."""
+    """Whether its session will be merged, and no other's can disagree about its cells."""
     target: Any = arguments.get("out")
-    if not _is_icechunk(target):
+    if not (_is_merging.get() and _is_icechunk(target)):
         return False
     if arguments.get("return_stored") is not True or arguments.get("load_stored") is not False:
         return False
