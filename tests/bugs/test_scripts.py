@@ -71,6 +71,8 @@ NEEDS = [
             "small_loop_rewrites_",
             "ended_graphs_",
             "hung_home_",
+            "append_that_fills_",
+            "overwrite_empties_",
             "former_state_",
         ),
     ),

@@ -404,7 +404,9 @@ def compute_and_return(x):
     return value
 
 
-@pytest.mark.parametrize("call", ["zarr", "numpy", "dtype", "series", "own", "generator"])
+@pytest.mark.parametrize(
+    "call", ["zarr", "numpy", "dtype", "series", "own", "generator", "map", "extend", "script"]
+)
 def test_only_calls_that_are_known_to_be_complete_are_retried(client, source, tmp_path, call):
     source.spoil(1)
     x = source.array(3)
@@ -416,6 +418,9 @@ def test_only_calls_that_are_known_to_be_complete_are_retried(client, source, tm
             "dtype": lambda: np.asarray(x, dtype="int16"),
             "series": lambda: pd.Series(x[:, 0]),
             "own": lambda: compute_and_save(x, stored),
+            "map": lambda: list(map(compute_and_return, x)),
+            "extend": lambda: [].extend(map(client.compute, x)),
+            "script": lambda: exec("x.compute()", {"__name__": "__main__", "x": x}),
             "generator": lambda: sum(part.compute() for part in x),
         }[call]
     )
@@ -425,7 +430,7 @@ def test_only_calls_that_are_known_to_be_complete_are_retried(client, source, tm
 
 
 @pytest.mark.parametrize("call", ["function", "thread", "cell"])
-def test_callers_with_nothing_left_to_do_are_no_obstacle(client, source, call):
+def test_callers_with_nothing_left_to_do_are_no_obstacle(client, source, call, monkeypatch):
     source.spoil(1)
     x = source.array(3)
     with ThreadPoolExecutor(1) as pool:
@@ -437,6 +442,7 @@ def test_callers_with_nothing_left_to_do_are_no_obstacle(client, source, call):
             }[call]
         )
     source.mend()
+    monkeypatch.setattr("sys.last_value", error if call == "cell" else None, raising=False)
     assert (client.retry(error) == expected(3)).all()
 
 

@@ -17,7 +17,7 @@ import zarr
 
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
-from tidegraph import Client, GraphError, LocalCluster
+from tidegraph import CannotRetry, Client, GraphError, LocalCluster
 from tidegraph.client.turns import SessionTurns
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated")
@@ -276,3 +276,40 @@ def test_a_write_does_not_go_ahead_if_its_arrays_layout_cannot_be_read(local, mo
         patch.setattr("zarr.core.array.get_array_metadata", unreadable)
         write.compute()
     assert local.holds(4)
+
+
+def test_an_unfilled_stretch_is_refused_however_its_array_is_opened_or_written(store):
+    store.fail_lazily()
+    options = store.options.get("storage_options")
+    url = "/".join(filter(None, (store.url, store.options.get("group"), "v")))
+    array = zarr.open_array(url, storage_options=options)
+    for read in (
+        lambda: array[:],
+        da.from_zarr(array).compute,
+        lambda: da.from_zarr(array)[6:].store(array, regions=(slice(0, 2),), lock=False),
+    ):
+        with pytest.raises(GraphError, match="did not finish"):
+            read()
+
+
+def test_a_repeat_is_known_though_its_coordinates_are_stored_rounded(client, tmp_path):
+    def thirds(*arguments):
+        return (data := days(*arguments)).assign_coords(time=data.time / 3)
+
+    packing = {"dtype": "i2", "scale_factor": 0.01, "_FillValue": -1}
+    thirds(0, 4).to_zarr(tmp_path, encoding={"time": packing})
+    with pytest.raises(OSError, match="bad file"):
+        thirds(4, 8, bad_file).to_zarr(tmp_path, append_dim="time", compute=False).compute()
+    thirds(4, 8).to_zarr(tmp_path, append_dim="time")
+    assert xr.open_zarr(tmp_path).v.values.tolist() == list(range(8))
+
+
+def test_an_append_is_not_retried_for_a_caller_that_had_more_to_do(client, local):
+    def update():
+        local.append(days(4, 6, bad_file))
+        local.append(days(6, 8))
+
+    with pytest.raises(OSError, match="bad file") as failure:
+        update()
+    with pytest.raises(CannotRetry, match="only one step"):
+        client.retry(failure.value)

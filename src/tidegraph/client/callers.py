@@ -4,13 +4,13 @@ The error has ended every function between the client and whoever caught it. A r
 them all, so each must be one whose remaining work is known and done here, or have none left.
 """
 
-import dis
 import inspect
-import itertools
+import sys
 from collections.abc import Callable
 from types import FrameType
 from typing import Any, Final
 
+from tidegraph.client import call_sites
 from tidegraph.errors import CannotRetry
 
 _TO_NUMPY: Final = {"values", "to_numpy"}
@@ -26,6 +26,7 @@ _WRITERS: Final = {  # likewise, which write nothing after their graph
 _IN_WRITERS: Final = {"compute", "persist", "compute_as_if_collection", "sync"}
 _CARRIERS: Final = {  # modules that only hand on a value or an error
     *(f"tidegraph.client.{name}" for name in ("client", "current", "retrying", "file_savers")),
+    "tidegraph.client.writing",
     *("tidegraph.graph.writes.interrupts", "tidegraph.graph.recipes.library_hooks"),
     *(
         "tidegraph.graph.writes.zarr_shards",
@@ -33,7 +34,7 @@ _CARRIERS: Final = {  # modules that only hand on a value or an error
         "concurrent.futures._base",
     ),
 }
-_SUSPENDING: Final = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_SHELLS: Final = ("IPython", "ipykernel", "code", "_pyrepl")
 
 
 def rest_of_call(method: FrameType, error: BaseException, *, writes: bool) -> Callable[[Any], Any]:
@@ -41,21 +42,24 @@ def rest_of_call(method: FrameType, error: BaseException, *, writes: bool) -> Ca
     callers = _callers(method, error)
     ended = [frame for frame in list(callers)[:-1] if _module(frame) not in _CARRIERS]
     frames = list(filter(_is_librarys, ended))
-    if all(frame in frames or _only_returns(frame, callers[frame]) for frame in ended):
+    if _are_direct(callers, method) and all(
+        frame in frames or call_sites.only_returns(frame, callers[frame]) for frame in ended
+    ):
         if not frames:
             return lambda value: value
-        if _is_load(frames, method) and _is_called_for_itself(frames[-1], list(callers)):
+        if _is_load(frames, method):
             return lambda value: _shaped(frames, frames[0].f_locals["repack"](value))
         if writes and _is_write(frames):
             return lambda _: None
+    step = ended[-1].f_code.co_qualname if ended else method.f_code.co_name
     raise CannotRetry(
-        f"the job that failed was only one step of {ended[-1].f_code.co_qualname}, which cannot be "
+        f"the job that failed was only one step of {step} or what called it, which cannot be "
         "resumed. Make that call again. To keep its finished work, persist its input first"
     )
 
 
 def _callers(method: FrameType, error: BaseException) -> dict[FrameType, int]:
-    """From the method out to the catcher, or to a script's or cell's top level, with their places.
+    """From the method out to the catcher, or to the cell that a shell ran, with their places.
 
     Unlike the stack, the traceback follows an error from one thread to another.
     """
@@ -66,11 +70,24 @@ def _callers(method: FrameType, error: BaseException) -> dict[FrameType, int]:
     if entry is None:
         raise CannotRetry("the error has lost its traceback, which tells what call it ended")
     callers: dict[FrameType, int] = {}
+    catcher = _module(passed[0].tb_frame if passed else method).partition(".")[0]
+    is_shown = catcher in _SHELLS or error is getattr(sys, "last_value", None)
     for entry in reversed(passed):
         callers.setdefault(frame := entry.tb_frame, entry.tb_lasti)
-        if _module(frame) == "__main__" and not frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+        is_top = _module(frame) == "__main__" and not frame.f_code.co_flags & inspect.CO_OPTIMIZED
+        if is_shown and is_top:
             break
     return callers
+
+
+def _are_direct(callers: dict[FrameType, int], method: FrameType) -> bool:
+    called = {method.f_code.co_name}
+    for frame, place in callers.items():
+        is_known = _module(frame) in _CARRIERS or _is_librarys(frame)
+        if not (is_known or call_sites.is_direct(frame, place, called)):
+            return False
+        called.add(frame.f_code.co_name)
+    return True
 
 
 def _module(frame: FrameType) -> str:
@@ -83,36 +100,10 @@ def _is_librarys(frame: FrameType) -> bool:
     return is_known and frame.f_code.co_name not in ("wrapper", "inner")
 
 
-def _only_returns(frame: FrameType, place: int) -> bool:
-    """Whether the call at this place was the function's last act, and its value went on as it was.
-
-    Generators and special methods return to compiled code, which has no frame to judge it by.
-    """
-    code = frame.f_code
-    if code.co_flags & _SUSPENDING or (code.co_name.endswith("__") and code.co_name != "__call__"):
-        return False
-    later = (step for step in dis.get_instructions(code) if step.offset > place)
-    match [(step.opname, step.argval) for step in itertools.islice(later, 3)]:
-        case [("RETURN_VALUE", _), *_] | [("POP_TOP", _), ("RETURN_CONST", None), *_]:
-            return True
-        case [("POP_TOP", _), ("LOAD_CONST", None), ("RETURN_VALUE", _)]:
-            return True
-        case [("STORE_FAST", stored), ("LOAD_FAST", loaded), ("RETURN_VALUE", _)]:
-            return bool(stored == loaded)
-    return False
-
-
 def _is_load(frames: list[FrameType], method: FrameType) -> bool:
     names = [frame.f_code.co_name for frame in frames]
     asked = "get" if names[0] == "compute" else names[0]
-    return {*names} <= _LOADERS and method.f_code.co_name == asked
-
-
-def _is_called_for_itself(outer: FrameType, callers: list[FrameType]) -> bool:
-    """Compiled code asks for an array or a length, and goes on to convert or to write it."""
-    if (name := outer.f_code.co_name) == "__len__":
-        return "len" in callers[callers.index(outer) + 1].f_code.co_names
-    return not name.startswith("_")
+    return {*names} <= _LOADERS and names[-1] != "__array__" and method.f_code.co_name == asked
 
 
 def _is_write(frames: list[FrameType]) -> bool:

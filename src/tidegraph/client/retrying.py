@@ -45,10 +45,10 @@ def waiting(job: Job, finish: Callable[[], _T]) -> _T:
 def go_on(error: BaseException) -> Any:
     """Gives what the call that raised this would have, but nothing for a writer."""
     attempt = attempt_of(error)
-    if attempt.redo is not None:
-        return attempt.redo()
     job, finish = attempt.job, attempt.finish
     rest = callers.rest_of_call(attempt.method, error, writes=isinstance(job, WritingJob))
+    if attempt.redo is not None:
+        return attempt.redo()
     job.retry()
     return waiting(job, lambda: rest(finish()))
 

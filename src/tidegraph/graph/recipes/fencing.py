@@ -31,6 +31,7 @@ class Fences(NamedTuple):
     lifts_early: bool = False  # a follower does not wait until it starts a program
     # The folders that have ``permits``. One with the text of a claim stays once it has been made.
     concealed: dict[str, str] = {}
+    appends: bool = False  # to Zarr arrays, which are none of its sources
 
 
 _fences: Fences | None = None  # the running graph's

@@ -36,23 +36,27 @@ class Record(msgspec.Struct):
 
     def places(self, group: Any) -> list[Any]:
         """Its copies', and then its own."""
+        return [group / name for name in self._names()]
+
+    def _names(self) -> list[str]:
         ordered = sorted(self.stretches.items(), key=lambda pair: (pair[1].start, pair[0]))
-        return [group / f"{name}/{FOLDER}/{own.axis}-{own.start}.json" for name, own in ordered]
+        return [f"{name}/{FOLDER}/{own.axis}-{own.start}.json" for name, own in ordered]
 
     def growth(self, arrays: dict[str, Any]) -> set[int]:
         own = [(arrays[name], *self.stretches[name]) for name in arrays.keys() & self.stretches]
         return {array.shape[axis] - start for array, axis, start in own}
 
-    def advice(self, group: Any, *, may_repeat: bool) -> str:
+    def advice(self, root: str, *, may_repeat: bool) -> str:
+        """``root`` is the group's address."""
         name, start = self.dimension, max(own.start for own in self.stretches.values())
         labels = f" ({' to '.join(self.labels)})" if self.labels else ""
-        root, place = zarr_identity.store_address(group.store), self.place(group).path
         first = "Compute that append again, or write" if may_repeat and self.labels else "Write"
         return (
             f"an earlier append to {root} did not finish, so "
             f"{self.length} steps of {name!r}{labels} may hold only fill values. {first} "
             f"them with region={{{name!r}: slice({start}, {start + self.length})}} "
-            f"and then remove {root}/{place}. To drop them instead, with all that follows them, "
+            f"and then remove {root}/{self._names()[-1]}. "
+            "To drop them instead, with all that follows them, "
             f"resize {', '.join(sorted(self.stretches))} to {start} along {name!r}, consolidate, "
             "and delete that file"
         )
@@ -74,8 +78,9 @@ def is_blank(values: Any, array: Any) -> bool:
     return bool(np.all((values == fill) | ((values != values) & (fill != fill))))
 
 
-def group_of(array: Any) -> Any:
-    return _above(array.store_path, 1)
+def address_of(array: Any) -> tuple[str, str]:
+    """Its group's, and its own name. It may have been opened as a store of its own."""
+    return posixpath.split(zarr_identity.local_folder(array) or zarr_identity.address(array))
 
 
 def _above(place: Any, levels: int) -> Any:
@@ -91,8 +96,9 @@ async def of_array(array: Any) -> list[Record]:
     folder = array.store_path / FOLDER
     names = [name async for name in folder.store.list_dir(folder.path) if name.endswith(".json")]
     copies = filter(None, [await _read(folder / name) for name in names])
-    own = [x for x in copies if array.basename in x.stretches]
-    return [x for x in own if await _read(x.place(group_of(array))) == x]
+    own = [x for x in copies if (array.basename or address_of(array)[1]) in x.stretches]
+    group = _above(array.store_path, 1)
+    return [x for x in own if not array.path or await _read(x.place(group)) == x]
 
 
 def of_arrays(group: Any, arrays: dict[str, Any]) -> list[Record]:

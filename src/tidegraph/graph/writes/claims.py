@@ -66,7 +66,7 @@ class Claims:
     def __init__(self) -> None:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
-        self.has_unknown = self.lifts_early = False  # as in ``Fences``
+        self.has_unknown = self.lifts_early = self.appends = False  # as in ``Fences``
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
         self.concealed: dict[str, str] = {}  # likewise
         self.is_chained = False  # one of its writes comes after another
@@ -193,7 +193,7 @@ class Claims:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
         fences = Fences(by_folder, *kinds, *self.followed, self.caution, self.lifts_early)
-        return fences._replace(concealed=self.concealed)
+        return fences._replace(concealed=self.concealed, appends=self.appends)
 
     def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
         """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.

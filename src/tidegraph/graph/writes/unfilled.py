@@ -56,7 +56,7 @@ def exempting(original: Any, *args: Any, **named: Any) -> Any:
 
 async def _records(array: Any) -> list[Record]:
     if (folder := zarr_identity.local_folder(array)) is not None:
-        is_ours = folder in fencing.current().by_folder
+        is_ours = fencing.current().appends and folder in fencing.current().by_folder
         return [] if is_ours else await append_records.of_array(array)
     name, now = (zarr_identity.address(array), array.shape), time.monotonic()
     found: list[Record] = []
@@ -68,7 +68,8 @@ async def _records(array: Any) -> list[Record]:
 
 
 async def _require_filled(array: Any, indexer: Any, record: Record) -> None:
-    axis, start = record.stretches[array.basename]
+    group, name = append_records.address_of(array)
+    axis, start = record.stretches[array.basename or name]
     stop, widths = start + record.length, zarr_cells.cell_shape_of(array) or array.shape
     for cell, selection, *_ in indexer:
         box = [slice(at * width, (at + 1) * width) for at, width in zip(cell, widths, strict=True)]
@@ -81,7 +82,7 @@ async def _require_filled(array: Any, indexer: Any, record: Record) -> None:
             finally:
                 _is_exempt.reset(token)
             if append_records.is_blank(values, array):
-                raise UnfilledError(record.advice(append_records.group_of(array), may_repeat=True))
+                raise UnfilledError(record.advice(group, may_repeat=True))
 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {

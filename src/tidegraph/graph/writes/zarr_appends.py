@@ -24,7 +24,14 @@ import numpy as np
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.library_hooks import Hook
-from tidegraph.graph.writes import append_records, interrupts, unfilled, zarr_cells, zarr_layouts
+from tidegraph.graph.writes import (
+    append_records,
+    interrupts,
+    unfilled,
+    zarr_cells,
+    zarr_identity,
+    zarr_layouts,
+)
 from tidegraph.graph.writes.append_records import Record, Stretch
 from tidegraph.graph.writes.referents import held_by
 
@@ -85,6 +92,12 @@ def begin(handles: list[Any]) -> None:
         append_records.save(group.store_path, record)
 
 
+def is_among(handles: list[Any]) -> bool:
+    """Whether a graph that stores to these appends."""
+    running = append.handles if (append := _running.get()) else []
+    return not {*_deferred, *map(id, running)}.isdisjoint(map(id, handles))
+
+
 def note_refusal(graph: Any, opaque: tuple[type, ...]) -> None:
     """The graph has failed, perhaps before it was planned. So its appends are no templates."""
     if _deferred:
@@ -128,7 +141,7 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
             append.repeats, record.stretches = True, earlier.stretches
         else:
             is_last = len(unfinished) == 1 and earlier.growth(arrays) <= {0, earlier.length}
-            advice = earlier.advice(group.store_path, may_repeat=is_last)
+            advice = earlier.advice(zarr_identity.address(group), may_repeat=is_last)
             raise GraphError(f"nothing was written: {advice}")
     append.group, append.consolidates, append.record = group, store._consolidate_on_close, record
     append_records.save(group.store_path, record)
@@ -136,7 +149,7 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
 
 def _require_same_steps(store: Any, earlier: Record, coordinate: Any) -> None:
     """The stretch may have been dropped, and as many other steps appended by another program."""
-    from xarray.conventions import decode_cf_variable
+    from xarray.conventions import decode_cf_variable, encode_cf_variable
 
     name, group = earlier.dimension, store.zarr_group
     if name not in group:
@@ -145,8 +158,10 @@ def _require_same_steps(store: Any, earlier: Record, coordinate: Any) -> None:
     stored = unfilled.exempting(store.open_store_variable(name)[start:].load)
     if append_records.is_blank(stored.values, group[name]):
         return
-    found = decode_cf_variable(name, stored).values
-    if not np.array_equal(found, coordinate.values[: earlier.length].astype(found.dtype)):
+    # As they would be stored, which may round them.
+    own = coordinate[: earlier.length].to_base_variable()
+    own.attrs, own.encoding = {}, decode_cf_variable(name, stored).encoding
+    if not np.array_equal(stored.values, encode_cf_variable(own).values.astype(stored.dtype)):
         raise GraphError(
             f"nothing was written: an earlier append of {' to '.join(earlier.labels)} did not "
             f"finish, but other steps of {name!r} are now in its place. If those are whole, "
