@@ -16,7 +16,7 @@
 | `hide` with `confine = false`, or `--state-mirror` with `--no-state` | Refused, unless the switch comes from a stronger place, such as a flag over the file |
 | `TIDEGRAPH_HIDDEN` | Refused. A variable that is like no setting's is only mentioned, since Kubernetes and sites define some |
 | `hide` under `[worker]`, for `tidegraph up` | Refused |
-| `hide` in the file that `tidegraph slurm` is given | Its workers are given the file |
+| `hide` in the file that `tidegraph slurm` is given | Its workers are given that setting |
 
 **Cost.** Some settings that were accepted are now refused.
 

@@ -4,7 +4,7 @@
 
 **Cause.** All that a graph writes was taken out of what it reads, and left to its turn. But regions that do not meet have their turns together.
 
-**Fix.** An array that the graph also reads, or whose store it names in text, is waited for. A retry no longer exempts its own targets either.
+**Fix.** An array that the graph also reads, or whose store it names in text, is waited for. Its retry waits too.
 
 **Cost.** One process's regions that read their own array run one after another.
 

@@ -114,9 +114,9 @@ def test_a_sites_own_variable_is_only_mentioned(run, caplog):
     assert "TIDEGRAPH_VERSION" in caplog.text
 
 
-def test_batch_jobs_get_the_workers_settings(run, capsys, tmp_path):
+def test_batch_jobs_get_the_workers_guards(run, capsys):
     run("slurm --print-script", 'hide = "/a"\n[slurm]\nworker-options = ["--machine", "a b"]')
-    assert f"--config={tmp_path}/a.toml --machine 'a b'" in capsys.readouterr().out
+    assert "=30 --hide=/a --machine 'a b'" in capsys.readouterr().out
 
 
 def test_every_command_reads_the_file():

@@ -511,3 +511,34 @@ def test_a_retry_waits_for_a_write_that_was_submitted_since(client, tmp_path, ki
         (tmp_path / "go").touch()
         assert answer.result() == 4
     write.result()
+
+
+def test_regions_of_one_array_are_retried_together(client, tmp_path):
+    def load(block):
+        (tmp_path / "mended").read_text()
+        eventually((tmp_path / "go").exists, 120)
+        return block
+
+    target = zarr.create_array(tmp_path / "out" / "a.zarr", shape=(2,), chunks=(1,), dtype="f8")
+    x = da.ones(1).map_blocks(load, meta=np.empty(0))
+    writes = [x.to_zarr(target, region=(slice(n, n + 1),), compute=False) for n in range(2)]
+    jobs = list(map(client.submit, writes))
+    for job in jobs:
+        failure_of(job.result)
+    (tmp_path / "mended").touch()
+    client.retry(jobs)
+    (tmp_path / "go").touch()
+    wait(jobs)
+    assert target[:].tolist() == [1, 1]
+
+
+def test_a_futures_retry_does_not_wait_for_an_unrelated_write(client, source, tmp_path):
+    source.spoil(0)
+    failure_of((future := client.submit(source.load, 0)).result)
+    source.mend()
+    write = da.ones(4).to_zarr(tmp_path / "nightly" / "model.zarr", compute=False)
+    with dask.annotate(resources={"GPU": 1}):
+        job = client.submit(write)
+    future.retry()
+    assert future.result(120)[0] == 1
+    job.cancel()

@@ -12,6 +12,8 @@ from tidegraph.cli.settings import (
     Several,
     address,
     cluster_file,
+    flag_name,
+    from_file,
     host_and_ports,
     in_file_for,
     positive_seconds,
@@ -268,7 +270,7 @@ def up(workers: int | None, **options: Any) -> None:
     from tidegraph.net.sockets import split_address
     from tidegraph.runtime.scheduler import run_scheduler
 
-    for name in sorted(in_file_for("worker") & {"data", "read-only", "hide"} - in_file_for("up")):
+    for name in sorted(guards_in_file().keys() - in_file_for("up")):
         if options["confine"] and not options[name.replace("-", "_")]:
             raise click.UsageError(f"{name} under [worker] is not for up: give it under [up] too")
     if options["slots"] == _AUTO:
@@ -279,6 +281,16 @@ def up(workers: int | None, **options: Any) -> None:
     as_worker = options | {"cluster_file": workers_file(options["cluster_file"])}
     with local_workers(_worker_config(as_worker, host, (0, 0)), count) as start_workers:
         run_scheduler(_scheduler_config(options), [*_services(options), start_workers])
+
+
+def guards_in_file() -> dict[str, list[str]]:
+    """The settings that confine a worker's tasks, which no way of starting one may leave out."""
+    given, options = in_file_for("worker"), {flag_name(option): option for option in worker.params}
+    return {
+        name: from_file(options[name], given[name])
+        for name in ("data", "read-only", "hide")
+        if name in given
+    }
 
 
 def _is_sized(options: dict[str, Any]) -> bool:

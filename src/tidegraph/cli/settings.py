@@ -155,10 +155,9 @@ def require_on(switch: str, *names: str) -> None:
             raise click.UsageError(f"{hint} would have no effect with --no-{switch}")
 
 
-def in_file_for(command: str) -> set[str]:
-    """The names of the settings that the file gives to that command."""
-    ctx = click.get_current_context()
-    return set(ctx.meta.get("by_command", {}).get(command, ()))
+def in_file_for(command: str) -> dict[str, Any]:
+    """What the file has at its top and in that command's table."""
+    return dict(click.get_current_context().meta.get("by_command", {}).get(command, {}))
 
 
 def _check_variables(root: click.Command) -> None:
@@ -194,17 +193,21 @@ def _load_config(ctx: click.Context, option: click.Parameter, given: tuple[Path,
         _require_known(path, f"{name} setting", table, _names_in_file(commands[name]))
     chosen = shared | tables.get(root.invoked_subcommand or "", {})
     ctx.meta["config"] = path
-    ctx.meta["by_command"] = {
-        name: _names_in_file(command) & {*shared, *tables.get(name, ())}
-        for name, command in commands.items()
+    ctx.meta["by_command"] = {name: shared | tables.get(name, {}) for name in commands}
+    ctx.default_map = {
+        str(own.name): from_file(own, chosen[flag_name(own)])
+        for own in _settings_of(ctx.command)
+        if flag_name(own) in chosen
     }
-    ctx.default_map = {}
-    for own in _settings_of(ctx.command):
-        if (name := flag_name(own)) in chosen:
-            try:
-                ctx.default_map[str(own.name)] = own.from_file(chosen[name])
-            except ValueError as error:
-                raise click.BadParameter(str(error), param_hint=f"{name} in {path}") from None
+
+
+def from_file(option: click.Parameter, value: object) -> Any:
+    assert isinstance(option, Setting)
+    try:
+        return option.from_file(value)
+    except ValueError as error:
+        hint = f"{flag_name(option)} in {click.get_current_context().meta['config']}"
+        raise click.BadParameter(str(error), param_hint=hint) from None
 
 
 def _names_in_file(command: click.Command) -> set[str]:

@@ -9,12 +9,11 @@ from typing import Any
 import click
 
 from tidegraph.cli.paths import expanded
+from tidegraph.cli.serve import guards_in_file
 from tidegraph.cli.settings import (
     Arguments,
     Command,
     cluster_file,
-    flag_name,
-    in_file_for,
     positive_seconds,
     seconds,
     setting,
@@ -66,18 +65,15 @@ def slurm(cluster_file: Path, print_script: bool, **options: Any) -> None:
 
     The scheduler must be running, and the nodes must be able to read the worker's file that it
     keeps in the folder CLUSTER_FILE.private.
-    So must they the settings file, if it has more for workers than this command takes.
+    Workers are given the settings file's data, read-only and hide.
     Interrupting this cancels the jobs.
     """
     from dataclasses import fields
 
     from tidegraph.deploy import SlurmJob, SlurmWorkers
 
-    ctx = click.get_current_context()
-    if in_file_for("worker").difference(map(flag_name, ctx.command.params)):
-        own = f"--config={ctx.meta['config'].absolute()}"
-        if not any(x.partition("=")[0] == "--config" for x in options["worker_options"]):
-            options["worker_options"] = own, *options["worker_options"]
+    guards = [f"--{name}={text}" for name, texts in guards_in_file().items() for text in texts]
+    options["worker_options"] = *guards, *options["worker_options"]
     given = {name: value for name, value in options.items() if value is not None}
     shape = {f.name: given.pop(f.name) for f in fields(SlurmJob) if f.name in given}
     try:

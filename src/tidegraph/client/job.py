@@ -175,7 +175,7 @@ class Job:
         for job in sorted(kept, key=lambda job: job._remote.graph):
             with job._retrying:
                 if job._has_failed():
-                    if writers := writers_before_retry():
+                    if writers := writers_before_retry(job._plan.claims):
                         job._suspension()  # so as not to wait in vain
                         await_end(writers)
                     job._go_on(job._suspension())

@@ -260,16 +260,18 @@ class Dispatcher:
             for call in [x for x in self._reading if x.status == "error" and x.again]:  # in order
                 if any(key.call in found for key in call.again.frozen.inputs):
                     found[call] = None
+            pickles = (x for call in found if call.again for x in call.again.frozen[:3])
+            unfinished = reads.unfinished(besides=(writers := reads.writers_named_in(pickles)))
             items = []
             for call, again in [(call, call.again) for call in found]:
                 if again is not None and call.revive():
                     key = Key(again.text, call, self, keys[0].client)
-                    described = replace(again.terms.environment, unfinished=())
+                    described = replace(again.terms.environment, unfinished=unfinished)
                     terms = again.terms._replace(refusable=False, environment=described)
                     items.append(Unsent(key, again.frozen, terms, self._silences))
                     if call in self._ever_awaited:
                         self.await_at_close(key)
-            self._news.put(Postponed(frozenset(reads.writers_before_retry()), items))
+            self._news.put(Postponed(frozenset(writers), items))
 
     def attend(self) -> None:
         """What a thread should do while it waits for futures."""

@@ -17,7 +17,7 @@ from pathlib import PurePath
 from typing import Any, Final
 
 from tidegraph.graph.recipes.environment import Unfinished
-from tidegraph.graph.writes import addresses, claims, zarr_identity
+from tidegraph.graph.writes import addresses, claims, durability, zarr_identity
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.referents import held_by
 
@@ -70,9 +70,22 @@ def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type
     claims.await_end(earlier_writers(graph, own, opaque))
 
 
-def writers_before_retry() -> list[claims.Claims]:
-    """What is retried can no longer be searched, nor be told of new writes, so it awaits all."""
-    return claims.under_way()
+def writers_before_retry(own: claims.Claims | None) -> list[claims.Claims]:
+    """A job can no longer be searched, nor be told of new writes, so its retry awaits them all.
+
+    As at first, what it only writes is left to its turn.
+    """
+    written = set() if own is None or own.is_also_read else own.addresses
+    return [x for x in claims.under_way() if not x.addresses <= written]
+
+
+def writers_named_in(pickles: Iterable[bytes]) -> list[claims.Claims]:
+    """By the last part of a target's name or its folder's, so some may be named only by chance."""
+    if not (earlier := claims.under_way()):
+        return []
+    text = b"\0".join(set(pickles))
+    names = {x: set(map(posixpath.basename, _with_folders(x.addresses))) for x in earlier}
+    return [x for x in earlier if any(os.fsencode(name) in text for name in names[x])]
 
 
 def earlier_writers(
@@ -98,9 +111,16 @@ def earlier_writers(
     read |= named
     if own is not None:
         read -= _with_folders(own.claims.addresses)
-        read.update(map(_address_of_array, own.also_read))
-        read.update(named if own.claims.has_zarr else ())  # a store names its target by a handle
+        # A graph names its own Zarr targets by their handles, so any text that does is a read.
+        stores = filter(_is_zarr, named & _with_folders(own.claims.addresses))
+        read.update(map(_address_of_array, own.also_read), stores if own.claims.has_zarr else ())
     return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
+
+
+def _is_zarr(address: str) -> bool:
+    """And not just the folder that a store is in."""
+    marks = (os.path.join(address, name) for name in durability.METADATA)
+    return not addresses.is_local(address) or any(map(os.path.exists, marks))
 
 
 def _address_of_array(array: Any) -> str:

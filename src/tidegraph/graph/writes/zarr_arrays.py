@@ -128,6 +128,7 @@ def plan_stores(
     arrays = {identity: _Array(own) for identity, own in direct.items()}
 
     read = _also_read(arrays, zarr_reads.arrays_read(scan, nodes), identities)
+    claims.is_also_read |= bool(read)
     duties.also_read += [handle for identity in read for handle in arrays[identity].handles]
     in_turn = {identity for identity, array in arrays.items() if not array.is_planned}
     in_turn |= _possible_aliases(arrays)
