@@ -29,6 +29,9 @@ ITEM_BYTES: Final = 4 << 20
 DATASET_BLOB: Final = 3
 """The one blob of a dataset's job that its readers may pull."""
 
+FINGERPRINTS_BLOB: Final = 4
+"""The blob that the scheduler makes itself, of the fingerprints that it has for a graph."""
+
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
 
@@ -393,6 +396,12 @@ class Query(Record):
     request: int
 
 
+class AskUnwinding(Query):
+    """Answered with whether some cancelled run of this graph has yet to unwind."""
+
+    graph: int
+
+
 class AskProgress(Query):
     """Answered with a ``GraphView``."""
 
@@ -594,6 +603,7 @@ class Answer(Record):
         | JobReport
         | History
         | Explanation
+        | bool
         | None
     ) = None
     error: str = ""  # one line, if the query was refused
@@ -656,6 +666,7 @@ ClientToScheduler = (
     | PullBlob
     | RelayPull
     | AskProgress
+    | AskUnwinding
     | AskSaved
     | AskStatus
     | AskDatasets

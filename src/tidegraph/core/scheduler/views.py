@@ -223,6 +223,12 @@ def _input_view(s: Cluster, g: Graph, task: int, reader: int) -> InputView:
     return InputView(g.id, task, bundles=bundles)
 
 
+def is_unwinding(s: Cluster, client: int, graph: int) -> bool:
+    """Only of its own user's graphs is a client told."""
+    runs = s.clients[client].user.unwinding.values() if client in s.clients else ()
+    return any(x.graph == graph for x in runs)
+
+
 class GraphWatch:
     """Follows one graph for its job's page. It can still be read once the graph is removed."""
 
@@ -239,11 +245,13 @@ class GraphWatch:
     def ending(self) -> str:
         """How it has ended, or nothing while it has work to do or outputs that a client awaits."""
         g = self._g
+        present = self._s.graphs.get(g.id) is g
+        if present and g.is_failing:
+            return ""
         if g.failure is not None:
             return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
         if g.setback.is_suspended:
             return "failed"
-        present = self._s.graphs.get(g.id) is g
         if g.complete:
             if present and g.collecting and not g.submit.keep_seconds:
                 return ""

@@ -29,7 +29,7 @@ from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues, Roo
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.protocol.control import Directory, Manner, Running
 from tidegraph.protocol.jobs import GraphFailed, Submit
-from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS, SPLIT
+from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
@@ -58,6 +58,7 @@ class Copies:
     awaited: set[int] = field(default_factory=set)
     awaited_since: float = 0.0  # when the last of their copies came
     lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
+    tripled: set[int] = field(default_factory=set)  # copied again while a worker was silent
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
@@ -165,6 +166,7 @@ class Lending:
     pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
     # Of separate calls. See ``safety.calls``.
+    withdrawn: set[int] = field(default_factory=set)  # to be cancelled, unless they have started
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
     dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
 
@@ -182,6 +184,25 @@ class Shelf:
     retry_at: float = 0.0
     alone: set[int] = field(default_factory=set)  # outputs that no worker has any more
     is_inherited: bool = False  # from an earlier release, so nothing of the job can run again
+
+
+@dataclass
+class Unread:
+    """A value as it is in its pack."""
+
+    pack: int
+    assignment: int
+    size: int
+    fingerprint: int
+
+
+@dataclass(eq=False)
+class Trial:
+    """See ``safety.trials``."""
+
+    unread: dict[int, Unread] = field(default_factory=dict)  # by task
+    changed: list[int] = field(default_factory=list)  # tasks whose new values nobody may see
+    failure: GraphFailed | None = None
 
 
 @dataclass(eq=False)
@@ -268,6 +289,7 @@ class Graph:
         self.setback = Setback()
         self.lending = Lending()
         self.shelf = Shelf()
+        self.trial = Trial()
         self.barriers: dict[int, Barrier] = {}
         self.tally = Tally()
 
@@ -309,13 +331,13 @@ class Graph:
 
     @property
     def manner_of_undoing(self) -> Manner:
-        """For runs that are to be repeated. Dask's writers may be cut off, unless at most once."""
-        return Manner.FINISH if self.any_flags & AT_MOST_ONCE or not self.harmless else Manner.KILL
+        """For runs that are to be repeated."""
+        return Manner.FINISH if self.has_effects else Manner.KILL
 
     def follows_unwinding(self) -> bool:
-        """Whether its code could meet the clean-up of a run that was cancelled before it came."""
+        """Whether its effects could meet the clean-up of a run that was cancelled before it came."""
         earlier = (x.since <= self.submitted_at for x in self.user.unwinding.values())
-        return not self.harmless and any(earlier)
+        return self.has_effects and any(earlier)
 
     @property
     def pruning(self) -> bool:
@@ -406,6 +428,6 @@ class Graph:
             or self.unaccounted
             or self.repairs.fenced
             or self.pruning
-            or bool(self.failure)
+            or bool(self.failure or self.trial.failure)
             or bool(self.user.unwinding and self.follows_unwinding())
         )

@@ -23,6 +23,7 @@ from tidegraph.protocol.wire import (
     AskSaved,
     AskStatus,
     AskStory,
+    AskUnwinding,
     AskWhy,
     AskWriters,
     Datasets,
@@ -176,7 +177,7 @@ async def _answer_slowly(
 
 def _look_up(
     context: Context, client: Party, query: Query
-) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | None:
+) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | bool | None:
     core = context.core
     view: GraphView | TaskView | None
     match query:
@@ -200,6 +201,8 @@ def _look_up(
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):
             return _recipe(context, client, graph, task)
+        case AskUnwinding(graph=graph):
+            return views.is_unwinding(core, client.id, graph)
         case AskProgress(graph=graph):
             view = views.progress(core, _visible(context, client, graph).id)
             if view is not None:
