@@ -44,6 +44,8 @@ _STATUS_COST = 1000
 _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
 _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
 
+_Found = StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | bool
+
 
 class _Refused(Exception):
     pass
@@ -175,9 +177,7 @@ async def _answer_slowly(
         _send(client, Answer(query.request, result))
 
 
-def _look_up(
-    context: Context, client: Party, query: Query
-) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | bool | None:
+def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
     core = context.core
     view: GraphView | TaskView | None
     match query:
