@@ -15,6 +15,8 @@ Tidegraph's compiler takes the annotations along with the tasks, so it still get
 | A subclass of `Task` | A bag's optimiser rebuilds plain ones, and old layers hold tuples |
 | **Mark tasks as they are taken** | Chosen. At first the compiler's merging of slices got marked tasks too, and merged none: `test_a_merged_load_keeps_its_annotations` showed it |
 
+Dataframes record no annotations, so their functions are marked as they are given, and then travel likewise. A search of their methods' signatures found that `combine`, `sort_values`, `Aggregation` and the `agg` of windows had been left out, and so had `rename`.
+
 **Cost.** One more Python call for each task that is taken from any layer.
 
 **Tests.** `tests/graph/test_travelling_marks.py`, with six kinds of collection by fifteen routes, and `tests/bugs/core/at_most_once_is_lost_in_delayed.py`.

@@ -96,3 +96,28 @@ def test_plain_tasks_in_a_list_take_nothing_from_annotated_ones():
     assert len(posts) == 2 and compiled.at_most_once == posts
     assert dict(compiled.task_retries) == dict.fromkeys(posts, 2)
     assert dict(compiled.task_timeouts) == dict.fromkeys(posts, 5)
+
+
+def dated():
+    return dd.from_pandas(pd.Series([1.0, 2, 3, 4], pd.date_range("2020", periods=4), name="n"), 2)
+
+
+APPLIERS = {
+    "combine": lambda x: x.combine(x, post),
+    "rename": lambda x: x.rename(post),
+    "rolling": lambda x: x.rolling(1).agg(lambda part: post(part).sum()),
+    "resample": lambda x: x.resample("1D").agg(lambda part: post(part).sum()),
+    "aggregation": lambda x: x.groupby(x).agg(
+        dd.Aggregation("own", lambda part: post(part).sum(), lambda part: part.sum())
+    ),
+    "sort": lambda x: x.to_frame().sort_values("n", sort_function=lambda part, **_: post(part)),
+}
+
+
+@pytest.mark.parametrize("applier", APPLIERS)
+def test_a_function_that_a_dataframe_applies_is_marked(applier):
+    with dask.annotate(at_most_once=True):
+        marked = APPLIERS[applier](dated())
+    with dask.config.set(scheduler="sync"):  # for the divisions
+        compiled, posts = compiled_with_posts(marked)
+    assert posts and posts <= compiled.at_most_once

@@ -45,5 +45,8 @@ def _delayed_leaf(original: Any, leaf: Any, item: Any, key: Any, *rest: Any, **n
     original(leaf, item, key, *rest, **named)
 
 
-_CALLED: Final = ("func", "function", "arg", "chunk", "aggregate", "combine")
+_CALLED: Final = (
+    *("func", "function", "arg", "sort_function", "index"),
+    *("chunk", "aggregate", "agg", "combine", "finalize"),
+)
 _hooks: Final = Hooks({"dask.delayed": {"DelayedLeaf.__init__": _delayed_leaf}})

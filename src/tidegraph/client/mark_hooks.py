@@ -45,6 +45,7 @@ def _applying(*arguments: Any, **keywords: Any) -> Any:
 _APPLIERS: Final = (
     *("map_partitions", "map_overlap", "from_map", "FrameBase.reduction"),
     *("DataFrame.apply", "DataFrame.map", "Series.apply", "Series.map", "Index.map"),
+    *("DataFrame.combine", "Series.combine", "DataFrame.sort_values", "Series.rename"),
 )
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.highlevelgraph": {"Layer": _watching},
@@ -52,6 +53,8 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.dataframe.dask_expr._groupby": dict.fromkeys(
         ("GroupBy.apply", "GroupBy.transform"), _applying
     ),
-    "dask.dataframe.dask_expr._rolling": {"Rolling.apply": _applying},
+    "dask.dataframe.dask_expr._rolling": dict.fromkeys(("Rolling.apply", "Rolling.agg"), _applying),
+    "dask.dataframe.tseries.resample": {"Resampler.agg": _applying},
+    "dask.dataframe.groupby": {"Aggregation.__init__": _applying},
 }
 hooks: Final = Hooks(_BY_MODULE, diverts=True)
