@@ -6,6 +6,7 @@ file that names a proxy of its own as the scheduler.
 """
 
 import asyncio
+import functools
 import itertools
 import json
 import random
@@ -19,10 +20,17 @@ from chaos.history import Event, Exited
 from chaos.links import Link
 from chaos.neighbours import MEMORY_LIMIT
 from chaos.processes import Process
+from tidegraph.runtime import confinement
 
 LEASE = 15.0  # the default, which the scheduler is left to choose
 _REAL, _ADVERTISED = "127.0.0.1", "127.0.0.2"
 _LOG_LIMIT = "64GiB"  # so that nothing is pruned before it is checked
+
+
+@functools.cache
+def _can_hide() -> bool:
+    """Inside the working folder. A worker that is told to and cannot does not start."""
+    return confinement.probe()[0].mounts
 
 
 @dataclass(eq=False)
@@ -94,7 +102,7 @@ class Cluster:
             *("--listen", f"{_REAL}:{port}", "--advertise", _ADVERTISED, "--machine", name),
             *("--slots", slots, "--memory-limit", MEMORY_LIMIT),
             *(("--resources", "GPU=1,site=4") if number % 4 else ()),
-            *("--hide", self.folder / "files"),
+            *(("--hide", self.folder / "files") if _can_hide() else ()),
             *("--log-dir", self.folder / "logs", "--log-limit", _LOG_LIMIT),
         )
         self.workers.append(self._watch(Member(process, control, peers, slots=slots)))

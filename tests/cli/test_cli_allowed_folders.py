@@ -268,3 +268,11 @@ def test_data_beside_the_checkpoints_does_not_read_as_empty(shell):
     shell.await_workers(1)
     with connect(shell.cluster_file) as client, refused():
         call(client, glob.glob, f"{packs}/*.nc")
+
+
+def test_a_worker_does_not_run_if_it_cannot_hide_what_it_is_told_to(tmp_path, outside):
+    with contextlib.closing(Shell(tmp_path)) as shell:
+        shell.start("scheduler")
+        folders = f"--data={outside}:{outside}/other/ones.zarr", f"--hide={outside}/other"
+        assert shell.start("worker", *folders).wait(120)
+        assert f"--hide cannot keep tasks from {outside}/other" in shell.messages()

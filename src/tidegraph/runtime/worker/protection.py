@@ -43,9 +43,11 @@ class Protection:
     def policy(self, welcome: Welcome, log_folder: Path | None) -> tuple[Policy, list[str]]:
         """For executors from now on, and what their tasks can do all the same."""
         if not self._allowed.protects_paths:
+            self._require_hidden(self._allowed)
             return self._allowed, self._gaps
         if not self._allowed.data:
             allowed, self._needed, alterable = allow(self._allowed, self._config)
+            self._require_hidden(allowed)
             self._cache = LibraryCache()
             self._allowed = replace(allowed, cache=self._cache.path)
             self._gaps += self._gap("alter", alterable)
@@ -98,6 +100,16 @@ class Protection:
         if self._cache is not None:
             self._cache.close()
             self._cache = None
+
+    def _require_hidden(self, policy: Policy) -> None:
+        """No task may run if what the operator has named would be open to it."""
+        for path in map(self._real, named(self._config.hide if self._config.confine else ())):
+            if not policy.protects_paths or (policy.shows(path) and not self._can_hide(path)):
+                raise OSError(
+                    f"--hide cannot keep tasks from {path}. It must hold no folder for data, nor "
+                    "Python. Without user namespaces it needs Linux 6.2, and must be outside the "
+                    "working and temporary folders"
+                )
 
     def _can_hide(self, path: str) -> bool:
         if not self._allowed.mounts and is_within(path, self._needed.intersection(busiest())):
