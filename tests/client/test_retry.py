@@ -404,7 +404,9 @@ def compute_and_return(x):
     return value
 
 
-@pytest.mark.parametrize("call", ["zarr", "numpy", "dtype", "series", "own", "generator"])
+@pytest.mark.parametrize(
+    "call", ["zarr", "numpy", "dtype", "series", "own", "generator", "map", "extend", "script"]
+)
 def test_only_calls_that_are_known_to_be_complete_are_retried(client, source, tmp_path, call):
     source.spoil(1)
     x = source.array(3)
@@ -416,6 +418,9 @@ def test_only_calls_that_are_known_to_be_complete_are_retried(client, source, tm
             "dtype": lambda: np.asarray(x, dtype="int16"),
             "series": lambda: pd.Series(x[:, 0]),
             "own": lambda: compute_and_save(x, stored),
+            "map": lambda: list(map(compute_and_return, x)),
+            "extend": lambda: [].extend(map(client.compute, x)),
+            "script": lambda: exec("x.compute()", {"__name__": "__main__", "x": x}),
             "generator": lambda: sum(part.compute() for part in x),
         }[call]
     )
@@ -425,7 +430,7 @@ def test_only_calls_that_are_known_to_be_complete_are_retried(client, source, tm
 
 
 @pytest.mark.parametrize("call", ["function", "thread", "cell"])
-def test_callers_with_nothing_left_to_do_are_no_obstacle(client, source, call):
+def test_callers_with_nothing_left_to_do_are_no_obstacle(client, source, call, monkeypatch):
     source.spoil(1)
     x = source.array(3)
     with ThreadPoolExecutor(1) as pool:
@@ -437,6 +442,7 @@ def test_callers_with_nothing_left_to_do_are_no_obstacle(client, source, call):
             }[call]
         )
     source.mend()
+    monkeypatch.setattr("sys.last_value", error if call == "cell" else None, raising=False)
     assert (client.retry(error) == expected(3)).all()
 
 
@@ -505,3 +511,34 @@ def test_a_retry_waits_for_a_write_that_was_submitted_since(client, tmp_path, ki
         (tmp_path / "go").touch()
         assert answer.result() == 4
     write.result()
+
+
+def test_regions_of_one_array_are_retried_together(client, tmp_path):
+    def load(block):
+        (tmp_path / "mended").read_text()
+        eventually((tmp_path / "go").exists, 120)
+        return block
+
+    target = zarr.create_array(tmp_path / "out" / "a.zarr", shape=(2,), chunks=(1,), dtype="f8")
+    x = da.ones(1).map_blocks(load, meta=np.empty(0))
+    writes = [x.to_zarr(target, region=(slice(n, n + 1),), compute=False) for n in range(2)]
+    jobs = list(map(client.submit, writes))
+    for job in jobs:
+        failure_of(job.result)
+    (tmp_path / "mended").touch()
+    client.retry(jobs)
+    (tmp_path / "go").touch()
+    wait(jobs)
+    assert target[:].tolist() == [1, 1]
+
+
+def test_a_futures_retry_does_not_wait_for_an_unrelated_write(client, source, tmp_path):
+    source.spoil(0)
+    failure_of((future := client.submit(source.load, 0)).result)
+    source.mend()
+    write = da.ones(4).to_zarr(tmp_path / "nightly" / "model.zarr", compute=False)
+    with dask.annotate(resources={"GPU": 1}):
+        job = client.submit(write)
+    future.retry()
+    assert future.result(120)[0] == 1
+    job.cancel()

@@ -128,6 +128,8 @@ def plan_stores(
     arrays = {identity: _Array(own) for identity, own in direct.items()}
 
     read = _also_read(arrays, zarr_reads.arrays_read(scan, nodes), identities)
+    claims.is_also_read |= bool(read)
+    duties.also_read += [handle for identity in read for handle in arrays[identity].handles]
     in_turn = {identity for identity, array in arrays.items() if not array.is_planned}
     in_turn |= _possible_aliases(arrays)
     in_turn |= {identities.of(array) for own in held.values() for array in own}
@@ -163,6 +165,7 @@ def plan_stores(
     targets = [store.arguments["out"] for own in direct.values() for store in own]
     handles = list({id(x): x for x in itertools.chain(targets, *held.values())}.values())
     duties.premises.append(functools.partial(zarr_layouts.are_current, handles))
+    claims.appends |= zarr_appends.is_among(handles) and not read
     duties.on_attempt.append(functools.partial(zarr_appends.begin, handles))
     for handle in handles:
         store = unwrapped(handle.store)
