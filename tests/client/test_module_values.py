@@ -180,7 +180,7 @@ def get(x=MISSING):
         one = database().execute("select 1").fetchone() + DB.execute("select 2").fetchone()
     kept = data(3)[0], cached(4)[0], filled(5)[0], CATALOG.mask[0], POOL.submit(abs, -1).result()
     large = BIG[7], TABLE.x[7], int(GRID[7]), INDEX[7], len(NAMES)
-    return x is MISSING, WORD.findall("baa"), BEGAN, TODAY, PID, RUN, one, kept, large
+    return x is MISSING, WORD.findall("baa"), BEGAN, TODAY, PID == os.getpid(), RUN, one, kept, large
 """
 
 
@@ -193,6 +193,44 @@ def test_an_ordinary_module_is_not_refused(run, load):
         helper.POOL.shutdown()
         helper.DB.close()
         helper.database().close()
+
+
+SHARING = """
+import pathlib, tempfile
+
+class Source:
+    pass
+
+ERA5, CASES = Source(), {"past": {"co2": 280}, "future": {"co2": 900}}
+BIAS, GOOD, ACTIVE = {ERA5: 1.5}, {ERA5, Source()}, CASES["past"]
+WEIGHTS, YEAR, _is_loaded, _double = [], 0, False, None
+WORK = tempfile.mkdtemp(dir=".")
+
+def choose(case, year):
+    global ACTIVE, YEAR, _double
+    ACTIVE, YEAR, _double = CASES[case], year, None
+
+def _load():
+    global _is_loaded
+    WEIGHTS.extend([1, 2])
+    _is_loaded = True
+
+def get():
+    global _double
+    if not _is_loaded:
+        _load()
+    if _double is None:
+        _double = 2 * YEAR
+    return BIAS.get(ERA5), ERA5 in GOOD, CASES, ACTIVE, WEIGHTS, _double
+"""
+
+
+def test_matching_keeps_what_is_shared_and_what_is_each_processs_own(run, load):
+    helper = load(SHARING)
+    for year, case in enumerate(["future", "past", "future"]):
+        helper.choose(case, year)
+        assert run(helper.get) == helper.get()
+    assert run(lambda: helper.WORK) != helper.WORK
 
 
 DESTROYERS = {

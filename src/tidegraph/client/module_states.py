@@ -9,7 +9,9 @@ from typing import Any, Final
 
 from tidegraph.graph.recipes import imports
 from tidegraph.graph.recipes.environment import ModuleState
-from tidegraph.graph.recipes.module_values import Watch, attributes_of, describe
+from tidegraph.graph.recipes.module_values import Watch, attributes_of, describe, shrunk
+
+_MOST_BYTES: Final = 2 << 20  # of one module's copies
 
 
 class _State:
@@ -29,7 +31,9 @@ class _State:
         self.watch = Watch([names, *(x[2] for x in self._globals.values())])
         described = {name: x[1] for name, x in self._globals.items()}
         number, source, *context = imports.latest(module)
-        packed = zlib.compress(pickle.dumps((*context, described)), 1)
+        if len(pickled := pickle.dumps((*context, described))) > _MOST_BYTES:
+            pickled = pickle.dumps((*context, {name: shrunk(x) for name, x in described.items()}))
+        packed = zlib.compress(pickled, 1)
         self.sent = ModuleState(vars(module)["__spec__"].name, number, source, packed)
 
 

@@ -10,6 +10,7 @@ import sys
 import zlib
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from pathlib import Path
 from types import ModuleType
 from typing import Any, Final, NamedTuple
 
@@ -20,7 +21,7 @@ INSTALLED: Final = (
     site.getusersitepackages(),
     *site.getsitepackages(),
 )
-NOT_OWN: Final = tuple(f"{x}/" for x in (*INSTALLED, os.path.dirname(os.path.dirname(__file__))))
+NOT_OWN: Final = tuple(f"{x}/" for x in (*INSTALLED, Path(__file__).parents[2]))
 
 
 class Import(NamedTuple):

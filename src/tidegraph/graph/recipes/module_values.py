@@ -24,10 +24,11 @@ from xxhash import xxh3_64
 COPY: Final = 0  # with its pickle
 LARGE: Final = 1  # with its digest
 LOCAL: Final = 2  # with its class's name. Each process has its own, as of a lock or an open file
-HOLDER: Final = 3  # with its class, its items and its attributes
+HOLDER: Final = 3  # with its class, its items, its attributes and its identity
 CODE: Final = 4  # a function or a class: with its name, how to import it, and the values in it
 
 MOST_BYTES: Final = 1 << 20  # of one global's description
+_SMALLEST_BYTES: Final = 4096
 _PART_BYTES: Final = 100  # what each part counts for, beside its own size
 _ATOMS: Final = frozenset({type(None), bool, int, float, complex, str, bytes})
 _DICTS: Final = dict, collections.OrderedDict, collections.defaultdict, collections.Counter
@@ -95,8 +96,21 @@ def is_whole(described: Any) -> bool:
         return True
     if described[0] != HOLDER:
         return bool(described[0] == COPY or (described[0] == CODE and is_whole(described[2])))
-    _, kind, items, attributes = described
+    _, kind, items, attributes, _ = described
     return all(map(is_whole, [kind, *itertools.chain(*items), *attributes.values()]))
+
+
+def shrunk(described: Any) -> Any:
+    """With digests in place of all but the smallest copies."""
+    if type(described) is not tuple:
+        return described
+    if described[0] == COPY and len(described[1]) > _SMALLEST_BYTES:
+        return LARGE, xxh3_64(described[1]).intdigest()
+    if described[0] != HOLDER:
+        return described
+    _, kind, items, attributes, identity = described
+    held = {name: shrunk(x) for name, x in attributes.items()}
+    return HOLDER, kind, [(key, shrunk(x)) for key, x in items], held, identity
 
 
 def name_of(defined: Any) -> str:
@@ -121,7 +135,7 @@ def attributes_of(value: Any) -> dict[str, Any]:
         return {name: member._value_ for name, member in value.__members__.items()}
     found = dict(_dictionary_of(value))
     if name_of(kind := type(value)) in _PARSERS:
-        return {name: found[name] for name in ("_defaults", "_sections")}
+        return {name: found[name] for name in ("_defaults", "_sections") if name in found}
     for base in (x for x in kind.__mro__ if "__slots__" in vars(x) or x is collections.defaultdict):
         for name, slot in vars(base).items():
             if type(slot) is types.MemberDescriptorType:
@@ -180,6 +194,7 @@ class _Walk:
         others: list[Any] = [x for x in bases if x.__module__ not in self._own]
         if not bases or not (
             name_of(kind) in _PARSERS
+            or (kind in (set, frozenset) and any(type(x).__module__ in self._own for x in value))
             or all(x in (*_DICTS, list, tuple) or name_of(x) in _OPEN for x in others)
         ):
             return None
@@ -187,11 +202,11 @@ class _Walk:
         if issubclass(kind, dict):
             self.watch.add(dict.keys(value), dict.values(value))
             items = list(others[0].items(value))
-        elif issubclass(kind, list | tuple):
+        elif issubclass(kind, list | tuple | set | frozenset):
             self.watch.add(value)
             items = list(enumerate(value))
         described = [(self.describe(key), self.describe(item)) for key, item in items]
-        return HOLDER, leaf(kind), described, self._attributes(value)
+        return HOLDER, leaf(kind), described, self._attributes(value), id(value)
 
     def _attributes(self, value: Any) -> dict[str, Any]:
         if type(value) not in (dict, list, tuple, types.FunctionType):
@@ -219,11 +234,28 @@ def leaf(value: Any) -> tuple[int, Any]:
     sink = _Sink()
     try:
         _Pickler(sink).dump(value)
+    except _TooLargeError:
+        with contextlib.suppress(Exception):
+            if (contents := leaf(_contents_of(value)))[0] != LOCAL:
+                return LARGE, xxh3_64(pickle.dumps(contents)).intdigest()
+        return LOCAL, name_of(type(value))
     except Exception:
         return LOCAL, name_of(type(value))
     if sink.size <= MOST_BYTES:
         return COPY, b"".join(sink.parts)
     return LARGE, sink.digest.intdigest()
+
+
+def _contents_of(value: Any) -> Any:
+    """Of a large table or labelled array, without its caches. Raises for anything else."""
+    if _package_of(value) == "pandas":
+        rows = sys.modules["pandas"].util.hash_pandas_object(value).to_numpy()
+        return rows, list(map(str, getattr(value, "columns", ())))
+    variables = {**value.coords.variables, **getattr(value, "variables", {})}
+    variables |= {"": value.variable} if type(value).__name__ == "DataArray" else {}
+    if any("source" in x.encoding or not x._in_memory for x in variables.values()):
+        raise ValueError("each process loads as much of it as it needs")
+    return [(name, x.dims, x.values) for name, x in variables.items()]
 
 
 class _Sink:
@@ -255,6 +287,12 @@ class _Pickler(pickle.Pickler):
             return kind, sorted(value, key=repr)
         if issubclass(kind, types.ModuleType):
             return importlib.import_module, value.__name__
+        if name_of(kind) in ("numpy.ma.MaskedArray", "numpy.ma.core.MaskedArray"):
+            named = {
+                "mask": value._mask,
+                "fill_value": value.fill_value,
+            }  # which it sets when asked
+            return functools.partial(value.__class__, hard_mask=value.hardmask, **named), value.data
         if _is_bound(value):
             raise pickle.PicklingError
         if not (issubclass(kind, _DEFINED) or _package_of(value) in _STEADY):

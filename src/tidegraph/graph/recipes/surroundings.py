@@ -7,6 +7,7 @@ own machine and hold its user's credentials, so they stay there.
 import contextlib
 import functools
 import os
+import site
 import sys
 import time
 from collections.abc import Iterator
@@ -18,7 +19,7 @@ Variables = dict[str, str | None]
 _WORKERS_ENDINGS: Final = "_NUM_THREADS", "_MAX_THREADS", "_MAXIMUM_THREADS", "BLOSC_NTHREADS"
 _WORKERS_PREFIX: Final = "TIDEGRAPH_"
 # Libraries point variables at their own data as they are imported, and do so in executors too.
-_INSTALLED: Final = f"{sys.prefix}/lib", f"{sys.prefix}/share/"
+_INSTALLED: Final = tuple(f"{folder}/" for folder in site.getsitepackages())
 
 _first_seen: Final = dict(os.environb)
 _ever_set: Final[set[bytes]] = set()

@@ -7,13 +7,16 @@ hold them. What differs and cannot be brought is replaced by something that rais
 import collections
 import configparser
 import contextlib
+import copy
 import enum
+import pathlib
 import types
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import module_values
 from tidegraph.graph.recipes.module_values import CODE, COPY, HOLDER, LOCAL, is_whole, leaf, name_of
+from tidegraph.runtime.executor import spared_files
 from tidegraph.runtime.executor.module_memos import Memos
 from tidegraph.values.unsent import Refusing
 
@@ -27,7 +30,7 @@ class _Differing(Refusing):
     def __init__(self, place: str, imported: Any) -> None:
         super().__init__(
             f"{place} is not the same in this task as in your script, and cannot be sent: it is "
-            f"over {module_values.MOST_BYTES >> 20} MiB, or belongs to the script's process. Pass "
+            "too large, or belongs to the script's process. Pass "
             "it to the task as an argument, or have the module's import give that value"
         )
         self._imported = imported
@@ -46,25 +49,33 @@ for _name in (
 
 class Matcher:
     def __init__(self, memos: Memos) -> None:
-        self._memos = memos
+        self.memos = memos
+        self._objects: dict[int, Any] = {}  # by the identity of the script's
+        self._taken: set[int] = set()  # their own identities
 
     def match_globals(
-        self, module: types.ModuleType, described: dict[str, Any], earlier: dict[str, Any]
+        self, module: types.ModuleType, described: dict[str, Any], unfilled: dict[str, Any]
     ) -> None:
-        """What tasks have changed stays so, until the script changes it too."""
-        named, left = vars(module), self._memos.among(described)
-        for name in earlier.keys() - described.keys():
-            named.pop(name, None)
+        """What tasks have filled in may rest on the old values, so it goes back to ``unfilled``."""
+        named, unsent = vars(module), self.memos.unsent(described)
         for name, wanted in described.items():
-            if name not in left and not _is_same(earlier.get(name, _ABSENT), wanted):
+            if name in self.memos.flagged or name in self.memos.from_pid:
+                continue
+            if name not in unsent:
                 place = f"{module.__name__}.{name}"
                 named[name] = self._matched(named.get(name, _ABSENT), wanted, place)
+            elif name in unfilled:
+                named[name] = (
+                    copy.copy(unfilled[name]) if _is_filled(named.get(name)) else named.get(name)
+                )
 
     def _matched(self, value: Any, wanted: Any, place: str) -> Any:
         if type(value) is _Differing:
             value = value._imported
+        if _is_temporary(value):
+            return value
         if type(wanted) is not tuple:
-            return value if _is_same(value, wanted) else wanted
+            return value if type(value) is type(wanted) and repr(value) == repr(wanted) else wanted
         with contextlib.suppress(Exception):  # as when this worker lacks a library
             if (found := self._compound(value, wanted, place)) is not _ABSENT:
                 return found
@@ -77,7 +88,7 @@ class Matcher:
             return self._code(value, place, *wanted[1:])
         if wanted[0] == LOCAL:
             return value if _could_be(value, wanted[1]) else _ABSENT
-        if leaf(value) == wanted:
+        if wanted in (have := leaf(value), module_values.shrunk(have)):
             return value
         return module_values.load(wanted[1]) if wanted[0] == COPY else _ABSENT
 
@@ -85,49 +96,65 @@ class Matcher:
         inner = module_values.unwrapped(value)
         if not issubclass(type(inner), type | types.FunctionType) or name_of(inner) != name:
             return module_values.load(whole[1]) if whole[0] == COPY else _ABSENT
-        self._match_attributes(inner, held, place)
+        self._match_attributes(inner, inner, held, place)
         return value
 
-    def _holder(self, value: Any, place: str, kind: Any, items: Any, held: dict[str, Any]) -> Any:
+    def _holder(
+        self, value: Any, place: str, kind: Any, items: Any, held: dict[str, Any], identity: int
+    ) -> Any:
+        """One object of the script's is one object here, wherever it is held."""
         if kind[0] != COPY and leaf(type(value)) != kind:
             return _ABSENT
         cls: Any = module_values.load(kind[1]) if kind[0] == COPY else type(value)
         base = next(x for x in cls.__mro__ if x.__module__ in ("builtins", "collections", "types"))
-        if type(value) is not cls:
+        imported = value if type(value) is cls else base.__new__(cls)
+        if type(known := self._objects.get(identity)) is cls:
+            value = imported = known
+        elif type(value) is not cls or id(value) in self._taken:
             value = cls() if cls.__module__ == "configparser" else base.__new__(cls)
+        if base not in (tuple, frozenset):
+            self._objects[identity] = value
+            self._taken.add(id(value))
         if issubclass(cls, dict):
-            self._match_entries(value, items, place)
-        elif issubclass(cls, list | tuple):
-            have = dict(enumerate(value))
+            self._match_entries(value, imported, items, place)
+        elif base in (list, tuple, set, frozenset):
+            have = dict(enumerate(imported))
             found = [self._matched(have.get(i, _ABSENT), x, f"{place}[{i}]") for i, x in items]
-            if base is list:
-                list.__setitem__(value, slice(None), found)
+            if base in (list, set):
+                base.__init__(value, found)
             elif list(map(id, found)) != list(map(id, value)):
-                value = tuple.__new__(cls, found)
-        self._match_attributes(value, held, place)
+                value = base.__new__(cls, found)
+        self._match_attributes(value, imported, held, place)
         if issubclass(cls, configparser.RawConfigParser):
             value._proxies |= {x: configparser.SectionProxy(value, x) for x in value._sections}
         return value
 
-    def _match_entries(self, value: Any, items: Any, place: str) -> None:
+    def _match_entries(self, value: Any, imported: Any, items: Any, place: str) -> None:
         base: Any = collections.OrderedDict if isinstance(value, collections.OrderedDict) else dict
-        keys, found = dict(enumerate(base.keys(value))), {}
+        keys, found = dict(enumerate(base.keys(imported))), {}
         for at, (described, item) in enumerate(items):
-            key = self._matched(_ABSENT if is_whole(described) else keys[at], described, place)
-            found[key] = self._matched(base.get(value, key, _ABSENT), item, f"{place}[{key!r}]")
+            key = self._matched(keys.get(at, _ABSENT), described, place)
+            found[key] = self._matched(base.get(imported, key, _ABSENT), item, f"{place}[{key!r}]")
         base.clear(value)
         for key, item in found.items():
             base.__setitem__(value, key, item)
 
-    def _match_attributes(self, value: Any, held: dict[str, Any], place: str) -> None:
+    def _match_attributes(
+        self, value: Any, imported: Any, held: dict[str, Any], place: str
+    ) -> None:
         if not held:
             return
-        have, left = module_values.attributes_of(value), self._memos.among(held)
+        have, left = (
+            module_values.attributes_of(imported),
+            self.memos.flagged | self.memos.unsent(held),
+        )
         for name, wanted in held.items():
-            if name not in left and (name != "__defaults__" or not _has_cache(have[name], wanted)):
-                found = self._matched(have.get(name, _ABSENT), wanted, f"{place}.{name}")
-                if found is not have.get(name, _ABSENT):
-                    _assign(value, name, found)
+            found = before = have.get(name, _ABSENT)
+            is_left = name in left and (name in have or hasattr(type(value), name))
+            if not (is_left or (name == "__defaults__" and _has_cache(before, wanted))):
+                found = self._matched(before, wanted, f"{place}.{name}")
+            if found is not _ABSENT and (found is not before or value is not imported):
+                _assign(value, name, found)
 
 
 def _has_cache(defaults: tuple[Any, ...], wanted: Any) -> bool:
@@ -143,15 +170,19 @@ def _could_be(value: Any, kind: str) -> bool:
     return (name_of(type(value)) == kind and not is_defined) or leaf(value)[0] == LOCAL
 
 
-def _is_same(one: Any, other: Any) -> bool:
-    """Of descriptions. Equality would take 1 for 1.0, and 0.0 for -0.0."""
-    if (kind := type(one)) is not type(other):
-        return False
-    if kind is dict:
-        return _is_same(list(one.items()), list(other.items()))
-    if kind in (list, tuple):
-        return len(one) == len(other) and all(map(_is_same, one, other))
-    return repr(one) == repr(other) if kind in (float, complex) else bool(one == other)
+def unfilled_in(module: types.ModuleType) -> dict[str, Any]:
+    """Just after its import."""
+    return {name: copy.copy(x) for name, x in vars(module).items() if not _is_filled(x)}
+
+
+def _is_filled(value: Any) -> bool:
+    return type(value) not in (*_PLAIN, dict, list, set, collections.OrderedDict) or bool(value)
+
+
+def _is_temporary(value: Any) -> bool:
+    """Executors that shared a scratch folder would read each other's files."""
+    is_path = issubclass(type(value), str | pathlib.PurePath)
+    return is_path and any(name in str(value) for name in spared_files.temporary_names)
 
 
 def _assign(holder: Any, name: str, value: Any) -> None:

@@ -4,59 +4,108 @@ Such a value may differ from the script's without harm, since each process fills
 """
 
 import ast
+from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Final
 
 from tidegraph.graph.recipes.module_values import is_whole
+
+_FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
+_SAYERS: Final = frozenset({"print", "debug", "info", "warn", "warning"})
 
 
 class Memos:
     def __init__(self) -> None:
-        self._groups: set[frozenset[str]] = set()  # names that one function fills in together
-        self._flags: set[str] = set()  # globals that say that this process has done something
+        self._groups: set[frozenset[str]] = set()  # names that are filled in together
+        self.flagged: set[str] = set()  # those of groups that say that this process is set up
+        self.from_pid: set[str] = set()  # globals, such as the name of a scratch file
 
     def read(self, tree: ast.AST) -> None:
-        for function in ast.walk(tree):
-            if isinstance(function, ast.FunctionDef) and not function.name.endswith("init__"):
-                self._read_function(function)
+        functions = defaultdict[str, list[ast.FunctionDef]](list)
+        for node in ast.walk(tree):
+            if isinstance(node, ast.FunctionDef) and not node.name.endswith("init__"):
+                functions[node.name].append(node)
+        for node in ast.iter_child_nodes(tree):
+            if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
+                targets = node.targets if isinstance(node, ast.Assign) else [node.target]
+                if {"getpid", *self.from_pid}.intersection(map(_name_in, ast.walk(node.value))):
+                    self.from_pid.update(filter(None, map(_name_in, targets)))
+        for function in (x for namesakes in functions.values() for x in namesakes):
+            for test, guarded in _guards(function):
+                nodes = _reached(guarded, functions)
+                stored = frozenset(_stored(nodes))
+                if tested := stored.intersection(map(_name_in, ast.walk(test))):
+                    self._groups.add(stored)
+                    self.flagged |= stored if tested.intersection(_raised(nodes)) else set()
+            self._groups.update(frozenset([x]) for x in _buffers(function))
 
-    def among(self, described: dict[str, Any]) -> set[str]:
-        """The names to leave alone. To bring half of a group would make it look filled in."""
-        left = self._flags & described.keys()
-        for group in self._groups:
-            if not all(is_whole(described.get(name)) for name in group):
-                left |= group
-        return left
-
-    def _read_function(self, function: ast.FunctionDef) -> None:
-        nodes = list(ast.walk(function))
-        declared = {name for x in nodes if isinstance(x, ast.Global) for name in x.names}
-        tested = {_name_in(x) for node in nodes for test in _tests(node) for x in ast.walk(test)}
-        stored = {
-            _name_in(x)
-            for x in nodes
-            if isinstance(getattr(x, "ctx", None), ast.Store)
-            and (not isinstance(x, ast.Name) or x.id in declared)
-        } - {""}
-        if stored & tested:
-            self._groups.add(frozenset(stored))
-        if "cached_property" in map(_name_in, function.decorator_list):
-            self._groups.add(frozenset([function.name]))
-        for x in nodes:
-            if isinstance(x, ast.Assign) and getattr(x.value, "value", None) is True:
-                self._flags |= set(map(_name_in, x.targets)) & tested & declared
+    def unsent(self, described: dict[str, Any]) -> set[str]:
+        """To bring half of a group would make it look filled in."""
+        broken = (x for x in self._groups if not all(is_whole(described.get(n)) for n in x))
+        return set[str]().union(*broken)
 
 
-def _tests(node: ast.AST) -> Iterator[ast.AST]:
-    """The parts of it that ask whether something is there."""
-    if isinstance(node, ast.If | ast.IfExp):
-        yield node.test
-    elif isinstance(node, ast.BoolOp):
-        yield node.values[0]
-    elif isinstance(node, ast.Try):
-        yield getattr(node.body[0], "value", None) or node.body[0]
-    elif isinstance(node, ast.Attribute) and node.attr == "get":
-        yield node.value
+def _guards(function: ast.FunctionDef) -> Iterator[tuple[ast.AST, list[Any]]]:
+    """Each question whether something is there, with the code that depends on the answer."""
+    for node in ast.walk(function):
+        if isinstance(node, ast.If):
+            is_exit = isinstance(node.body[-1], ast.Return)
+            yield node.test, function.body if is_exit else node.body + node.orelse
+        elif isinstance(node, ast.Try):
+            yield (
+                node.body[0],
+                function.body if isinstance(node.body[0], ast.Return) else node.handlers,
+            )
+        elif isinstance(node, ast.Assign) and isinstance(node.value, ast.BoolOp | ast.IfExp):
+            yield (
+                next(x for x in ast.iter_child_nodes(node.value) if isinstance(x, ast.expr)),
+                [node],
+            )
+        elif isinstance(node, ast.Attribute) and node.attr in ("get", "setdefault"):
+            yield node.value, function.body
+
+
+def _reached(code: list[Any], functions: dict[str, list[ast.FunctionDef]]) -> list[ast.AST]:
+    """With the module's functions that it calls, and every ``global`` statement."""
+    nodes, called = [x for part in code for x in ast.walk(part)], set[str]()
+    for node in nodes:  # which grows
+        if isinstance(node, ast.Call) and (name := _name_in(node.func)) not in called:
+            called.add(name)
+            nodes += (x for function in functions.get(name, ()) for x in ast.walk(function))
+    tops = (x for namesakes in functions.values() for each in namesakes for x in each.body)
+    return nodes + [x for x in tops if isinstance(x, ast.Global | ast.Nonlocal)]
+
+
+def _stored(nodes: list[ast.AST]) -> Iterator[str]:
+    shared = {name for x in nodes if isinstance(x, ast.Global | ast.Nonlocal) for name in x.names}
+    for node in nodes:
+        if isinstance(node, ast.Attribute) and node.attr in _FILLERS:
+            yield from filter(None, [_name_in(node.value)])
+        elif isinstance(getattr(node, "ctx", None), ast.Store) and (
+            not isinstance(node, ast.Name) or node.id in shared
+        ):
+            yield from filter(None, [_name_in(node)])
+
+
+def _raised(nodes: list[ast.AST]) -> Iterator[str]:
+    """The flags that it sets, unless it only assigns and says so, as a setter does."""
+    called = {_name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
+    for node in nodes if called - _SAYERS else ():
+        if isinstance(node, ast.Assign) and getattr(node.value, "value", None) is True:
+            yield from (_name_in(x) for x in node.targets if not isinstance(x, ast.Subscript))
+
+
+def _buffers(function: ast.FunctionDef) -> Iterator[str]:
+    """What it writes before it reads, on its way to a result."""
+    nodes = list(ast.walk(function))
+    if "cached_property" in map(_name_in, function.decorator_list):
+        yield function.name
+    if any(isinstance(x, ast.Return) and x.value for x in nodes):
+        for node in nodes:
+            if isinstance(node, ast.keyword) and node.arg == "out":
+                yield _name_in(node.value)
+            elif isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store):
+                yield _name_in(node)
 
 
 def _name_in(node: ast.AST) -> str:

@@ -27,7 +27,7 @@ from typing import Any, Final
 from tidegraph.graph.recipes import imports, surroundings
 from tidegraph.graph.recipes.environment import ModuleState
 from tidegraph.runtime.executor import spared_files
-from tidegraph.runtime.executor.module_matching import Matcher
+from tidegraph.runtime.executor.module_matching import Matcher, unfilled_in
 from tidegraph.runtime.executor.module_memos import Memos
 
 _is_importing: Final = contextvars.ContextVar("is_importing", default=False)
@@ -40,8 +40,9 @@ class _Copy:
     number: int  # of the script's import
     source: int
     imports: set[str]  # each part of every name that its top level imports
+    unfilled: dict[str, Any]
     packed: bytes = b""  # the state that it was last given
-    described: dict[str, Any] = dataclasses.field(default_factory=dict)
+    names: frozenset[str] = frozenset()  # and the globals in that
 
 
 class Replay:
@@ -49,7 +50,8 @@ class Replay:
         self._in_force: object = None
         self._states: dict[str, ModuleState] = {}
         self._copies = weakref.WeakKeyDictionary[ModuleType, _Copy]()
-        self._memos = Memos()
+        self._matcher = Matcher(Memos())
+        self._matchers = weakref.WeakKeyDictionary[object, Matcher]()  # one for each set of modules
         imports.withdraw()
 
     def switch(self, states: tuple[ModuleState, ...], modules: object) -> None:
@@ -59,6 +61,7 @@ class Replay:
         if (states, modules) == self._in_force:
             return
         self._in_force, self._states = None, {state.name: state for state in states}
+        self._matcher = self._matchers.setdefault(modules, Matcher(self._matcher.memos))
         for module, known, state in self._present():
             if state.number > known.number and state.source == known.source:  # it was reloaded
                 vars(module)["__spec__"].loader.exec_module(module)
@@ -93,8 +96,10 @@ class Replay:
                 spared_files.sparing(is_there),
             ):
                 loader.exec_module(module)
-            self._memos.read(tree := ast.parse(source))
-            self._copies[module] = _Copy(number, zlib.crc32(source), set(_imported_by(tree)))
+            self._matcher.memos.read(tree := ast.parse(source))
+            self._copies[module] = _Copy(
+                number, zlib.crc32(source), set(_imported_by(tree)), unfilled_in(module)
+            )
         finally:
             _is_importing.reset(token)
             if not _is_importing.get():  # by when a circle of imports is whole
@@ -113,9 +118,11 @@ class Replay:
             if source != known.source or edited & known.imports:
                 edited.add(name.rpartition(".")[2])
             elif known.packed != packed:
-                earlier = known.described
-                known.packed, known.described = packed, _unpacked(packed)[-1]
-                Matcher(self._memos).match_globals(module, known.described, earlier)
+                described = _unpacked(packed)[-1]
+                for deleted in known.names - described.keys():
+                    vars(module).pop(deleted, None)
+                known.packed, known.names = packed, frozenset(described)
+                self._matcher.match_globals(module, described, known.unfilled)
 
 
 def _unpacked(packed: bytes) -> Any:

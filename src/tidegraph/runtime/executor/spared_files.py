@@ -2,8 +2,8 @@
 
 It may make what is missing, as on a worker's own disk. What it writes over an existing file goes to
 a draft, which it can read back, and what it removes stays. A file that it leaves open, such as a
-log, is then joined to the end of the real one, for tasks to add to. A program that it starts
-only for its effects is not started, where the script's import has had them.
+log, is then joined to the end of the real one, for tasks to add to. A command that removes or
+moves files is left out, where the script's import has run it.
 """
 
 import builtins
@@ -13,16 +13,23 @@ import functools
 import io
 import logging
 import os
+import re
 import shutil
 import subprocess
 import sys
 import tempfile
 import threading
+import traceback
 import weakref
 from collections.abc import Iterator
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+
+_REMOVES: Final = re.compile(r"(^|[\s;&|/'])(rm|rmdir|mv|truncate|-delete)($|[\s'])")
+
+temporary_names: Final[set[str]] = set()
+"""Those that ``tempfile`` has made for these imports."""
 
 
 class _Drafts:
@@ -40,7 +47,15 @@ class _Drafts:
             return False
         if not os.path.lexists(path):
             self.made.add(f"{path}/")
+            if any(x.f_globals is vars(tempfile) for x, _ in traceback.walk_stack(sys._getframe())):
+                temporary_names.add(os.path.basename(path))
         return os.path.isfile(path) or os.path.isdir(path)
+
+    def leaves_out(self, command: Any) -> bool:
+        is_own = any(os.path.basename(made[:-1]) in str(command) for made in self.made)
+        is_left_out = self.is_beside_script and not is_own and bool(_REMOVES.search(str(command)))
+        self.has_removed |= is_left_out
+        return is_left_out
 
     def draft_of(self, path: str) -> str:
         self._folder = self._folder or tempfile.mkdtemp(prefix="import.tidegraph-")
@@ -153,8 +168,9 @@ def _open_descriptor(
 
 
 def _remove(drafts: _Drafts, call: Any, path: Any, *args: Any, **named: Any) -> None:
-    if drafts.spares(_real(path, named.get("dir_fd"))):
+    if drafts.spares(real := _real(path, named.get("dir_fd"))):
         drafts.has_removed = True
+        drafts.draft_of(real)
     else:
         call(path, *args, **named)
 
@@ -180,12 +196,11 @@ def _move(drafts: _Drafts, call: Any, src: Any, dst: Any, **named: Any) -> None:
 
 
 def _system(drafts: _Drafts, call: Any, command: Any) -> Any:
-    return 0 if drafts.is_beside_script else call(command)
+    return 0 if drafts.leaves_out(command) else call(command)
 
 
 def _start(drafts: _Drafts, call: Any, process: Any, args: Any, *rest: Any, **named: Any) -> None:
-    """One whose output is read, such as ``git describe``, gives the module a value."""
-    if drafts.is_beside_script and not rest and named.get("stdout") != subprocess.PIPE:
+    if not rest and drafts.leaves_out(args):
         args, named["executable"] = "true", None
     call(process, args, *rest, **named)
 
@@ -214,6 +229,11 @@ def _opener(parameter: str, usual_mode: str) -> Hook:
 _IN_LIBRARIES: Final = Hooks(
     {
         "netCDF4": {"Dataset.__init__": _opener("filename", "r")},  # ``file_uses``' subclass
+        "sqlite3": {
+            "connect": lambda call, database, *args, **named: call(
+                _in_place_of(database, "a"), *args, **named
+            )
+        },
         "h5py": {"File.__init__": _opener("name", "r")},
         "tables": {"File.__init__": _opener("filename", "r")},
         "pandas": {"DataFrame.to_parquet": _opener("path", "w")},
