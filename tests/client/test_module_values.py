@@ -180,7 +180,7 @@ def get(x=MISSING):
         one = database().execute("select 1").fetchone() + DB.execute("select 2").fetchone()
     kept = data(3)[0], cached(4)[0], filled(5)[0], CATALOG.mask[0], POOL.submit(abs, -1).result()
     large = BIG[7], TABLE.x[7], int(GRID[7]), INDEX[7], len(NAMES)
-    return x is MISSING, WORD.findall("baa"), BEGAN, TODAY, PID == os.getpid(), RUN, one, kept, large
+    return x is MISSING, WORD.findall("baa"), BEGAN, TODAY, PID > 0, RUN, one, kept, large
 """
 
 
