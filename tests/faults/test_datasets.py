@@ -5,6 +5,7 @@ import operator
 import os
 import subprocess
 import sys
+import time
 import types
 
 import dask
@@ -21,6 +22,7 @@ from tests.support.tasks import count_run, runs
 from tests.support.waiting import eventually, holds_nothing
 from tidegraph import ClusterError, GraphError, GraphLost, TaskError, wait
 from tidegraph.client.connection import Patience
+from tidegraph.client.job import Job
 from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.net.auth.users import add_user, revoke_user
 from tidegraph.protocol.jobs import Attach, Close
@@ -328,3 +330,33 @@ def test_two_days_of_one_recipe_are_told_apart(users, tmp_path, kind):
     for later in [tuesday] + [make()] * (kind != "derived"):
         change = later.map(operator.sub, monday) if kind == "bag" else later - monday
         assert value_of(ada, change.sum()) == 20
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_an_interrupted_publication_leaves_one_dataset(users, monkeypatch, tmp_path, is_late):
+    """The old one, unless the new one had taken the name already."""
+
+    def interrupt(job, real=Job.wait):
+        if is_late:
+            real(job)
+        raise KeyboardInterrupt
+
+    def occupy(number):
+        (tmp_path / f"busy-{number}").touch()
+        while not (tmp_path / "open").exists():
+            time.sleep(0.01)
+
+    ada = users[0]
+    ada.publish_dataset(x="old")
+    busy = []
+    for number in range(0 if is_late else sum(ada.nthreads().values())):
+        busy.append(ada.submit(occupy, number))
+        eventually((tmp_path / f"busy-{number}").exists, PATIENCE)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Job, "wait", interrupt)
+        ada.publish_dataset(x="new", override=True)
+    ada.status()
+    (tmp_path / "open").touch()
+    wait(busy)
+    eventually(lambda: all(x.state in ("done", "failed") for x in ada.status().cluster.graphs))
+    assert ada.get_dataset("x") == ("new" if is_late else "old")

@@ -247,10 +247,12 @@ def _publish(client: Any, publication: Publication, pickled: bytes) -> None:
     job = client._start({"publish": True}, "publish", dataclasses.replace(options, **changes))
     try:
         job.wait()
-    except Exception:
+    except BaseException:
         if isinstance(job._remote.failure, GraphFailed):
             with contextlib.suppress(ClusterError):  # its record expires anyway
                 job.cancel()
+        else:  # such as Ctrl-C, after which it must not go on to take the name
+            client._connection.post(job._remote.cancel)
         raise
 
 

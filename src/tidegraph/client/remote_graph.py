@@ -65,7 +65,7 @@ class RemoteGraph:
         self.failing: GraphFailed | None = None  # what it will fail with, once its runs have ended
         self.ticks_failing = 0
         self._retried = 0  # the last suspension that this has ended
-        self._is_disowned = False
+        self._is_disowned = self._publishes = False
         self.refusal: ClusterError | None = None  # to keep a detached one, even if it has settled
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
@@ -115,6 +115,7 @@ class RemoteGraph:
             return
         session.graphs[self.graph] = self
         self.tentative = isinstance(opening[0], Submit) and opening[0].tentative
+        self._publishes = isinstance(opening[0], Submit) and opening[0].publication is not None
         try:
             # Nothing else tells a scheduler that took a small graph from one that is frozen.
             session.send(*opening, *self.upload.first_frame(), self._question())
@@ -235,7 +236,7 @@ class RemoteGraph:
     def cancel(self, why: Exception | None = None) -> None:
         """Stop the graph and free whatever the cluster holds for it."""
         if self.detached:  # only the latest client to attach can close it, and that may not be us
-            self.session.send(Attach(self.graph), Close(self.graph))
+            self.session.send(Attach(self.graph), Close(self.graph, self._publishes))
         self.fail(why or JobCancelled(f"job {self.id} was cancelled"))
 
     async def free(self, current: Session) -> None:
@@ -244,7 +245,7 @@ class RemoteGraph:
             return  # it went with the state, and its number may now be another's
         if current is not self.session:
             view = (await current.ask(AskProgress, self.graph)).result
-            current.send(Attach(self.graph), Close(self.graph))
+            current.send(Attach(self.graph), Close(self.graph, self._publishes))
             if isinstance(view, GraphView) and view.state not in ("done", "failed"):
                 self.failure = JobCancelled(f"job {self.id} was cancelled")
         await current.ask(AskSaved, self.graph)

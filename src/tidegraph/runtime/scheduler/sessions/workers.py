@@ -35,6 +35,7 @@ from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.resources import checked_resources
 from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
 from tidegraph.protocol.wire import (
+    FINGERPRINTS_BLOB,
     Activity,
     CacheWrites,
     ClientEnded,
@@ -58,7 +59,7 @@ from tidegraph.protocol.wire import (
     WorkerToScheduler,
 )
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
-from tidegraph.runtime.scheduler.sessions import looks
+from tidegraph.runtime.scheduler.sessions import fingerprints, looks
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.disk_wait import DiskWait
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Party
@@ -190,6 +191,8 @@ class WorkerSession(Party):
                 self._context.files.were_set_aside(message.ticket)
             case Look():
                 looks.pass_on(self._context, self, message)
+            case PullBlob() if message.blob == FINGERPRINTS_BLOB:
+                self.send([fingerprints.piece(self._context.core, message)])
             case PullBlob():
                 self.pull(message)
             case RelayPull():
