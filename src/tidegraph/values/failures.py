@@ -4,11 +4,11 @@ import contextlib
 import enum
 import traceback
 from collections.abc import Callable, Hashable, Sequence
-from typing import Final
+from typing import Any, Final
 
 import msgspec
 
-from tidegraph.errors import TaskError, task_error
+from tidegraph.errors import TaskError, _attributes, _blank, task_error
 from tidegraph.values.codec import decode, encode
 
 _MAX_TEXT: Final = 1 << 15
@@ -63,8 +63,28 @@ def encode_failure(
         pickled = bytes(encode(error))
     if len(pickled) > _MAX_PICKLE:
         pickled = b""
+        with contextlib.suppress(Exception):
+            lean = bytes(encode(_Lean(error)))
+            pickled = lean if len(lean) <= _MAX_PICKLE else b""
     failure = _Failure(stage, position, _shorten(summary), _shorten(text), pickled, trail)
     return msgspec.msgpack.encode(failure)
+
+
+class _Lean:
+    """Pickles as an exception without its large parts, such as a document that did not parse."""
+
+    def __init__(self, error: BaseException) -> None:
+        self._error = error
+
+    def __reduce__(self) -> Any:
+        error = self._error
+        arguments = tuple(x if _is_small(x) else "<too large to send>" for x in error.args)
+        attributes = {name: x for name, x in _attributes(error).items() if _is_small(x)}
+        return _blank, (type(error), arguments, attributes)
+
+
+def _is_small(part: object) -> bool:
+    return len(encode(part)) <= _MAX_TEXT
 
 
 def _shorten(text: str) -> str:
@@ -110,6 +130,6 @@ def decode_failure(
             "A task cannot compute a persisted collection: only the client can reach its chunks. "
             "Pass the collection to the task as an argument, which then receives its value."
         )
-    if cause is None:  # no chained exception will show where it happened
+    if cause is None or cause.__traceback__ is None:  # nothing else will show where it happened
         error.add_note(f"On the worker:\n{failure.traceback}")
     return error

@@ -45,8 +45,8 @@ async def make_root(root: Path, with_results: Collection[Path] = ()) -> Path:
     def make() -> Path:
         if not root.exists() and root.resolve() in with_results:
             raise OSError(
-                f"{root} has detached jobs' results, but is not there. If it is gone for good, "
-                f"run `tidegraph give-up {root.parent}`"
+                f"{root} has detached jobs' results or kept data, but is not there. If it is gone "
+                f"for good, run `tidegraph give-up {root.parent}`"
             )
         root.parent.mkdir(parents=True, exist_ok=True)
         _make_private(root)

@@ -150,9 +150,12 @@ def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int,
 
 
 def read(
-    root: Path, name: PackName, rooms: dict[int, tuple[Entry, memoryview]], progress: Progress
+    root: Path,
+    name: PackName,
+    rooms: dict[int, tuple[Entry, memoryview | None]],
+    progress: Progress,
 ) -> list[int]:
-    """Fill each room with its value, and give the assignments of those that are intact."""
+    """Read each value, into its room if it has one. Gives the assignments of the intact ones."""
     intact = []
     with name.path(root).open("rb") as file:
         for assignment, (entry, room) in rooms.items():
@@ -160,7 +163,8 @@ def read(
             file.seek(entry.start)
             for offset in range(0, entry.size, PIECE_BYTES):
                 progress()
-                piece = room[offset : offset + PIECE_BYTES]
+                size = min(PIECE_BYTES, entry.size - offset)
+                piece = memoryview(bytearray(size)) if room is None else room[offset:][:size]
                 checksum.update(piece[: file.readinto(piece)])
             if checksum.digest() == entry.checksum:
                 intact.append(assignment)

@@ -88,12 +88,16 @@ class PackTransfers:
         return set(sizes)
 
     async def has(self, graph: int, pack: int, values: list[int]) -> bool:
-        """Whether the pack is whole and lists them all. Their bytes are not read."""
+        """Whether the pack has them all intact, since their other copies are about to go."""
         name = PackName(self._epoch, graph, pack)
 
         def find(progress: Progress) -> bool:
             progress()
-            return len(packs.find(self.root, self._key, name, values)) == len(values)
+            entries = packs.find(self.root, self._key, name, values)
+            intact = packs.read(
+                self.root, name, {k: (x, None) for k, x in entries.items()}, progress
+            )
+            return len(intact) == len(values)
 
         try:
             return await self._readers.run(find)

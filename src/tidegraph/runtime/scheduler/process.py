@@ -182,6 +182,8 @@ def _recover(
             f"clients of the graphs in {folder.root}. Start with {flag} until those have ended"
         )
     if state is not None:
+        if marks.outdates(marks.in_mirror(), state.ledger):
+            roll.before_dropping_steps()
         lacking = results_lacking(state.core, folder.path)
         lacking += [name for name in filed_data(state.ledger) if not (state.path / name).exists()]
         roll.before_resuming(stakes.detached_jobs(state.core), lacking)
@@ -222,7 +224,11 @@ async def _checkpoint_folders(
         return None
     if problem := roll.storage_problem():
         raise OSError(problem)
-    in_use = storage_in_use(recovered.core) if recovered and not roll.is_storage_given_up() else ()
+    in_use = set[Path]()
+    if recovered and not roll.is_storage_given_up():
+        in_use = storage_in_use(recovered.core)
+        if stakes.has_precious_packs(recovered.core):
+            in_use |= roll.used_storage()
     root = await make_root(root_of(config.checkpoint_dir, cluster.credential.key), in_use)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     folders = Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)

@@ -53,7 +53,7 @@ _PRUNE: Final = f"""
 """
 
 _T = TypeVar("_T")
-_decode_summary: Final = msgspec.msgpack.Decoder(JobSummary).decode
+_COMPRESSED: Final = b"x"  # as zlib begins. Earlier releases stored summaries bare
 _BAD_ROW: Final = msgspec.DecodeError, zlib.error, UnicodeDecodeError
 _FAILURES: Final = sqlite3.Error, OSError, *_BAD_ROW
 
@@ -135,6 +135,8 @@ class Archive:
                 self._database = sqlite3.connect(self._path)
                 self._database.text_factory = bytes.decode  # whose error can be told from others
                 self._database.executescript(_SCHEMA)
+                if self._database.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+                    raise msgspec.DecodeError("its tables and their indexes disagree")
             with self._database:
                 return work(self._database, *arguments)
         except _FAILURES as error:
@@ -221,13 +223,19 @@ def _leaving_out(job: JobSummary) -> Iterator[None]:
 def _write_job(database: sqlite3.Connection, job: JobSummary, report: bytes) -> None:
     quick = not job.limit and job.state == "done"
     row = *parse_job_id(job.job), job.user, job.started, quick
-    blobs = msgspec.msgpack.encode(job), zlib.compress(report, 1)
+    blobs = zlib.compress(msgspec.msgpack.encode(job), 1), zlib.compress(report, 1)
     database.execute("REPLACE INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?)", row + blobs)
     database.execute(_PRUNE, (job.user, quick))
 
 
 def day_of(when: float) -> str:
     return time.strftime("%Y-%m-%d", time.localtime(when))
+
+
+def _decode_summary(packed: bytes) -> JobSummary:
+    """It is compressed for the sake of the checksum."""
+    bare = zlib.decompress(packed) if packed[:1] == _COMPRESSED else packed
+    return msgspec.msgpack.decode(bare, type=JobSummary)
 
 
 def _decode_report(packed: bytes) -> JobReport:

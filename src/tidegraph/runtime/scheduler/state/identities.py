@@ -24,6 +24,7 @@ from tidegraph.runtime.scheduler.state.folder import overwrite, sync_path
 
 _LOOK_SECONDS: Final = 10.0
 _FILE_BYTES: Final = 128
+_WRITE_SECONDS: Final = 1.0
 _DRAWN_NAME: Final = re.compile(r"[^/]*[0-9A-Z][^/]*")  # as of a volume that each run has anew
 
 
@@ -31,6 +32,7 @@ class Identity(msgspec.Struct):
     name: str
     epoch: int
     inode: int = 0  # of the folder, which every machine sees and no copy shares
+    written: float = 0.0  # by the clock of its file system
 
 
 class Site(msgspec.Struct):
@@ -94,12 +96,25 @@ async def look_at(given: Path, part: Path) -> Look:
         return Look(given, part, error=str(error) or f"no answer in {_LOOK_SECONDS:g} s")
 
 
+def was_restored(state: Look) -> bool:
+    """Whether files have been put back into a state's folder. No copy can keep a file's ctime."""
+    with contextlib.suppress(OSError):
+        written = state.identity.written if state.identity else 0.0
+        if written and (state.path / MARKER).stat().st_ctime > written + _WRITE_SECONDS:
+            return True
+        logs = map(os.stat, state.path.glob("epoch-*/log-*"))
+        return any(log.st_ctime > log.st_mtime + _WRITE_SECONDS for log in logs)
+    return False
+
+
 def stamp(site: Site, epoch: int) -> None:
     """This blocks. If it fails, the site keeps the identity that its folder has."""
     assert site.identity is not None
     folder = Path(site.path)
     with contextlib.suppress(OSError):
-        identity = Identity(site.identity.name, epoch, folder.stat().st_ino)
+        (folder / MARKER).touch(0o600)
+        now = round((folder / MARKER).stat().st_ctime, 2)
+        identity = Identity(site.identity.name, epoch, folder.stat().st_ino, now)
         overwrite(folder / MARKER, msgspec.json.encode(identity).ljust(_FILE_BYTES))
         sync_path(folder / MARKER)
         sync_path(folder)

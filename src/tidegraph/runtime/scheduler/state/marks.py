@@ -4,6 +4,9 @@ An old copy looks just like one whose last steps went with the power, but it may
 could not be undone. So each time that such a step is durable, a *mark* is left outside the folder:
 beside the cluster file, in any mirror, and with the workers and clients that hear of the step, who
 show it to the next scheduler. Marks are signed, or any analyst could have the state thrown away.
+
+A mirror that fails may be out of reach, and cannot be told that it is old. Marks are then also left
+outside the private folder, which would go with the state.
 """
 
 import contextlib
@@ -12,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from tidegraph.net.auth.clusterfile import ClusterFile, private_folder
+from tidegraph.net.auth.clusterfile import ClusterFile, private_folder, real_name, write_private
 from tidegraph.protocol.wire import Mark
 from tidegraph.runtime.scheduler.state.folder import overwrite
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -27,6 +30,7 @@ class Marks:
     ) -> None:
         self._mirror = mirror or NoMirror()
         self._file = private_folder(cluster_file) / "mark"
+        self._outer = Path(f"{real_name(cluster_file)}.mark")
         self._key = cluster.credential.key
 
     def sign(self, epoch: int, steps: int) -> Mark:
@@ -48,11 +52,21 @@ class Marks:
         with contextlib.suppress(OSError):
             overwrite(self._file, encoded)
         self._mirror.leave_mark(encoded)
+        if self._mirror.problem and not self._mirror.stands_in:
+            with contextlib.suppress(OSError):
+                write_private(self._outer, mark, make_folder=False)
 
     def last_left(self) -> Mark | None:
-        marks = []
+        marks = [self.in_mirror()]
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             marks.append(msgspec.json.decode(self._file.read_bytes(), type=Mark))
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            if self._outer.is_file() and self._outer.stat().st_size <= _FILE_BYTES:
+                outer = msgspec.json.decode(self._outer.read_bytes(), type=Mark)
+                marks += [outer] * (outer == self.sign(outer.epoch, outer.steps))  # or forged
+        return max(filter(None, marks), key=lambda mark: (mark.epoch, mark.steps), default=None)
+
+    def in_mirror(self) -> Mark | None:
         with contextlib.suppress(OSError, msgspec.DecodeError):  # a mirror that fails stops nothing
-            marks.append(msgspec.json.decode(self._mirror.last_mark(), type=Mark))
-        return max(marks, key=lambda mark: (mark.epoch, mark.steps), default=None)
+            return msgspec.json.decode(self._mirror.last_mark(), type=Mark)
+        return None

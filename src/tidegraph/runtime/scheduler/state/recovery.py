@@ -137,7 +137,8 @@ def _require_readable(folder: StateFolder, mirror: NoMirror, ours: About) -> Non
         with contextlib.suppress(OSError):
             path = mirror.earlier()
     about = files.read_about(path, ours) if path else None
-    if path and about and about.is_format_2 and about.cluster == ours.cluster:
+    is_earlier = about and (about.is_format_2 or about.is_format_3)
+    if path and about and is_earlier and about.cluster == ours.cluster:
         with contextlib.suppress(LogError):
             _read(path, about)
 
@@ -337,5 +338,10 @@ def _replay(state: Recovered, step: files.Step, about: About) -> None:
         raise
     except Exception as error:
         why = f"it was not stopped cleanly, and its log does not replay ({error!r})"
+        if about.is_format_3:
+            raise StateError(
+                f"cannot upgrade the state in {state.path.parent}: {why}. Run the release that "
+                f"wrote it ({about.release}), stop that with SIGTERM, and start this one again"
+            ) from error
         raise files.unreadable(state.path, why, about.release) from error
     ledger.steps[step.epoch] = ledger.steps.get(step.epoch, 0) + 1

@@ -7,7 +7,7 @@ that is resumed, or have been given up by the operator. There are three exceptio
 * The state's own folder is not needed if a current mirror is there to catch up from.
 * A folder inside the private folder cannot be away while the register is there.
 * The default mirror is not needed beside the state's very folder, since no work may wait for
-  checkpoint storage.
+  checkpoint storage. That is not so if files have been put back into the folder.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateError
-from tidegraph.runtime.scheduler.state.identities import Look, Site, look_at, stamp
+from tidegraph.runtime.scheduler.state.identities import Look, Site, look_at, stamp, was_restored
 from tidegraph.runtime.scheduler.state.mirror import Mirror, NoMirror, part_of
 from tidegraph.runtime.scheduler.state.recovery import holds_jobs
 from tidegraph.runtime.scheduler.state.register import Register
@@ -86,7 +86,8 @@ class RollCall:
         if (site := last.mirror) is None:
             return
         is_at_home = state is not None and state.shows(last.state)
-        if last.is_mirror_default and (state is None or state.is_original or not is_at_home):
+        is_untouched = state is None or (state.is_original and not was_restored(state))
+        if last.is_mirror_default and (is_untouched or not is_at_home):
             return  # if there is then nothing to resume, it is asked for
         if mirror and mirror.shows(site) and self._unmounted(mirror):
             raise self._missing(site, mirror)
@@ -124,6 +125,20 @@ class RollCall:
         assert self._storage is not None
         site = self._unmounted(self._storage)
         return str(self._missing(site, self._storage)) if site else self._storage.error
+
+    def used_storage(self) -> set[Path]:
+        """This start's, if an earlier one had it too."""
+        paths = {Path(site.path) for site in self._last.sites}
+        return paths & {self._storage.path} if self._storage else set()
+
+    def before_dropping_steps(self) -> None:
+        """The mirror had steps that the state lacks, though the state has since gone on."""
+        if (mirror := self._mirror) and str(mirror.given) not in self._last.given_up:
+            raise StateError(
+                f"the state was rolled back, and went on while its mirror in {mirror.path} was "
+                "away, so each may have jobs that the other lacks. Copy that storage if you want "
+                f"its results, and go on with the state after `tidegraph give-up {mirror.given}`"
+            )
 
     def is_storage_given_up(self) -> bool:
         return self._storage is not None and str(self._storage.given) in self._last.given_up

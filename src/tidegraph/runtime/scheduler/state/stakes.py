@@ -12,6 +12,17 @@ def confirmed_jobs(core: SchedulerCore, graphs: Graphs) -> list[int]:
     return [job for job in jobs if (data := graphs.get(job)) and not data.unconfirmed]
 
 
+def has_jobs_besides_datasets(core: SchedulerCore, graphs: Graphs) -> bool:
+    jobs = map(core.graphs.get, confirmed_jobs(core, graphs))
+    return any(g is None or g.submit.publication is None for g in jobs)
+
+
+def has_precious_packs(core: SchedulerCore) -> bool:
+    """Whether checkpoint storage has values that it may be impossible to make again."""
+    kept = (g for g in core.graphs.values() if g.submit.persist or g.any_flags & AT_MOST_ONCE)
+    return any(any(g.copies.saved) for g in kept)
+
+
 def detached_jobs(core: SchedulerCore) -> list[int]:
     """Those that are on their way too."""
     living = (g.id for g in core.graphs.values() if g.submit.keep_seconds and not g.closed)

@@ -11,7 +11,8 @@ lapse, for every graph.
 
 Rather than be disowned, or leave a graph unsaved, a state that has a mirror *moves* there: no step
 is taken until a snapshot in the mirror's folder has ended the lapse, and its own is then emptied.
-It moves back in the same way. A detached job never gives up its second copy for that. Beside one,
+It moves back in the same way. A dataset does not prevent that, since standing still would keep
+drains from saving its chunks. A detached job never gives up its second copy for it. Beside one,
 a graph that only the mirror has room for *overflows*: a prompt snapshot files its data there.
 """
 
@@ -659,7 +660,7 @@ class StateWriter(NoState):
         reason = f"cannot write to {self._root}: {error}"
         if self.mark is None and self.ledger.origin != self._epoch:  # starting would cost the state
             self._fail(StateError(f"{reason}. Its graphs are safe: mend that, and start again"))
-        elif self._is_mirrored() and not stakes.confirmed_jobs(self._core, self._graphs):
+        elif self._is_mirrored() and not stakes.has_jobs_besides_datasets(self._core, self._graphs):
             self._begin_moving(reason)
             return
         elif not self.lapse:
