@@ -15,3 +15,5 @@ We tried having glibc fill all new memory (`M_PERTURB`), in a plain process. `ma
 **Test.** `tests/values/test_stable_pickles.py` and `test_an_object_of_a_class_that_its_task_defines_survives_one_death`. `test_a_value_with_unwritten_memory_survives_its_only_worker` is expected to fail.
 
 **Cost.** None that we know of.
+
+[Steady fingerprints](steady-fingerprints.md) do not help here, since these values really differ.

@@ -47,3 +47,6 @@ The tests are the four from `test_an_old_copy_on_a_workers_own_disk_is_refused_u
 **How T89 ended.** Those two bounds were ours. Each client's writes and fetches are now in the ledger until it and its graphs have gone, and a task waits for the sync, as for a file that it begins.
 Nothing is forgotten: readers are given 10,000 at a time. Keeping only the fetches would not do, since a fetch is compared with those that knew the same last write.
 After two million entries a client's tasks raise at each fetch, which bounds the scheduler's memory. Workers no longer repeat their reports, and logs no longer go with disuse. The wait for the sync was not timed.
+
+**Reopened.** An independent audit held the copy with no note to be a fault, and `test_an_old_copy_that_another_program_left_on_a_worker_is_not_read` shows it, as an expected failure. No further fix was built.
+Refusing such copies would refuse every cache on a disk without extended attributes. Comparing their contents would have each executor fetch them all again, and would raise where a serial run reads the old copy from shared storage.

@@ -45,3 +45,6 @@ The part about large exchanges is ours, since a scheduler that ran Dask's own ta
 **How V66 ended.** The limit of 10,000 pieces is gone, so such a frame has the serial divisions. Dask's own tasks are built only when divisions are chosen, also if the frame was persisted meanwhile, which then keeps its recipe.
 That is the graph that any of Dask's schedulers would have built, at the cost given above: 34 s for a permutation of 400 chunks. `divisions=` avoids it.
 Refusing `map_partitions` and `reset_index` would have refused ordinary programs. Building the name only for those would not do, since the divisions may have been chosen and used before either is called.
+
+**Reopened.** An independent audit held that limit to be a fault. `partitions[i]` and `get_partition` of such a sort now raise too, unless it was persisted in between. That also refuses a loop over all its partitions.
+`map_partitions` and `reset_index` are still open, since refusing them would refuse ordinary programs that work row by row, or ignore the new index. `test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame` is expected to fail.

@@ -18,7 +18,8 @@ def heirs(kind): return [x.__name__ for x in kind.__subclasses__()]
 
 SCRIPT = """
 import abc, collections, dataclasses, functools, inspect, json, sys, threading, typing
-from typing import ClassVar
+from typing import ClassVar, ClassVar as Shared
+import typing as t
 import library, tidegraph
 LIMIT, LOCK, this = 5, threading.Lock(), sys.modules[__name__]
 UNSET = None
@@ -42,6 +43,8 @@ def fields():
         own: "int"
         shared: "typing.ClassVar[int]" = 1
         plain: "ClassVar[int]" = 1
+        renamed: "Shared[int]" = 1
+        short: "t.ClassVar[int]" = 1
         given: "dataclasses.InitVar[int]" = 1
     return [x.name for x in dataclasses.fields(Local)]
 SEEN = collections.Counter()

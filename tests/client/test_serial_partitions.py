@@ -220,7 +220,11 @@ def test_set_index_chooses_the_serial_divisions_or_seeded_draws_raise(client, bu
     ours = (df := build()).set_index("t")
     if request.node.callspec.id not in UNKNOWN:
         assert ours.sample(frac=0.1, random_state=0).divisions == serial
+        assert ours.partitions[1].divisions == serial[1:3]
         return
+    with pytest.raises(GraphError, match="may have other rows"):
+        ours.reset_index().get_partition(1)
+    assert df.partitions[1].npartitions == 1
     with pytest.raises(GraphError, match="give set_index its divisions="):
         ours.sample(frac=0.1, random_state=0)
     with pytest.raises(GraphError, match="a seeded draw may pick other rows"):

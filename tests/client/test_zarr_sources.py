@@ -1,10 +1,13 @@
 """A Zarr array is the client's own array, wherever it lives, or using it is an error."""
 
 import contextlib
+import functools
+import http.server
 import operator
 import os
 import shutil
 import sys
+import threading
 import uuid
 import warnings
 
@@ -248,6 +251,30 @@ def test_metadata_may_be_only_consolidated(client, tmp_path, version, name):
     sparse.to_zarr(tmp_path / "a", zarr_format=version)
     os.unlink(tmp_path / "a" / "v" / name)
     assert xr.open_zarr(tmp_path / "a", consolidated=True).v.sum() == 3
+
+
+class Unlisted(http.server.SimpleHTTPRequestHandler):
+    def list_directory(self, path):
+        self.send_error(404)
+
+
+@pytest.mark.parametrize(("version", "name"), [(2, ".zarray"), (3, "zarr.json")])
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_an_array_that_is_gone_from_a_web_server_is_not_fill(client, tmp_path, version, name):
+    sparse = xr.Dataset({"v": ("x", [np.nan, np.nan, 1, 2])}).chunk(2)
+    sparse.to_zarr(tmp_path / "a", zarr_format=version)
+    os.unlink(tmp_path / "a" / "v" / name)
+    handler = functools.partial(Unlisted, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            lazy = xr.open_zarr(f"http://127.0.0.1:{server.server_port}/a", consolidated=True).v
+            assert lazy.sum().compute() == 3
+            shutil.rmtree(tmp_path / "a" / "v")
+            with pytest.raises(OSError, match=UNSEEN):
+                lazy.sum().compute()
+        finally:
+            server.shutdown()
 
 
 def test_a_zip_store_is_read_while_it_is_open_to_write(client, tmp_path):

@@ -139,6 +139,15 @@ def _draw_rows(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> A
     return original(frame, *arguments, **keywords)
 
 
+def _choose_partitions(original: Any, frame: Any, index: Any) -> Any:
+    chosen = original(frame, index)
+    if chosen.npartitions < frame.npartitions and installed_is_known():
+        from tidegraph.graph.dask.unknown_divisions import require_serial_ends
+
+        require_serial_ends(frame.expr)
+    return chosen
+
+
 def _from_dask_array(
     original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
 ) -> Any:
@@ -226,6 +235,7 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
     "dask.dataframe.dask_expr._collection": {
         "FrameBase.shuffle": _shuffle_frame,
+        "FrameBase._partitions": _choose_partitions,
         "FrameBase.sample": _draw_rows,
         "FrameBase.random_split": _draw_rows,
         "from_graph": _from_graph,

@@ -301,11 +301,25 @@ def roll_call() -> bytes:
     """The script's globals. Each is a module's name, a constant that ``is`` can tell, or blank."""
     constants = (bool, type(None))
     named = {
-        name: x if type(x) in constants else x.__name__ if type(x) is types.ModuleType else ""
+        name: x if type(x) in constants else _imported_as(x)
         for name, x in list(vars(sys.modules["__main__"]).items())
         if type(name) is str and name[:2] != "__" and name.isidentifier()
     }
     return _SCRIPT.encode() + msgspec.msgpack.encode(named)
+
+
+def _imported_as(value: Any) -> str:
+    if type(value) is types.ModuleType:
+        return value.__name__
+    return next((f":{name}" for name, x in unsent.NO_FIELDS.items() if x is value), "")
+
+
+def _aliases() -> dict[str, Any]:
+    """The script's own names for what is in ``unsent.NO_FIELDS``."""
+    named = (
+        {name: str(x).lstrip(":") for name, x in _decoded(of_script).items()} if of_script else {}
+    )
+    return {name: unsent.NO_FIELDS[x] for name, x in named.items() if x in unsent.NO_FIELDS}
 
 
 def watch_for_helpers() -> None:
@@ -320,6 +334,7 @@ def watch_for_helpers() -> None:
                 _add_the_rest(named)
         return named
 
+    unsent.aliases = _aliases
     of_frames = vars(types.FrameType)["f_globals"]
     for kind, name in ((types.FrameType, "f_globals"), (types.FunctionType, "__globals__")):
         (attributes,) = gc.get_referents(vars(kind))

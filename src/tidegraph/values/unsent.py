@@ -12,7 +12,7 @@ import re
 import sys
 import types
 import typing
-from collections.abc import Iterable, Mapping, MutableMapping
+from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from typing import Any, Final, NoReturn
 
 from tidegraph.values import authors
@@ -22,10 +22,13 @@ _REACHING: Final = frozenset({"__globals__", "f_globals"})
 _REFLECTING: Final = frozenset({_KEY, "__main__", "modules", "import_module", "getmodule"})
 _QUERYING: Final = frozenset({"query", "eval"})
 _IN_A_QUERY: Final = re.compile(r"(?<!\w)@(\w+)")
-_NO_FIELDS: Final = {"typing": typing, "ClassVar": typing.ClassVar, "dataclasses": dataclasses} | {
+NO_FIELDS: Final = {"typing": typing, "ClassVar": typing.ClassVar, "dataclasses": dataclasses} | {
     name: vars(dataclasses)[name] for name in ("InitVar", "KW_ONLY")
 }
 """What ``dataclasses`` looks for in the script, to read the annotations of a task's own class."""
+
+aliases: Callable[[], dict[str, Any]] = dict
+"""Set by an executor. Gives the running script's other names for those."""
 
 
 class Refusing:
@@ -188,7 +191,7 @@ class _Script(types.ModuleType):
             return super().__getattribute__(name)
         view = _view_for(caller := sys._getframe(1))
         if name == "__dict__" and caller.f_globals is vars(dataclasses):
-            return _NO_FIELDS | super().__getattribute__(name)
+            return NO_FIELDS | aliases() | super().__getattribute__(name)
         if view is not None and (name == "__dict__" or name in view):
             return view if name == "__dict__" else view[name]
         try:

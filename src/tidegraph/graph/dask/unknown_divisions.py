@@ -1,14 +1,15 @@
-"""Refuse a seeded draw from partitions that a serial run may have divided otherwise.
+"""Refuse to draw from, or choose among, partitions that a serial run may have divided otherwise.
 
 Dask seeds each partition apart, and ``set_index`` and ``sort_values`` choose their divisions by the
 frame's name. Where ``serial_names`` cannot learn that, the frame carries a *doubt*, which says why.
-Only the draw is refused, since the rows and their order are right.
+Nothing else is refused, since the rows and their order are right.
 """
 
 # mypy: allow-untyped-calls
 
 from typing import Any
 
+from dask.dataframe.dask_expr._expr import Blockwise
 from dask.dataframe.dask_expr._shuffle import BaseSetIndexSortValues, SortValues, _get_divisions
 
 from tidegraph.errors import GraphError
@@ -23,6 +24,21 @@ def require_serial_partitions(expression: Any) -> None:
                 f"{doubt} cannot be given the same divisions. Draw before sorting, or give "
                 "set_index its divisions="
             )
+
+
+def require_serial_ends(expression: Any) -> None:
+    """Of its partitions, which are those of any sort that leads to it partition by partition."""
+    steps, met = [expression], set()
+    for step in steps:  # which grows
+        if isinstance(step, BaseSetIndexSortValues):
+            if (doubt := doubt_about(step, may_read=True)) and _is_sampled(step):
+                raise GraphError(
+                    "these partitions may have other rows than in a serial run, since a frame that "
+                    f"{doubt} cannot be given the same divisions. Give set_index its divisions="
+                )
+        elif isinstance(step, Blockwise) and step._name not in met:
+            met.add(step._name)
+            steps += step.dependencies()
 
 
 def _is_sampled(step: Any) -> bool:

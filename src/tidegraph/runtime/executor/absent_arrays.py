@@ -7,8 +7,10 @@ write to its own disk. An array's metadata is always stored, so that tells the t
 NFS and fsspec also remember that a name was absent, so a missing chunk is looked for afresh.
 """
 
+import asyncio
 import contextlib
 import json
+import math
 import os
 import posixpath
 import re
@@ -21,12 +23,16 @@ _METADATA: Final = ("zarr.json", ".zarray")
 # All that some published stores have, by what it stands for.
 _CONSOLIDATED: Final = {".zarray": ".zmetadata", "zarr.json": "zarr.json"}
 _SHARED_STORES: Final = frozenset({"LocalStore", "FsspecStore", "ObjectStore"})
+_MOST_TRIED: Final = 20_000  # chunks, where none can be listed
+_AT_ONCE: Final = 32
+_PRIME: Final = 2_654_435_761  # a stride that visits every chunk once
 _CANNOT_SEE: Final = "this worker cannot see the Zarr array of"
 
 
 class AbsentArrays:
     def __init__(self) -> None:
         self._seen: set[tuple[str, str]] = set()  # metadata, by store and key, where asking is slow
+        self._found: dict[str, str] = {}  # a chunk, by the key of its array's metadata
 
     def install(self) -> None:
         hooks: dict[str, Any] = {"StorePath.get": self._get, "StorePath.get_sync": self._get_sync}
@@ -35,7 +41,7 @@ class AbsentArrays:
         Hooks({"zarr.storage._common": hooks}, everywhere=False).activate(True)
 
     def forget(self) -> None:
-        self._seen = set()
+        self._seen, self._found = set(), {}
 
     async def _get(self, original: Any, path: Any, *args: Any, **named: Any) -> Any:
         if (chunk := await original(path, *args, **named)) is None and _may_be_hidden(path):
@@ -65,7 +71,7 @@ class AbsentArrays:
         if not keys or (once and seen):
             return
         for key in seen or keys:
-            if await _read(store, key) is not None or await _is_published(store, key):
+            if await _read(store, key) is not None or await _is_published(store, key, self._found):
                 self._seen.add((str(store), key))
                 return
         raise _absent(path)
@@ -121,7 +127,7 @@ async def _read(store: Any, key: str) -> Any:
     return await store.get(key, default_buffer_prototype())
 
 
-async def _is_published(store: Any, key: str) -> bool:
+async def _is_published(store: Any, key: str, found: dict[str, str]) -> bool:
     """Whether consolidated metadata stands for this key, and has not just outlived its array."""
     array, name = posixpath.split(key)
     if (stored := await _read(store, _CONSOLIDATED[name])) is None:
@@ -130,7 +136,31 @@ async def _is_published(store: Any, key: str) -> bool:
     listed = (document.get("consolidated_metadata") or document).get("metadata", ())
     if key not in listed and array not in listed:
         return False
-    return await _shows_any(store, array) or not await _shows_any(store, "")
+    if await _shows_any(store, array) or (key in found and await store.exists(found[key])):
+        return True
+    if await _shows_any(store, ""):
+        return False
+    chunks = [posixpath.join(array, x) for x in _some_chunks(listed.get(key) or listed[array])]
+    for start in range(0, len(chunks), _AT_ONCE):
+        tried = chunks[start : start + _AT_ONCE]
+        if any(answers := await asyncio.gather(*map(store.exists, tried))):
+            found[key] = tried[answers.index(True)]
+            return True
+    return False
+
+
+def _some_chunks(document: dict[str, Any]) -> list[str]:
+    """The keys of an array's first chunk, and of others from all over it."""
+    import numpy
+    from zarr.core.array import parse_array_metadata
+
+    metadata = parse_array_metadata(document)
+    sizes = document.get("chunks") or document["chunk_grid"]["configuration"]["chunk_shape"]
+    grid = [-(-length // size) for length, size in zip(metadata.shape, sizes, strict=True)]
+    count = math.prod(grid)
+    chosen = (step * _PRIME % count for step in range(min(count, _MOST_TRIED)))
+    places = (tuple(map(int, numpy.unravel_index(number, grid))) for number in chosen)
+    return list(map(metadata.encode_chunk_key, places))
 
 
 async def _shows_any(store: Any, folder: str) -> bool:

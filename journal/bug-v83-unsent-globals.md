@@ -1,0 +1,15 @@
+# V83: more ways to miss a global that was not sent (partly open)
+
+**Found by:** An independent audit (its L15).
+
+**How it showed.** After `import typing as t`, a dataclass that a task defines took `"t.ClassVar[int]"` for a field. And a helper that compares its caller's global with `is` got False.
+
+**Cause.** Executors knew only the usual names of `ClassVar` and its like. A stand-in for a global raises on any use, but `is` cannot be intercepted.
+
+**Fix.** The roll call of a script's globals now names those aliases (`values/scripts.py`).
+
+**Still open** for `is`, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
+
+**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail.
+
+**Cost.** Five comparisons for each global at each submission.

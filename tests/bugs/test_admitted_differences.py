@@ -1,0 +1,79 @@
+"""Answers that differ from a serial run's, which the documents had admitted as limits."""
+
+import subprocess
+import sys
+
+import dask
+import dask.array as da
+import dask.bag as db
+import fsspec
+import numpy as np
+import pytest
+import zarr
+
+from tests.bugs.marks import expect, open_bug
+from tests.faults.rig import PATIENCE
+from tidegraph import GraphError
+
+pytestmark = pytest.mark.slow
+
+
+def test_two_persists_of_one_recipe_give_the_serial_answers(rig):
+    def story(path):
+        source, days = zarr.create_array(path, shape=(8,), chunks=(4,), dtype="f8"), []
+        for source[:] in (1, 5):
+            days.append(da.from_zarr(path).persist())
+        a, b = days
+        return [x.sum().compute() for x in (a, b, b - a, a + b, b + a, da.stack(days))]
+
+    with dask.config.set(scheduler="sync"):
+        serial = story(rig.folder / "serial")
+    rig.start(1)
+    assert story(rig.folder / "ours") == serial
+
+
+@open_bug("V4: the frame's serial name, which seeds its divisions, cannot be learnt")
+def test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame(rig):
+    def lengths():
+        records = [{"t": t} for t in np.random.default_rng(0).random(4000).tolist()]
+        frame = db.from_sequence(records, npartitions=4).persist().to_dataframe().persist()
+        return frame.set_index("t").map_partitions(len).compute().tolist()
+
+    with dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"}):
+        serial = lengths()
+    rig.start(1)
+    expect((ours := lengths()) == serial, f"{ours}, and not {serial}")
+
+
+@open_bug("T56: a copy that no task made has no version to compare")
+def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig):
+    def read():
+        with fsspec.open(url, simplecache={"cache_storage": folder}) as file:
+            return file.read()
+
+    (path := rig.folder / "a").write_bytes(b"old")
+    url, folder = f"simplecache::{path}", str(rig.folder / "workers-disk")
+    fill = (
+        f"import fsspec; fsspec.open({url!r}, simplecache={{'cache_storage': {folder!r}}}).open()"
+    )
+    subprocess.run([sys.executable, "-c", fill], check=True)
+    path.write_bytes(b"new")
+    rig.start(1)
+    reading = rig.client.submit(read)
+    if not isinstance(reading.exception(PATIENCE), GraphError):
+        expect(reading.result() == b"new", "the task read the old copy")
+
+
+@open_bug("V83: nothing can intercept `is` on the stand-in for a global")
+def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig):
+    helper = "import sys\ndef is_exact(): return sys._getframe(1).f_globals['KIND'] is int"
+    (rig.folder / "helper.py").write_text(helper)
+    (script := rig.folder / "script.py").write_text(
+        "import sys, helper, tidegraph\n"
+        "KIND, client = int, tidegraph.Client(sys.argv[1])\n"
+        "future = client.submit(lambda: helper.is_exact())\n"
+        "print(bool(future.exception() or future.result()))"
+    )
+    rig.start(1)
+    printed = subprocess.check_output([sys.executable, script, rig.cluster_file], timeout=PATIENCE)
+    expect(printed.split() == [b"True"], "the task took the global for another")
