@@ -11,7 +11,7 @@ import hmac
 import itertools
 import os
 import struct
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -152,7 +152,7 @@ def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int,
 def read(
     root: Path,
     name: PackName,
-    rooms: dict[int, tuple[Entry, memoryview | None]],
+    rooms: Mapping[int, tuple[Entry, memoryview | None]],
     progress: Progress,
 ) -> list[int]:
     """Read each value, into its room if it has one. Gives the assignments of the intact ones."""
