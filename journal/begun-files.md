@@ -2,7 +2,9 @@
 
 **The problem.** `if not exists(out): write(out)` loses its worker in mid-write. The rerun skips the half file, and the graph succeeds. An independent tester showed it for CSV, Zarr and netCDF.
 
-**The rule.** A run tells the scheduler before it creates or empties a file, and when that is whole, and waits until each is durable. The task's next run sets new files aside, and fails unless it writes the others again. `protocol/begun.py` has the messages.
+**The rule.** A run tells the scheduler before it creates or empties a file, and when that is whole, and waits until each is durable. A record belongs to its path, and lasts until the file is whole, gone or set aside. A task that meets the path waits, finds it gone, or fails unless it writes it again. `core/begun.py` has the rule, and `protocol/begun.py` the messages.
+
+The first design, below, gave a record only to its task's next run. [The second](#the-second-design) replaced that.
 
 ## Options
 
@@ -52,3 +54,36 @@ A local cluster of two workers with a state folder, on four cores of a machine w
 | 100,000 tasks that write nothing, s | 1.38, 1.14, 1.26 | 1.38, 1.41, 1.24 |
 
 A small file pays for two syncs of the state, which concurrent tasks share. Dask's own writers, and the chunks of a local Zarr store, do not.
+
+## The second design
+
+Testers found eight ways past the first (T97 to T104), and the audit showed that its exclusions were the same bug. Four dropped a record by a timer or a case, two mistook a closing, and the rest had no record.
+
+| Question | Chosen | Ruled out |
+|---|---|---|
+| Who sets a file aside | An errand, as soon as its run is lost. It reports what remains | The heir too: two parties raced to rename |
+| How another task learns of a record | It is given its user's troubled paths as it starts, and asks when it meets one | Failing all that user's tasks. Looking at each path as it starts, since one hung mount would stop them all |
+| Who waits before starting | Everybody, but only for new files of runs that are lost or cancelled | Also for silent workers and clients: each pause would stall the user. Only those that meet the path wait for these |
+| When a named record ends | When the file is removed, replaced or touched | On naming it: `retries=` swallows that error, and a graph shows only its first. A bucket's record does end so, but for retries, since we cannot see it mended |
+| A file that an exception closed | It stays, and is named, unless that exception ends the run | Whole: a download that is retried in a loop is not. Set aside: that was T99 |
+| Programs and C code | Guess from what the task finds missing, and from a command's words | Failing every lost run of unknown code: a death would cost most graphs. `ptrace`, `fanotify` or a preloaded library: they need rights or a compiler. `inotify`: it cannot say who wrote |
+| Moving a guessed file | Never | It may be another's, or the only copy |
+| A closed header | Look in the task's bytecode for a later call that appends to that path | Holding every closed file until its run returns: it refuses each task that skips the files it had finished |
+
+A task's own exception still leaves its files in place, as in a serial run, and a note on the error names them. If another error came first, nobody sees that note, so its files count as a lost run's.
+
+`tests/scheduler/test_begun_core.py` plays generated histories of deaths, silences, cancellations and restarts against a model of the disk.
+
+### Wrong guesses
+
+- To take any file that was closed by the instruction which raised for unfinished. In a loop of `shutil.move` or `to_csv`, that is the previous, whole file. It must have been opened by another instruction of the same call, and be that one's latest.
+- To look for any appending call. `h5py.File(path, "a")` is itself one, so it must come later, or be in a loop.
+- To read an array's chunks under the watcher's lock. Zarr reads on another thread, whose hooks wait for that lock.
+- That a graph which is submitted just after an executor has died is protected. The model showed that it is only once the scheduler has heard. Until then it races a writer, as it would with no fault.
+
+### What still escapes
+
+- C code whose task skips by a listing or a database, and never asks for the path. A program whose output is neither looked for nor in its command.
+- A file that one program finishes and another then adds to, and a header whose appending call is over one function away or works its path out afresh.
+- Remote storage other than through fsspec and Zarr.
+- A rerun that appends to its half file: nothing says whether it resumes or repeats.

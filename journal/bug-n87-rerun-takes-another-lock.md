@@ -4,6 +4,8 @@
 
 **Cause.** A file that a lost run had emptied must be [written again](begun-files.md) by the next. One that picks another lock leaves it alone, just as one does that skips a result for its date.
 
-**Open.** It is loud, and takes a lost run, a path that differs between runs, and a name that does not end in `.lock`. Excusing empty files would pass a stamp that was opened before its work was done.
+**Fix.** A file that was empty before and is empty still is excused, if the rerun never looks at it. Excusing every empty file would have passed a stamp that was opened before its work was done, but we now see the look that such a rerun takes.
+
+**What remains.** A log for each worker, opened with `w` over an old one, is still named in an error. Its old text is gone and its new text is cut short, so it is a half-written file like any other. Excusing all that a rerun does not meet would pass a result that it skips for another reason, such as a row in a database.
 
 **Test.** `test_a_rerun_may_take_another_lock`, in `tests/faults/test_begun_files.py`.

@@ -2,14 +2,17 @@
 
 import contextlib
 import glob
+import json
 import os
 import pickle
+import resource
 import subprocess
 import tempfile
 import time
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.half_writers import (
     fill,
@@ -91,6 +94,13 @@ def test_writing_it_again_is_not(client, tmp_path, crash, write):
 @pytest.mark.parametrize("write", UNSEEN)
 def test_nor_is_skipping_those_from_which_the_run_had_moved_on(client, tmp_path, crash, write):
     client.submit(lambda: (unless_there(write, tmp_path / "day", bool), crash())).result(PATIENCE)
+
+
+@open_bug("T116: nothing says which path C code writes")
+def test_skipping_by_a_listing_what_c_code_wrote_is_an_error(client, tmp_path, crash):
+    path = tmp_path / "day"
+    error = client.submit(lambda: os.listdir(tmp_path) or by_c(path, crash)).exception(PATIENCE)
+    expect(error is not None or values(text, path) == [1, 1], "it was skipped")
 
 
 def test_a_file_that_a_lost_run_was_waiting_for_is_not_its_own(client, tmp_path, crash):
@@ -189,6 +199,49 @@ def test_no_retry_skips_what_an_exception_cut_short(client, tmp_path, write, how
         assert f"not finished writing {path}" in str(caught.value.__cause__.__notes__)
         (handle.retry() or handle).result(PATIENCE)
     assert values(text, path) == [1, 1]
+
+
+def test_nor_what_its_last_flush_failed_to_write(client, tmp_path):
+    def export(path, _):
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+        with contextlib.suppress(FileExistsError):
+            (tmp_path / "tried").mkdir()
+            resource.setrlimit(resource.RLIMIT_FSIZE, (2, limits[1]))
+        try:
+            path.write_text("1\n1\n")
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+    client.get({"a": (unless_there, export, tmp_path / "day", 0)}, "a", retries=1)
+    assert values(text, tmp_path / "day") == [1, 1]
+
+
+@pytest.mark.parametrize("by_library", [False, True])
+def test_a_retry_keeps_what_the_same_line_had_finished(client, tmp_path, by_library):
+    def convert():
+        for source in sorted(tmp_path.glob("*.in")):
+            if by_library:
+                source.with_suffix(".out").write_text({"a": "1"}.get(source.stem))
+            else:
+                json.dump({"a": 1}.get(source.stem, ...), source.with_suffix(".out").open("w"))
+            source.unlink()
+
+    for name in "ab":
+        (tmp_path / f"{name}.in").touch()
+    with pytest.raises(TypeError):
+        client.get({"a": (convert,)}, "a", retries=1)
+    assert (tmp_path / "a.out").read_text() == "1"
+
+
+def test_a_file_that_is_closed_in_the_line_that_opens_it_is_whole(client, tmp_path, crash):
+    def mark():
+        if is_first := not path.exists():
+            open(path, "w").close()
+        crash()
+        return is_first
+
+    path = tmp_path / "mark"
+    assert not client.submit(mark).result(PATIENCE)
 
 
 def test_nor_what_a_failed_program_left(client, tmp_path):

@@ -12,6 +12,7 @@ import io
 import os
 import sys
 import tempfile
+import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
@@ -81,8 +82,28 @@ class _Open:
 def _closing(opened: Any, closed: Callable[[], None] | None) -> Any:
     if closed is not None:
         buffer = getattr(opened, "buffer", opened)
-        file_watch.after_close(getattr(buffer, "raw", buffer), closed)
+        file_watch.after_close(raw := getattr(buffer, "raw", buffer), closed)
+        if raw is not opened:
+            _flush_first(opened, closed)
     return opened
+
+
+def _flush_first(opened: Any, closed: Callable[[], None]) -> None:
+    """If its last flush fails, as on a full disk, Python closes the raw file with no sign of it."""
+    held = weakref.ref(opened)
+
+    def close() -> None:
+        if (own := held()) is None or own.closed:
+            return
+        try:
+            own.flush()
+        except OSError:
+            closed()
+            raise
+        finally:
+            type(own).close(own)
+
+    opened.close = close
 
 
 def _opened_by(

@@ -47,7 +47,6 @@ class Site(NamedTuple):
 class Closing(NamedTuple):
     error: BaseException | None = None  # that was passing
     site: Site | None = None
-    is_by_opener: bool = False  # in the same call of the same function
     is_cut: bool = False  # its run had been told to stop
 
 
@@ -159,12 +158,10 @@ def opening(finish: Finish | None) -> Iterator[Callable[[], None] | None]:
     if finish is None:
         yield None
         return
-    handled, opener = id(sys.exception()), id(next(own_frames(), None))
+    handled = id(sys.exception())
 
     def closed() -> None:
-        error, frame = sys.exception(), next(own_frames(), None)
-        site = frame and Site(id(frame), frame.f_code, frame.f_lasti)
-        finish(Closing(None if id(error) == handled else error, site, id(frame) == opener))
+        finish(Closing(None if id(sys.exception()) == handled else sys.exception(), site()))
 
     try:
         yield closed
@@ -185,6 +182,12 @@ def after_close(handle: Any, closed: Callable[[], None]) -> None:
                 closed()
 
     handle.close = close
+
+
+def site() -> Site | None:
+    """Where the task's own code has got to."""
+    frame = next(own_frames(), None)
+    return frame and Site(id(frame), frame.f_code, frame.f_lasti)
 
 
 def package_of(frame: FrameType) -> str:

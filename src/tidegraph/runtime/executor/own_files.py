@@ -12,7 +12,7 @@ import stat
 import threading
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final
 
 from tidegraph.protocol.begun import BegunFile, Event, Start
@@ -30,6 +30,7 @@ _CLOSED: Final = "_tidegraph_closed"  # an exception's attribute, since we must 
 class _Begun:
     file: BegunFile  # as the scheduler has it
     start: Start  # as it was begun
+    site: Site | None = field(default_factory=file_watch.site)  # that opened it
     is_draft: bool = False  # from ``tempfile``, and not opened in our sight since
     is_closed: bool = False
     is_spoilt: bool = False  # an exception closed it, or a program failed on it
@@ -45,7 +46,8 @@ class OwnFiles:
         self._open: dict[str, _Begun] = {}  # a store's mere folder has a slash at its end
         self._created: set[str] = set()
         self._added_to: set[str] = set()
-        self._last_closed: dict[Site, tuple[str, _Begun, bool]] = {}
+        # By the site that opened it, with the one that closed it.
+        self._last_closed: dict[Site | None, tuple[Site, str, _Begun]] = {}
 
     def files(self) -> list[BegunFile]:
         return [begun.file for begun in self._open.values()]
@@ -54,6 +56,7 @@ class OwnFiles:
         return any(around(path, self._open))
 
     def begin(self, path: str, use: Use) -> Finish | None:
+        self._last_closed.pop(file_watch.site(), None)
         known = self._open.get(path)
         if known and (known.is_draft or known.is_closed):
             return self._reopen(path, known, use)
@@ -104,14 +107,13 @@ class OwnFiles:
         return _UNIQUE.sub("", path) in (_UNIQUE.sub("", own) for own in gone)
 
     def _let_go_by(self, error: BaseException) -> Iterator[tuple[str, _Begun]]:
-        """Python hides an exception from the finalisers that it sets off, and from a failed flush's
-        ``close``. So look for files that were closed by the very instructions that raised."""
+        """Python hides an exception from the finalisers that it sets off. So look for files that
+        were closed by the very instructions that raised, in the functions that opened them."""
         step = error.__traceback__
         while step:
             site = Site(id(step.tb_frame), step.tb_frame.f_code, step.tb_lasti)
             step = step.tb_next
-            if (closed := self._last_closed.get(site)) and closed[2]:
-                yield closed[:2]
+            yield from (closed[1:] for closed in self._last_closed.values() if closed[0] == site)
 
     def _start_of(self, path: str, use: Use) -> Start | None:
         if use is Use.FILL:  # though an array's folder may be there
@@ -163,8 +165,13 @@ class OwnFiles:
     def _closed(self, name: str, begun: _Begun, closing: Closing) -> None:
         if self._open.get(name) is not begun or begun.is_closed or self.has_failed:
             return
-        if closing.site:
-            self._last_closed[closing.site] = name, begun, closing.is_by_opener
+        if (
+            (site := closing.site)
+            and begun.site
+            and site[:2] == begun.site[:2]
+            and site != begun.site
+        ):
+            self._last_closed[begun.site] = site, name, begun
         is_temporary = file_watch.is_temporary(name)
         if closing.error is not None or closing.is_cut:
             begun.is_closed = begun.is_spoilt = True
