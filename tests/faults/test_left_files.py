@@ -138,6 +138,7 @@ def emptied(client, tmp_path):
         lambda path: os.path.exists(path),
         lambda path: os.path.lexists(path),
         lambda path: path.stat(),
+        lambda path: path.exists() and path.touch(),
         lambda path: path.read_text(),
         lambda path: os.listdir(path.parent),
         lambda path: glob.glob(f"{path.parent}/*.csv"),

@@ -15,6 +15,7 @@ from tidegraph.net.connections import Listener
 from tidegraph.net.sockets import listen
 from tidegraph.net.transfer.fetcher import Fetcher
 from tidegraph.net.transfer.server import TransferServer
+from tidegraph.protocol.begun import FileNews, FileNewsHeard
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.names import graph_id
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece
@@ -155,6 +156,10 @@ class Bench:
         self._arrived.set()
 
     def _pull(self, pull):
+        if isinstance(pull, FileNews):
+            heard = FileNewsHeard(pull.request)
+            asyncio.get_running_loop().call_soon(self._blobs.files.answered, heard)
+            return
         self.pulls.append(pull)
         blob = self._graphs[pull.graph].blobs.get(pull.blob)
         size = MISSING if blob is None else len(blob)

@@ -125,7 +125,7 @@ class BegunFiles:
     def _write(self, path: str, use: Use) -> Finish | None:
         own, guesses = self._own, self._guesses
         match use:
-            case Use.READ | Use.LOOK | Use.LIST:
+            case _ if use in PASSIVE:
                 pass
             case Use.MOVE_ON:
                 if not (self.is_stopped or own.has_failed):

@@ -18,6 +18,7 @@ class Use(enum.Enum):
     READ = enum.auto()
     LOOK = enum.auto()  # at whether it is there, or at its size or date
     LIST = enum.auto()  # a folder. The path ends with a pattern of the names that are sought
+    TOUCH = enum.auto()  # set its date
     REPLACE = enum.auto()  # create or empty it
     CREATE = enum.auto()  # or else fail
     UPDATE = enum.auto()  # create it or add to it
@@ -52,7 +53,7 @@ class Closing(NamedTuple):
 
 Finish = Callable[[Closing], None]
 
-PASSIVE: Final = Use.READ, Use.LOOK, Use.LIST
+PASSIVE: Final = Use.READ, Use.LOOK, Use.LIST, Use.TOUCH
 _SCRATCH: Final = re.compile(
     r"^/(proc|sys|dev(?!/shm/))/|\.tidegraph-|/__pycache__/|\.[0-9a-f]{32}\.partial$|\.lock$"
 )

@@ -37,6 +37,7 @@ class _Met:
     is_only_inherited: bool = False
     is_written: bool = False
     is_afresh: bool = False
+    is_touched: bool = False  # so its date says nothing
     is_passed: bool = False  # to a program, which may have written it
     chunks: dict[str, Any] = field(default_factory=dict)  # that Zarr wrote: ``StorePath`` by key
     has_filled_a_gap: bool = False
@@ -82,6 +83,7 @@ class LeftFiles:
                 self.misread = own
                 raise UnfinishedFile(own)
             met.is_written |= use in _WRITES
+            met.is_touched |= use is Use.TOUCH
             met.is_passed |= use in _PROGRAMS
 
     def wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
@@ -154,6 +156,7 @@ class LeftFiles:
             return False
         # A lost run may still be writing, so a change counts only if this one could have made it.
         may_grow = file.may_grow and not (met.is_passed or file.start is Start.POSSIBLE)
+        may_grow |= met.is_touched and not met.is_passed
         if file.start.is_guess and not may_grow and half_files.sight_of(file.path) != met.sight:
             return True
         return not half_files.is_left(file._replace(left_as=met.sight, may_grow=may_grow))

@@ -28,6 +28,7 @@ def install() -> None:
     for module, name, hook in (
         *((os, name, _moves_on) for name in ("rename", "replace", "remove", "unlink")),
         (os, "mkdir", _makes_folder),
+        (os, "utime", _touches),
         (os, "open", _opens),
         (os, "access", _tests),
         (os.path, "lexists", _tests),
@@ -125,6 +126,11 @@ def _moves_on(original: Any, *args: Any, **named: Any) -> None:
 def _makes_folder(original: Any, *args: Any, **named: Any) -> None:
     if next(file_watch.own_frames(), None):
         report(_path_in(args, named), Use.FOLDER)
+    original(*args, **named)
+
+
+def _touches(original: Any, *args: Any, **named: Any) -> None:
+    report(_path_in(args, named), Use.TOUCH)
     original(*args, **named)
 
 
