@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
-from tidegraph.client import notices
+from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.endings import explain, together
@@ -30,13 +30,15 @@ from tidegraph.graph.compile.compiler import Answer, CompiledGraph
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.persisted import Persisted, PersistedKey
 from tidegraph.graph.recipes import blobs
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.writes.claims import Claims, await_end
+from tidegraph.graph.writes.reads import writers_before_retry
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, AskSaved
 from tidegraph.values import computed_text, decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
+_QUIET_TICKS: Final = 2  # of the scheduler, for which a failure is held back without a word
 _COPY_SECONDS: Final = 10.0
 _NOT_KEPT: Final = (
     "its work is not kept. That is so if no task's own error ended it, if an at_most_once task had "
@@ -147,6 +149,7 @@ class Job:
         self._connection.refuse_forks()
         if self._compiled is None:
             self._failure()  # while the scheduler can still name its task
+        was_running = not remote.settled.is_set()
         self._connection.post(remote.cancel)
         remote.settled.wait()
         if remote.detached:  # nothing else would end it if this process exited now
@@ -155,6 +158,8 @@ class Job:
             except ClusterError as error:
                 fate = "be kept" if remote.failure is None else "run"
                 raise SchedulerUnavailable(f"job {self.id} may still {fate}: {error}") from None
+        if was_running:
+            finishing.await_unwinding(self._connection, remote)
         return self.cancelled()
 
     def retry(self) -> Self:
@@ -162,6 +167,7 @@ class Job:
 
         Failed persisted collections that it reads are retried too. It does nothing unless the job
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
+        It first waits for this process's unfinished writes, which the job may read.
         """
         self._connection.refuse_forks()
         jobs: list[Job] = [self] if self._has_failed() else []
@@ -171,6 +177,9 @@ class Job:
         for job in sorted(kept, key=lambda job: job._remote.graph):
             with job._retrying:
                 if job._has_failed():
+                    if writers := writers_before_retry(job._plan.claims):
+                        job._suspension()  # so as not to wait in vain
+                        await_end(writers)
                     job._go_on(job._suspension())
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
@@ -260,6 +269,7 @@ class Job:
         except KeyboardInterrupt:
             if not remote.detached:
                 self._connection.post(remote.cancel)
+                finishing.await_unwinding(self._connection, remote)
             raise
         if not ended:
             seen = f"; when last asked, {self._latest()}" if remote.view else ""
@@ -294,7 +304,7 @@ class Job:
         remote, began = self._remote, time.monotonic()
         left = float("inf") if timeout is None else timeout
         bar: Bar | None = None
-        bar_due = True
+        bar_due, has_said_why = True, False
         try:
             while True:
                 ended = self._done.wait(max(0.0, min(TICK, left)))
@@ -305,6 +315,9 @@ class Job:
                     left = timeout - waited
                 if ended or left <= 0:
                     return ended
+                if remote.failing and remote.ticks_failing > _QUIET_TICKS and not has_said_why:
+                    finishing.say_why(f"Job {self.id} is failing: {self._explain(remote.failing)}")
+                    has_said_why = True
                 if bar_due and waited >= _BAR_DELAY:
                     bar, bar_due = open_bar(self._client.progress), False
                 if bar is not None:
@@ -332,6 +345,7 @@ class Job:
             return failure
         with self._lock:
             if self._error is None:
+                self._remote.session.note_failure()
                 self._error = together(list(map(self._explain, [failure, *failure.others])))
             return self._error
 

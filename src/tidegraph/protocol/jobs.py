@@ -119,6 +119,13 @@ class Close(Record):
     """Cancel or free a graph. A persisted one lasts until its importers have gone too."""
 
     graph: int
+    unless_done: bool = False  # a publication that has taken its name has replaced the old one
+
+
+class Pause(Record):
+    """Start no more of its runs while this client stays. It is about to close."""
+
+    graph: int
 
 
 class Retry(Record):
@@ -180,6 +187,7 @@ class Ending(enum.IntEnum):
     UNFETCHABLE = 16  # the workers that suit ``task``, such as ``amount``, cannot take its inputs
     RESULTS_DAMAGED = 17  # an earlier release saved them, so they cannot be made again
     OTHER_LIBRARIES = 18  # only workers with those are left, and ``task`` may not be repeated
+    UNREADABLE = 19  # what ``task`` imports is only in a pack, which no worker can now take in
     NAME_TAKEN = 30  # by another of its user's datasets
     TOO_MANY_CORES = 31  # ``task`` asks for more than its user's cap, of ``amount`` slots
 
@@ -200,6 +208,13 @@ class GraphFailed(Record):
     # Counted from 1, if the graph is kept for a ``Retry``. It is sent again without, when it goes.
     suspension: int = 0
     marks: dict[str, tuple[int, int]] = {}
+
+
+class Failing(Record):
+    """At each tick, while a graph's failure waits for runs that are left to finish."""
+
+    graph: int
+    failure: GraphFailed
 
 
 # Only for a graph of separate calls, which is never sent ``Outputs``.
@@ -258,6 +273,13 @@ class MakeRoom(Record):
     graph: int
 
 
+class Withdraw(Record):
+    """Have these calls fail as cancelled, except for those that have started."""
+
+    graph: int
+    tasks: list[int]
+
+
 class Forget(Record):
     """Cancel these calls, or release their values once no other graph is reading them."""
 
@@ -266,6 +288,18 @@ class Forget(Record):
 
 
 ClientMessage = (
-    Submit | Structure | Start | Locate | Attach | Retire | Close | Find | Forget | Retry | Marks
+    Submit
+    | Structure
+    | Start
+    | Locate
+    | Attach
+    | Retire
+    | Close
+    | Pause
+    | Find
+    | Forget
+    | Withdraw
+    | Retry
+    | Marks
 )
-JobMessage = Admitted | Outputs | GraphFailed | Made | CallFailed | Found | MakeRoom
+JobMessage = Admitted | Outputs | GraphFailed | Failing | Made | CallFailed | Found | MakeRoom

@@ -29,6 +29,7 @@ from tidegraph.protocol.jobs import (
     Made,
     MakeRoom,
     Submit,
+    Withdraw,
 )
 from tidegraph.protocol.names import MOST_CALLS, NONE_SIZE
 from tidegraph.protocol.wire import Description, Printed
@@ -124,6 +125,10 @@ class Batch(RemoteGraph):
         """Cancel a call, or release its value. Any thread may ask, and so may a finalizer."""
         self._post(self._forget, task)
 
+    def withdraw_call(self, task: int) -> None:
+        """For any thread."""
+        self._post(self.session.send, Withdraw(self.graph, [task]))
+
     def secure(
         self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]
     ) -> Callable[[], None]:
@@ -165,6 +170,7 @@ class Batch(RemoteGraph):
 
     def _call_failed(self, failed: GraphFailed) -> None:
         listings.forget()
+        self.session.note_failure()
         blob = self.blobs.pop(failed.assignment, None)
         if blob is not None and failed.task in self._names:
             self._raised[failed.task] = blob
@@ -174,6 +180,7 @@ class Batch(RemoteGraph):
         self._close_if_spent()
 
     def _explain(self, failed: GraphFailed, key: Hashable, blob: Blob | None) -> Exception:
+        self.session.note_failure()  # more may have been submitted since it came
         if failed.ending is Ending.SOURCE_LOST:
             return error_behind(failed, self.sources) or GraphLost(f"task {key!r} lost an input")
         exception = None if blob is None else bytes(blob)

@@ -14,7 +14,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
 from tidegraph.core.scheduler.policy import cuts, resources, stretches
-from tidegraph.core.scheduler.safety import publishing
+from tidegraph.core.scheduler.safety import keeping, publishing, stopping
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, client_of
@@ -223,6 +223,12 @@ def _input_view(s: Cluster, g: Graph, task: int, reader: int) -> InputView:
     return InputView(g.id, task, bundles=bundles)
 
 
+def is_unwinding(s: Cluster, client: int, graph: int) -> bool:
+    """Only of its own user's graphs is a client told."""
+    runs = s.clients[client].user.unwinding.values() if client in s.clients else ()
+    return any(x.graph == graph for x in runs)
+
+
 class GraphWatch:
     """Follows one graph for its job's page. It can still be read once the graph is removed."""
 
@@ -239,11 +245,13 @@ class GraphWatch:
     def ending(self) -> str:
         """How it has ended, or nothing while it has work to do or outputs that a client awaits."""
         g = self._g
+        present = self._s.graphs.get(g.id) is g
+        if present and g.is_failing:
+            return ""
         if g.failure is not None:
             return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
         if g.setback.is_suspended:
             return "failed"
-        present = self._s.graphs.get(g.id) is g
         if g.complete:
             if present and g.collecting and not g.submit.keep_seconds:
                 return ""
@@ -307,6 +315,8 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         state = "arriving" if g.admitted else "queued"
     elif g.setback.report is not None:
         state = "failed"
+    elif g.is_failing:
+        state = "failing"
     elif g.deferred:
         state = "queued"
     elif g.repairs.fenced:
@@ -343,6 +353,8 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         unsaved=g.shelf.problem,
         failed_tasks=len(g.setback.failures),
         retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
+        holds_irreplaceable=keeping.holds_irreplaceable(g),
+        has_effects_under_way=g.unattended and stopping.has_effects_under_way(g),
     )
 
 

@@ -21,7 +21,7 @@ from tidegraph.graph.recipes.texts import Texts
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
-from tidegraph.protocol.wire import CacheWrites, Look
+from tidegraph.protocol.wire import FINGERPRINTS_BLOB, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
@@ -61,9 +61,11 @@ from tidegraph.runtime.executor.messages import (
     WantKernel,
     WarmUp,
 )
+from tidegraph.runtime.executor.module_replay import Replay
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
 from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
-from tidegraph.runtime.executor.passing import UNCOMPARED, Passing
+from tidegraph.runtime.executor.old_fingerprints import as_stored
+from tidegraph.runtime.executor.passing import Passing, mark_of
 from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
@@ -123,6 +125,7 @@ class Runner:
         self._late = False  # as in ``Batch``
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
+        self._replay = Replay()
         self._settings = Settings()
         self._imports = Imports()
         self._gathered: dict[int, Any] = {}  # ``Bundles``, by the name that stands for them
@@ -198,6 +201,10 @@ class Runner:
             elif type(message) is Look:
                 channel.send(Raised(mounts.look(message)))
             del message
+
+    def note_stop(self) -> None:
+        """As ``unwinding`` wants it."""
+        self._files.is_stopped = True
 
     def describe(self) -> CurrentTask:
         if self._graph.opened is None:
@@ -301,10 +308,9 @@ class Runner:
                     mark = _NONE_FINGERPRINT
                 else:
                     encoded = box[1] if len(box) > 1 else encode(result, origin_of)
-                    if type(encoded) is Parts and is_private(recipe):
-                        mark = UNCOMPARED
-                    else:
-                        mark = fingerprint(result, encoded)
+                    mark = mark_of(result, encoded, is_private(recipe))
+                    if not self._graph.environment.steady:
+                        mark = as_stored(result, mark, self._stored_fingerprint, origin_of)
             except RecipeError as error:
                 failure = self._failure(error.__cause__ or error, _LOADING, -1)
                 break
@@ -349,6 +355,13 @@ class Runner:
             micros = held.micros + int((clock() - began) * 1e6)
             row = len(encoded), held.fingerprint, micros, end, spare
             ROW.pack_into(self._journal.memory, held.row, *row)
+
+    def _stored_fingerprint(self) -> int:
+        try:
+            marks = memoryview(self._pull(self._graph.id, FINGERPRINTS_BLOB))
+            return marks.cast("Q")[self._task]
+        except LookupError:  # its graph has ended
+            return 0
 
     def _only_indexes(self, recipe: bytes) -> bool:
         assert self._graph.opened is not None
@@ -429,6 +442,7 @@ class Runner:
                 zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
+        self._replay.switch(graph.environment.states, graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
         self._logs.switch(graph.environment.logs)

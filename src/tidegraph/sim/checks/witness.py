@@ -70,6 +70,8 @@ class Witness:
         self._adrift: list[History] = []  # the last worker of whose environment has gone
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
+        self._restoring: dict[int, int] = {}  # by value: the pack that it was last ordered from
+        self._unread: set[tuple[int, int]] = set()  # those of them that did not come
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
         self._pings: Counter[int] = Counter()
         self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
@@ -79,6 +81,7 @@ class Witness:
         self._scheduler = scheduler
         self._oracle = oracle
         self._tickets: dict[int, int] = {}  # of the runs that were cancelled
+        self._stops: dict[int, tuple[int, control.Manner, int]] = {}  # by ticket
         self._dropped: set[int] = set()
         self._released: dict[int, set[int]] = {}  # confirmed copies, in this step
 
@@ -92,6 +95,10 @@ class Witness:
     def is_saved(self, name: int, pack: int) -> bool:
         names, saved = self._packs[pack]
         return saved and name in names and not self._scheduler.storage.was_deleted(pack)
+
+    def has_unread_packs(self, job: Job) -> bool:
+        """Whether a worker has failed to restore one of its values, whose pack is still kept."""
+        return any(self.runs[x][0].job is job and self.is_saved(x, n) for x, n in self._unread)
 
     def is_accepting(self, worker: int) -> bool:
         return not self.statuses.get(worker) and worker not in self.unlinked
@@ -198,6 +205,8 @@ class Witness:
             case control.Dropped():
                 for name in filter(ledger.values.__contains__, report.assignments):
                     self._refusals[name] += worker not in self.copies[name]
+                    if name in self._restoring:
+                        self._unread.add((name, self._restoring[name]))
                     self.copies[name].discard(worker)
                     self._dropped.add(name)
             case control.Unreachable(peers, returned):
@@ -354,6 +363,9 @@ class Witness:
                 check(right, "a copy is misdescribed:", order)
                 if holder < 0:
                     check(self.is_saved(name, -holder), "a value is not in its pack:", order)
+                    self._restoring[name] = -holder
+                    if (name, -holder) in self._unread and history.assignments[task][-1] != name:
+                        history.assignments[task].append(name)  # a trial has been undone
                 elif holder != worker and holder not in self._released.get(name, ()):
                     self._check_holder(name, holder)
         elif type(order) is control.Save:
@@ -361,21 +373,30 @@ class Witness:
             for name in order.assignments:
                 if worker not in self._released.get(name, ()):
                     self._check_holder(name, worker)
+        elif type(order) is control.DropGraph:
+            runs = self._scheduler.ledgers[worker].runs
+            dropped = [name for name, graph in runs.items() if graph == order.graph]
+            self._judge_stopping(order.graph, dropped, control.Manner.KILL)
         elif type(order) is control.Cancel:
             known = self._scheduler.ledgers[worker].runs.keys() & order.assignments
+            self._stops[order.ticket] = order.graph, order.manner, len(self.histories)
             if worker in self._returned and not known:
-                return  # they are strays
+                is_spared = order.manner or self.histories[order.graph].job.plan.harmless
+                check(is_spared, "a stray run that may have effects is killed:", order)
+                return
             is_silent = (
                 self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
             )
-            if is_silent and all(map(self._may_speculate, order.assignments)):
+            if is_silent and not order.manner and all(map(self._may_speculate, order.assignments)):
                 self._judge_supersession(worker, order)
             else:
                 history = self.histories[order.graph]
                 unwanted = history.job.closed and history.wanted_once_closed(
                     again=False
                 ).isdisjoint(self.runs[name][1] for name in known)
-                unwanted |= history.job.is_suspended
+                unwanted |= history.job.is_suspended or history.job.has_failed
+                unwanted |= history.job.leaving or self.has_unread_packs(history.job)
+                self._judge_stopping(order.graph, known, order.manner)
                 check(history.changed or unwanted, "a rollback, but nothing changed:", order)
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
         elif type(order) is control.PeersSilent:
@@ -393,6 +414,40 @@ class Witness:
             history, task, _ = self.runs[order.assignment]
             if order.assignment in self._scheduler.ledgers[worker].runs:
                 history.granted.add(task)
+
+    def _judge_stopping(self, graph: int, runs: Iterable[int], manner: control.Manner) -> None:
+        """A run that may have effects is stopped only on request, and unknown code may unwind."""
+        for name in () if manner == control.Manner.FINISH else runs:
+            job, task = self.histories[graph].job, self.runs[name][1]
+            if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
+                is_asked = job.closed or job.retired or job.cancelled
+                is_asked |= job.leaving and not job.has_failed  # it has expired
+                check(is_asked, "a run that may have effects is stopped unasked:", name)
+                check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
+
+    def _unanswered_stops(self, manner: control.Manner) -> list[tuple[int, int]]:
+        """Their graphs, each with how many graphs had been submitted by then."""
+        tickets = (x for ledger in self._scheduler.ledgers.values() for x in ledger.tickets)
+        stops = filter(None, map(self._stops.get, tickets))
+        return [(graph, count) for graph, how, count in stops if how == manner]
+
+    def has_runs(self, graph: int) -> bool:
+        """Whether some worker has yet to say that its cancelled ones have ended."""
+        return any(x == graph for how in control.Manner for x, _ in self._unanswered_stops(how))
+
+    def judge_failure(self, job: Job) -> None:
+        """Its client is being told, and may do anything next."""
+        finishing = (graph for graph, _ in self._unanswered_stops(control.Manner.FINISH))
+        is_early = job.graph in finishing and not (job.closed or job.cancelled)
+        check(not is_early, "a failure is reported while its effects go on:", job.plan)
+
+    def follows_unwinding(self, history: History) -> bool:
+        """Whether it came while a run of its user's was unwinding, and that still is."""
+        return any(
+            history.job.graph in list(self.histories)[count:]
+            and self.user(self.histories[graph]) == self.user(history)
+            for graph, count in self._unanswered_stops(control.Manner.UNWIND)
+        )
 
     def judge_resumption(self, graph: int) -> None:
         plan = self.histories[graph].job.plan
@@ -461,6 +516,9 @@ class Witness:
         if history.job.closed and not history.changed:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
             check(wanted, "a closed graph starts what no importer needs:", assign)
+        has_effects = plan.writes or plan.at_most_once or not plan.harmless
+        is_early = has_effects and self.follows_unwinding(history)
+        check(not is_early, "an effect may meet a run's clean-up:", plan)
         self._judge_choice_of_worker(worker, history)
         self._allotted[self.user(history), worker] = assign.slots
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)
@@ -746,7 +804,7 @@ class Witness:
         released, self._released = self._released, {}
         for name, workers in released.items():
             history, task, _ = self.runs[name]
-            if name in history.shelved:
+            if name in history.shelved or history.job.has_failed:
                 continue
             self._judge_hand_over(name, workers)
             remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)
@@ -763,6 +821,7 @@ class Witness:
                 suspect = name in self._dropped or complaints >= _FEWEST_COMPLAINTS
                 moving = name <= history.moved
                 moving &= not (history.announced or task in history.job.plan.at_most_once)
+                suspect |= self.has_unread_packs(history.job)  # a trial's values go with it
                 excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)
 

@@ -6,12 +6,19 @@ from dataclasses import dataclass
 
 from tidegraph.core.scheduler.model.columns import StateColumn
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import NEVER, Client, User, Worker
+from tidegraph.core.scheduler.model.parties import NEVER, Client, Unwinding, User, Worker
 from tidegraph.core.scheduler.model.plan import Pool
 from tidegraph.core.scheduler.model.results import Batch
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.core.scheduler.tuning import ARRIVAL_SECONDS, TICKS_PER_LEASE
-from tidegraph.protocol.control import Assign, Peers, Release, Running, SchedulerMessage
+from tidegraph.protocol.control import (
+    Assign,
+    Cancel,
+    Manner,
+    Peers,
+    Release,
+    Running,
+    SchedulerMessage,
+)
 from tidegraph.protocol.jobs import CallFailed, Ending, GraphFailed, JobMessage
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerSettings
 from tidegraph.protocol.views import DeathView
@@ -162,6 +169,15 @@ class Cluster:
         else:
             messages.append(Release(g.id, assignments))
 
+    def cancel(self, worker: int, g: Graph, assignments: list[int], manner: Manner) -> None:
+        """Whatever could meet these runs waits for the answer. See ``safety.stopping``."""
+        ticket = self.next_ticket()
+        if manner == Manner.UNWIND:
+            g.user.unwinding[ticket] = Unwinding(worker, g.id, self.now)
+        else:
+            g.repairs.stopping[ticket] = worker
+        self.outbox(worker).append(Cancel(g.id, ticket, assignments, manner))
+
     def charge(self, w: Worker, g: Graph, runs: int, ahead: int, micros: int) -> None:
         w.load.add(runs, ahead, micros)
         g.loads[w.id].add(runs, ahead, micros)
@@ -191,7 +207,7 @@ class Cluster:
         """Doom a graph. The gate ignores it from now on, and it is removed as soon as can be.
 
         Among separate calls, only the task that is named is doomed. A suspended graph has failed
-        already, and keeps that cause.
+        already, and keeps that cause. Of one that is on trial, only the trial fails.
         """
         failure = GraphFailed(g.id, ending, task, assignment, amount, cause)
         if g.submit.separate and g.running and task >= 0 and task not in g.lending.imports:
@@ -199,6 +215,9 @@ class Cluster:
                 g.lending.dropped[task] = failure
                 self.tell_client(g.client, CallFailed(g.id, failure))
                 self.schedule_review(g, task)
+        elif g.trial.unread and task >= 0 and g.failure is None:
+            g.trial.failure = g.trial.failure or failure
+            self.changed[g.id] = g
         elif g.failure is None:
             g.failure = g.setback.summary() if g.setback.is_suspended else failure
             self.changed[g.id] = g
@@ -220,9 +239,5 @@ class Cluster:
             (w, g, run)
             for w in self.workers.values()
             for run in w.running
-            if (g := self.graphs.get(run.graph)) is not None
-            and g.running
-            and 0 <= run.task < len(g.state)
-            and (g.assignment[run.task], g.holder[run.task]) == (run.assignment, w.id)
-            and AHEAD <= g.state[run.task] <= ASSIGNED
+            if (g := self.graphs.get(run.graph)) is not None and g.is_running(run, w.id)
         ]

@@ -26,7 +26,8 @@ from msgspec.structs import replace
 from tidegraph.core.scheduler.model.columns import Ints, Mask, StateColumn, ints, view
 from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
 from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues, Room
-from tidegraph.protocol.control import Directory
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.protocol.control import Directory, Manner, Running
 from tidegraph.protocol.jobs import GraphFailed, Submit
 from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
 
@@ -57,6 +58,7 @@ class Copies:
     awaited: set[int] = field(default_factory=set)
     awaited_since: float = 0.0  # when the last of their copies came
     lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
+    tripled: set[int] = field(default_factory=set)  # copied again while a worker was silent
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
@@ -127,6 +129,7 @@ class Setback:
     failures: dict[int, GraphFailed] = field(default_factory=dict)  # by the task that waits
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
+    is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
     count: int = 0  # of its suspensions
     expires: float = 0.0
@@ -149,6 +152,7 @@ class Lending:
     # Of a persisted one, by task: how many of its readers lead to outputs that are not yet safe.
     unsafe: "array[int]" = field(default_factory=lambda: array("i"))
     unsafe_outputs: set[int] = field(default_factory=set)
+    is_overtaken: bool = False  # it is a publication, and a later one has had its name first
     # As a source.
     importers: "dict[int, Graph]" = field(default_factory=dict)
     claims: dict[int, int] = field(default_factory=dict)  # on each output
@@ -162,6 +166,7 @@ class Lending:
     pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
     # Of separate calls. See ``safety.calls``.
+    withdrawn: set[int] = field(default_factory=set)  # to be cancelled, unless they have started
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
     dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
 
@@ -179,6 +184,25 @@ class Shelf:
     retry_at: float = 0.0
     alone: set[int] = field(default_factory=set)  # outputs that no worker has any more
     is_inherited: bool = False  # from an earlier release, so nothing of the job can run again
+
+
+@dataclass
+class Unread:
+    """A value as it is in its pack."""
+
+    pack: int
+    assignment: int
+    size: int
+    fingerprint: int
+
+
+@dataclass(eq=False)
+class Trial:
+    """See ``safety.trials``."""
+
+    unread: dict[int, Unread] = field(default_factory=dict)  # by task
+    changed: list[int] = field(default_factory=list)  # tasks whose new values nobody may see
+    failure: GraphFailed | None = None
 
 
 @dataclass(eq=False)
@@ -229,7 +253,7 @@ class Graph:
         self.reported = False  # that has happened at least once
         self.collecting = False  # the client has been told, and has not asked again
         self.request = 0  # of its latest ``Locate``
-        self.unattended = False  # the client has not been heard from since a restart
+        self.unattended = False  # its client is closing, or not heard from since a restart
         self.unaccounted = False  # a worker that has yet to return may be having its effects
 
         # Structure. Task t's inputs are inputs[input_start[t]:input_start[t + 1]].
@@ -265,6 +289,7 @@ class Graph:
         self.setback = Setback()
         self.lending = Lending()
         self.shelf = Shelf()
+        self.trial = Trial()
         self.barriers: dict[int, Barrier] = {}
         self.tally = Tally()
 
@@ -292,7 +317,27 @@ class Graph:
 
     @property
     def has_work(self) -> bool:
-        return bool(self.tally.outputs_left) and not self.setback.is_suspended
+        return bool(self.tally.outputs_left) and not (self.setback.is_suspended or self.failure)
+
+    @property
+    def has_effects(self) -> bool:
+        """Or may have."""
+        return not self.harmless or bool(self.any_flags & SIDE_EFFECTS)
+
+    @property
+    def is_failing(self) -> bool:
+        """It has failed, and its client is yet to be told. See ``safety.stopping``."""
+        return self.setback.report is None and bool(self.setback.is_suspended or self.failure)
+
+    @property
+    def manner_of_undoing(self) -> Manner:
+        """For runs that are to be repeated."""
+        return Manner.FINISH if self.has_effects else Manner.KILL
+
+    def follows_unwinding(self) -> bool:
+        """Whether its effects could meet the clean-up of a run that was cancelled before it came."""
+        earlier = (x.since <= self.submitted_at for x in self.user.unwinding.values())
+        return self.has_effects and any(earlier)
 
     @property
     def pruning(self) -> bool:
@@ -324,6 +369,15 @@ class Graph:
         first, second = self.copies.backups
         listed = worker in (self.holder[task], abs(first[task]), abs(second[task]))
         return listed or worker in self.copies.caches.get(task, ())
+
+    def is_running(self, run: Running, worker: int) -> bool:
+        """Whether what a worker says that it is executing is a task's current assignment."""
+        return (
+            self.running
+            and 0 <= run.task < len(self.state)
+            and (self.assignment[run.task], self.holder[run.task]) == (run.assignment, worker)
+            and AHEAD <= self.state[run.task] <= ASSIGNED
+        )
 
     def is_confirmed_at(self, task: int, worker: int) -> bool:
         first, second = self.copies.backups
@@ -374,5 +428,6 @@ class Graph:
             or self.unaccounted
             or self.repairs.fenced
             or self.pruning
-            or bool(self.failure)
+            or bool(self.failure or self.trial.failure)
+            or bool(self.user.unwinding and self.follows_unwinding())
         )

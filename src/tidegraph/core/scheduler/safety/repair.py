@@ -32,7 +32,7 @@ from tidegraph.core.scheduler.safety.moves import (
     TO_UNCHECKED,
     TO_WAITING,
 )
-from tidegraph.protocol.control import Cancel
+from tidegraph.protocol.control import Cancel, Manner
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT, SPLIT
 
@@ -86,7 +86,8 @@ def review(s: Cluster, g: Graph, task: int) -> None:
     if task in g.lending.dropped:
         _drop(s, g, task)
     elif g.closed and state < DONE and _is_unwanted(g, task):
-        _abandon(s, g, task)
+        s.counters["tasks of closed graphs abandoned"] += 1
+        abandon(s, g, task)
     elif state == DONE:
         if not copies.tend(s, g, task):
             _record_loss(s, g.holder[task], values=1)
@@ -125,8 +126,10 @@ def _skip(s: Cluster, g: Graph, task: int) -> None:
     """Have an active task finish without running, and without a value."""
     state = g.state
     if state[task] in (ASSIGNED, AHEAD):
-        if g.holder[task] in s.workers:
+        if g.holder[task] in s.workers and g.harmless:
             s.outbox(g.holder[task]).append(Cancel(g.id, s.next_ticket(), [g.assignment[task]]))
+        elif g.holder[task] in s.workers:
+            s.cancel(g.holder[task], g, [g.assignment[task]], Manner.UNWIND)
         unassign(s, g, task)
     elif state[task] == PARKED:
         state[task] = TO_UNCHECKED[PARKED]
@@ -153,9 +156,8 @@ def _is_unwanted(g: Graph, task: int) -> bool:
     return g.needed[task] == reasons
 
 
-def _abandon(s: Cluster, g: Graph, task: int) -> None:
-    """See ``pruning``. If an importer comes to need it after all, it is as if it had been lost."""
-    s.counters["tasks of closed graphs abandoned"] += 1
+def abandon(s: Cluster, g: Graph, task: int) -> None:
+    """Give up an active task. If something comes to need it, it is as if it had been lost."""
     g.attempts.granted.discard(task)
     _skip(s, g, task)
     g.state[task] = TO_ABSENT[DONE]
@@ -174,6 +176,9 @@ def _record_loss(s: Cluster, worker: int, values: int = 0, runs: int = 0) -> Non
 def _check_inputs(s: Cluster, g: Graph, task: int) -> None:
     if task in g.setback.failures:
         g.state[task] = TO_PARKED[g.state[task]]
+        return
+    if task in g.lending.withdrawn and g.flags[task] & INLINE:
+        s.fail(g, Ending.CANCELLED, task)
         return
     if g.lending.imports:
         if imports.fail_if_orphaned(s, g, task):

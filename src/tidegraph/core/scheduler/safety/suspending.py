@@ -4,13 +4,15 @@
     suspended --``Retry``--> running
     suspended --it expires, is closed, is in the way, or fails in another way--> removed
 
-To its client a *suspended* graph has failed, and its runs are cancelled. To everything else here it
-is only halted: lost values are noticed, drains move them, and a restart finds it. So after a retry
-nothing is different from a graph whose task had ``retries`` left.
+To its client a *suspended* graph has failed, once its runs have ended as ``stopping`` says. To
+everything else here it is only halted: lost values are noticed, drains move them, and a restart
+finds it. So after a retry nothing is different from a graph whose task had ``retries`` left.
 
 A task that has failed is ``PARKED`` and on no list, which keeps its inputs and stops its readers.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from msgspec.structs import replace
@@ -29,9 +31,9 @@ from tidegraph.core.scheduler.model.tasks import (
     UNCHECKED,
     WAITING,
 )
-from tidegraph.core.scheduler.safety import imports, repair
+from tidegraph.core.scheduler.safety import imports, keeping, repair, stopping
 from tidegraph.core.scheduler.safety.moves import TO_PARKED
-from tidegraph.protocol.control import Cancel
+from tidegraph.protocol.control import Manner
 from tidegraph.protocol.jobs import MOST_FAILURES, Ending, GraphFailed, Marks, Retry
 from tidegraph.protocol.names import NO_WORKER
 
@@ -50,16 +52,20 @@ def on_failure(s: Cluster, g: Graph, task: int, failure: GraphFailed) -> None:
         setback.failures[task] = failure
         setback.is_suspended = not g.submit.keep_going or len(setback.failures) >= MOST_FAILURES
         s.changed[g.id] = g
+        if setback.is_suspended:
+            stopping.halt(s, g)
 
 
 def settle(s: Cluster, g: Graph) -> None:
     """For a graph that has failures."""
     setback = g.setback
     if setback.report is None and (setback.is_suspended or _is_at_rest(s, g)):
-        _suspend(s, g)
+        setback.is_suspended = True
+        if not stopping.has_effects_under_way(g):
+            _suspend(s, g)
     if setback.report is not None and g.failure is None:
         for importer in g.lending.importers.values():
-            _fail_readers(s, importer, g)
+            fail_readers(s, importer, g, partial(_is_unfinished, g), Ending.SOURCE_LOST)
 
 
 def _is_at_rest(s: Cluster, g: Graph) -> bool:
@@ -72,7 +78,6 @@ def _is_at_rest(s: Cluster, g: Graph) -> bool:
 
 def _suspend(s: Cluster, g: Graph) -> None:
     setback = g.setback
-    setback.is_suspended = True
     if setback.is_final or g.attempts.granted:  # an ``at_most_once`` task has begun in vain
         s.fail(g, Ending.NOT_REPEATABLE)
         return
@@ -82,31 +87,30 @@ def _suspend(s: Cluster, g: Graph) -> None:
     setback.report = replace(setback.summary(), suspension=setback.count)
     setback.expires = s.now + g.submit.retry_seconds
     s.tell_client(g.client, setback.report)
-    state, runs = view(g.state), dict[int, list[int]]()
-    for task in ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0].tolist():
-        runs.setdefault(g.holder[task], []).append(g.assignment[task])
-        repair.unassign(s, g, task)
-    for worker in filter(s.workers.__contains__, runs):
-        g.repairs.stopping[ticket := s.next_ticket()] = worker
-        s.outbox(worker).append(Cancel(g.id, ticket, runs[worker]))
+    stopping.cancel_runs(s, g, Manner.KILL)
     imports.wake_watchers(s, g, list(g.lending.watchers))
     own = [x for x in suspended(s) if x.client == g.client and not x.submit.keep_seconds]
     for oldest in own[:-_MOST_SUSPENDED]:
         give_up(s, oldest)
 
 
-def _fail_readers(s: Cluster, g: Graph, source: Graph) -> None:
-    """What a suspended graph has finished can be read. Nobody must wait for the rest."""
+def fail_readers(
+    s: Cluster, g: Graph, source: Graph, is_lacking: Callable[[int], bool], ending: Ending
+) -> None:
+    """Fail this importer's tasks that wait for outputs which the source lacks."""
     for x in sorted(g.lending.claiming) if g.running and g.failure is None else ():
         owner, output = g.lending.imports[x]
-        if owner is source and (
-            source.state[output] not in (DONE, RESTORING) or source.lending.doubted
-        ):
+        if owner is source and is_lacking(output):
             for task in g.readers_of(x) if x in g.lending.links else [x]:
                 if g.state[task] in (WAITING, PARKED) and task not in g.setback.failures:
-                    on_failure(s, g, task, GraphFailed(g.id, Ending.SOURCE_LOST, x))
+                    on_failure(s, g, task, GraphFailed(g.id, ending, x))
                 if g.state[task] == WAITING and task in g.setback.failures:
                     g.state[task] = TO_PARKED[WAITING]
+
+
+def _is_unfinished(g: Graph, output: int) -> bool:
+    """What a suspended graph has finished can be read. Nobody must wait for the rest."""
+    return g.state[output] not in (DONE, RESTORING) or bool(g.lending.doubted)
 
 
 def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
@@ -153,13 +157,14 @@ def make_way_for(s: Cluster, g: Graph) -> None:
 
 
 def free_room(s: Cluster, g: Graph) -> bool:
-    """Do without its values. Writes stay done, and a retry makes the rest. False if it has none."""
+    """Do without those of its values that a retry can make again. False if it has none."""
     assert g.setback.is_suspended
+    values = ((view(g.state) == DONE) & (view(g.holder) != NO_WORKER)).nonzero()[0].tolist()
+    held = [task for task in values if not keeping.is_irreplaceable(g, task)]
     sources = [source for source in g.lending.sources.values() if source.lending.retired]
-    if any(source.tally.held_bytes for source in sources) and g.lending.claiming:
+    if any(source.tally.held_bytes for source in sources) and g.lending.claiming and held == values:
         give_up(s, g)  # only it may be keeping those
         return True
-    held = ((view(g.state) == DONE) & (view(g.holder) != NO_WORKER)).nonzero()[0].tolist()
     s.counters["suspended graphs that made way"] += bool(held)
     for task in held:
         if g.state[task] == DONE:
