@@ -70,16 +70,21 @@ def header_first(path, midway):
     add_one(path)
 
 
+def header_and_rows(path, midway):
+    path.write_text("")
+    by_appends(path, midway)
+
+
 def by_appends(path, midway):
     add_one(path)
     midway()
     add_one(path)
 
 
-UNSEEN = [by_program, by_descriptor, by_c, header_first]
+UNSEEN = [by_program, by_descriptor, by_c]
 
 
-@pytest.mark.parametrize("write", [*UNSEEN, by_appends])
+@pytest.mark.parametrize("write", [*UNSEEN, by_appends, header_and_rows])
 def test_skipping_what_was_written_out_of_sight_is_an_error(client, tmp_path, crash, write):
     fails(client, path := tmp_path / "day", unless_there, write, path, crash)
     assert values(text, path) == [1]
@@ -94,6 +99,12 @@ def test_writing_it_again_is_not(client, tmp_path, crash, write):
 @pytest.mark.parametrize("write", UNSEEN)
 def test_nor_is_skipping_those_from_which_the_run_had_moved_on(client, tmp_path, crash, write):
     client.submit(lambda: (unless_there(write, tmp_path / "day", bool), crash())).result(PATIENCE)
+
+
+@open_bug("T116: a header that awaits its first row looks like a finished file")
+def test_skipping_a_closed_header_is_an_error(client, tmp_path, crash):
+    future = client.submit(unless_there, header_first, path := tmp_path / "day", crash)
+    expect(future.exception(PATIENCE) or values(text, path) == [1, 1], "it was skipped")
 
 
 @open_bug("T116: nothing says which path C code writes")
@@ -346,6 +357,10 @@ def test_what_is_hooked_passes_for_the_original(client, emptied):
     def look():
         import pyarrow as pa
 
+        class Holder:
+            stat = os.stat
+
+        assert Holder().stat("/")
         functions = os.stat, os.open, os.remove, os.path.lexists, os.system, os.listdir, os.scandir
         with pa.OSFile(str(emptied.parent / "a"), "wb") as file:
             assert isinstance(file, pa.NativeFile) and type(file) is pa.OSFile

@@ -193,7 +193,8 @@ class BegunCore:
     def _answer(self, worker: int, user: str, news: FileNews) -> FileNewsHeard | None:
         """None if it has to wait."""
         own, run, event = self._users[user], news.run, news.event
-        if event in (Event.INHERITS, Event.BEGINS, Event.ASKS) and not self._world.is_current(run):
+        needs_leave = news.is_awaited and event in (Event.INHERITS, Event.BEGINS, Event.ASKS)
+        if needs_leave and not self._world.is_current(run):
             return FileNewsHeard(0, is_superseded=True)
         if event is Event.ENTERS:
             return self._enter(own, run)
@@ -227,6 +228,8 @@ class BegunCore:
         """Whoever empties a file answers for it from then on."""
         if not (file := entry.file).start.is_guess:
             other = own.records.by_key.get(entry.key)
+            if other:
+                entry = replace(entry, file=file._replace(before=None))
             if other and other.run != entry.run and other.is_running and file.start is Start.NEW:
                 entry = _shared(entry)
             self._share(own, file._replace(path=folder_of(file.path)))

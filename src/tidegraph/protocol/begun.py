@@ -39,6 +39,7 @@ class Sight(NamedTuple):
 
     inode: int
     modified: int
+    size: int
     changed: int
 
 
@@ -47,11 +48,12 @@ class BegunFile(NamedTuple):
     place: Place
     start: Start
     time: float  # on its run's clock: when it was begun, or once that run has ended, when that was
-    before: Sight | None = None  # of a guess, if it was there already
+    before: Sight | None = None  # if it was there already, and whole
     left_as: Sight | None = None
     may_grow: bool = False  # its run was given up, and not seen to end
     is_named: bool = False  # in an error, which tells its user to touch it if it is whole
     was_empty: bool = False  # even before it was emptied, as a lock is
+    inode: int = 0  # of what its run made, if that is known
     is_aside: bool = False  # but it is a store, which a run that is only cut off would make again
 
     @property
@@ -79,6 +81,7 @@ class Event(enum.IntEnum):
     CLEARS = 10  # the file that it guessed at or met: nothing half written is there
     NAMES = 11  # the file that it met, in its error
     ASKS = 12  # only whether it is superseded
+    PAUSES = 13  # until its worker has room for more news
 
 
 class FileNews(Record):

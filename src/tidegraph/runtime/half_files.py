@@ -43,7 +43,7 @@ def is_left(file: BegunFile) -> bool:
     is_folder = stat.S_ISDIR(found.st_mode)
     if not (is_folder or stat.S_ISREG(found.st_mode)):
         return False
-    if file.before and file.before[:2] == (found.st_ino, found.st_mtime_ns):
+    if file.before and file.before[:3] == (found.st_ino, found.st_mtime_ns, found.st_size):
         return False
     if file.start is Start.POSSIBLE and not any(part.st_size for part in _parts(file.path)):
         return False  # it is a mere sign
@@ -64,7 +64,7 @@ def sight_of(path: bytes | str) -> Sight | None:
     with contextlib.suppress(OSError):
         parts = os.lstat(path), *_parts(path)
         modified, changed = max(x.st_mtime_ns for x in parts), max(x.st_ctime_ns for x in parts)
-        return Sight(parts[0].st_ino, modified, changed)
+        return Sight(parts[0].st_ino, modified, parts[0].st_size, changed)
     return None
 
 
@@ -83,7 +83,8 @@ def set_aside(file: BegunFile) -> bool:
         return False
     path = os.fsdecode(file.path)
     with contextlib.suppress(OSError):
-        if os.lstat(path).st_mtime <= file.time + _SLACK_SECONDS:
+        found = os.lstat(path)
+        if found.st_mtime <= file.time + _SLACK_SECONDS and file.inode in (0, found.st_ino):
             discard_aside(path)
             os.rename(path, _aside(path))
     return not os.path.lexists(path)

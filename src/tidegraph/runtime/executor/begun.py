@@ -20,7 +20,7 @@ from tidegraph.runtime.executor.guesses import Guesses
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
 
-_CONCERN_ITS_OWN: Final = Use.MOVE_ON, Use.FAIL, Use.FOLDER, Use.WRAP
+_CONCERN_ITS_OWN: Final = Use.MOVE_ON, Use.FAIL, Use.FOLDER, Use.WRAP, Use.REMOVE, Use.ARRIVE
 
 
 class BegunFiles:
@@ -50,6 +50,9 @@ class BegunFiles:
     @property
     def has_written(self) -> bool:
         return self._own.has_written
+
+    def minds_reads(self) -> object:
+        return (self.left.watched or self._guesses.files) and not self.left.is_concluding
 
     def is_wary(self, edition: int) -> bool:
         """Whether the runs of a batch with this edition need ``start_run``."""
@@ -82,7 +85,9 @@ class BegunFiles:
 
     def use(self, path: str, use: Use) -> Finish | None:
         """The task is about to. Gives what to call once the file is closed."""
-        if (use in _CONCERN_ITS_OWN and not self.run) or (use in PASSIVE and not self.left.watched):
+        if (use in _CONCERN_ITS_OWN and not self.run) or (
+            use in PASSIVE and not self.minds_reads()
+        ):
             return None
         if self._channel.is_asking():  # a finaliser or a signal's handler has cut in
             return None
@@ -126,7 +131,12 @@ class BegunFiles:
         own, guesses = self._own, self._guesses
         match use:
             case _ if use in PASSIVE:
-                pass
+                guesses.found(path)
+            case Use.REMOVE:
+                own.removes(path)
+            case Use.ARRIVE:
+                own.replaced(path)
+                guesses.withdraw(path, Event.FINISHED)
             case Use.MOVE_ON:
                 if not (self.is_stopped or own.has_failed):
                     own.move_on()

@@ -29,6 +29,8 @@ class Use(enum.Enum):
     WRAP = enum.auto()  # make a file object of its descriptor
     MISS = enum.auto()  # find that it is not there
     FOLDER = enum.auto()  # make a plain one
+    REMOVE = enum.auto()  # or move it away
+    ARRIVE = enum.auto()  # it has just moved another file to it
     RAW = enum.auto()  # create or empty it with ``os.open``
     PASS = enum.auto()  # to a program
     REDIRECT = enum.auto()  # a program's output to it

@@ -6,6 +6,7 @@ comes to nothing unless the run is lost, the file has changed, and a later run t
 
 import os
 import stat
+import sys
 from collections import Counter
 from typing import Final
 
@@ -56,6 +57,14 @@ class Guesses:
         if len(self.files) > _MOST_MISSING + _MOST_PASSED:
             self.withdraw(next(iter(self.files)))
 
+    def found(self, path: str) -> None:
+        """The run looks again. If it is there, whoever made it, the run takes it for whole."""
+        file = self.files.get(path)
+        if not file or path in self._passed or path in self._unfinished:
+            return
+        if os.path.lexists(path) and sys.exception() is None and not open_files.is_open(path):
+            self.withdraw(path)
+
     def added_to(self, path: str) -> None:
         """Nothing says which addition is the last."""
         if path in self.files:
@@ -70,9 +79,9 @@ class Guesses:
             if path in self._unfinished:
                 continue
             if half_files.is_left(file):
-                if open_files.is_at_rest(path):
+                if open_files.is_at_rest(path, is_a_programs=path in self._passed):
                     self.withdraw(path, Event.FINISHED)
-            elif path in self._passed and not (self._missed[path] or open_files.has_children()):
+            elif path in self._passed and not (self._missed[path] or open_files.has_programs()):
                 self.withdraw(path)
 
     def withdraw(self, path: str, event: Event = Event.CLEARS) -> None:

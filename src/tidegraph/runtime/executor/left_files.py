@@ -50,6 +50,7 @@ class LeftFiles:
         self.watched = watched
         self.met: dict[str, _Met] = {}
         self.misread: str | None = None
+        self.is_concluding = False  # Zarr's thread must not report our own looks, and wait for us
         self._teller = teller
         self._asked: set[str] = set()
 
@@ -96,7 +97,7 @@ class LeftFiles:
 
     def conclude(self, was_temporary: Callable[[str], bool]) -> None:
         """The run has returned. Raises if its result cannot be trusted."""
-        self.watched = frozenset()  # or Zarr's thread would report our own looks, and wait for us
+        self.is_concluding = True
         unfinished = [self.misread] if self.misread else []  # whether or not it caught that error
         for path, met in list(self.met.items()):
             if self._is_mended(met):

@@ -2,8 +2,10 @@
 
 import contextlib
 import os
-from typing import Final
+import weakref
+from typing import Any, Final
 
+programs: Final = weakref.WeakSet[Any]()  # each ``Popen``
 _descriptors: Final[dict[str, int]] = {}  # by real path, when we last looked at them all
 
 
@@ -32,5 +34,10 @@ def has_children() -> bool:
     return False
 
 
-def is_at_rest(path: str) -> bool:
-    return not (has_children() or is_open(path))
+def has_programs() -> bool:
+    """Children that have a command, unlike an idle pool's."""
+    return any(program.returncode is None for program in list(programs))
+
+
+def is_at_rest(path: str, *, is_a_programs: bool = False) -> bool:
+    return not ((has_programs() if is_a_programs else has_children()) or is_open(path))

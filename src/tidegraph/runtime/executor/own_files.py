@@ -1,7 +1,8 @@
 """The files that a run is seen to begin, and when each of them is whole.
 
-A closed file is whole, unless an exception closed it or the task is going to add to it. Such a one
-may be whole too, so it is set aside only if that very exception ends the run.
+A closed file is whole, unless an exception closed it or the run has been adding to it. Such a
+one may be whole too, so it is set aside only if that very exception ends the run. Nor is one set
+aside that was open as the run removed another file, of which it may hold the only copy.
 """
 
 import functools
@@ -17,7 +18,7 @@ from typing import Final
 
 from tidegraph.protocol.begun import BegunFile, Event, Start
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import appends, file_watch, open_files
+from tidegraph.runtime.executor import file_watch, open_files
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Site, Use
 from tidegraph.runtime.executor.left_files import around
@@ -80,8 +81,20 @@ class OwnFiles:
             self._open[path].appender = threading.get_ident()
         return finish
 
+    def removes(self, path: str) -> None:
+        if not (
+            any(around(path, self._created)) or file_watch.is_temporary(path)
+        ) and os.path.lexists(path):
+            for begun in [x for x in self._open.values() if x.start is Start.NEW]:
+                begun.start = Start.PARTIAL
+                self._amend(begun, Start.PARTIAL)
+
+    def replaced(self, path: str) -> None:
+        """As when a backup is put back."""
+        if path in self._open:
+            self._finish(path)
+
     def move_on(self) -> None:
-        self._release_those_not_added_to()
         for path, begun in list(self._open.items()):
             if begun.is_draft and not (os.path.lexists(path) and _may_be_unwritten(path, begun)):
                 self._finish(path)
@@ -141,8 +154,10 @@ class OwnFiles:
 
     def _begin(self, path: str, start: Start, name: str) -> Finish:
         was_empty = start is Start.EMPTIED and _is_empty(path)
+        is_old = start is Start.EMPTIED and os.path.isfile(path) and not was_empty
+        before = half_files.sight_of(path) if is_old else None
         for _ in range(2):
-            file = half_files.describe(path, start)._replace(was_empty=was_empty)
+            file = half_files.describe(path, start)._replace(before=before, was_empty=was_empty)
             self._teller.ask(Event.BEGINS, file)
             if time.time() <= file.time + 1:  # or else an heir may have run since
                 break
@@ -177,12 +192,15 @@ class OwnFiles:
             begun.is_closed = begun.is_spoilt = True
             if closing.error is not None:
                 vars(closing.error).setdefault(_CLOSED, []).append(name)
+            if sight := half_files.sight_of(name):
+                begun.file = begun.file._replace(inode=sight.inode)
             if is_temporary or not isinstance(closing.error, Exception | GeneratorExit | None):
+                self._amend(begun, begun.file.start)
                 return
         elif begun.is_draft and _is_empty(name):  # only its name was wanted
             return
-        elif begun.appender or (not is_temporary and appends.will_append(name)):
-            begun.is_closed, begun.appender = True, threading.get_ident()
+        elif begun.appender:
+            begun.is_closed = True
         else:
             self._finish(name)
             return
@@ -190,9 +208,10 @@ class OwnFiles:
             self._amend(begun, Start.PARTIAL)
 
     def _release_those_not_added_to(self) -> None:
+        """This thread has gone on to another file."""
         for path, begun in list(self._open.items()):
             is_held = begun.is_closed and begun.appender == threading.get_ident()
-            if is_held and not begun.is_spoilt and not appends.will_append(path):
+            if is_held and not begun.is_spoilt:
                 self._finish(path)
 
     def _finish(self, name: str) -> None:

@@ -472,7 +472,7 @@ class Runner:
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 
     def minds_reads(self) -> object:
-        return self._files.left.watched or self._early_reads.unfinished
+        return self._files.minds_reads() or self._early_reads.unfinished
 
     def use_file(self, path: str, use: Use) -> Finish | None:
         """As ``file_uses`` wants it."""

@@ -9,12 +9,12 @@ import functools
 import os
 import re
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from types import FrameType
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import early_reads, file_watch
+from tidegraph.runtime.executor import early_reads, file_watch, open_files
 from tidegraph.runtime.executor.file_watch import Use, report, report_address
 
 _GO_BETWEENS: Final = frozenset({"genericpath", "posixpath", "pathlib", "glob", "fsspec", "upath"})
@@ -24,17 +24,19 @@ _MOST_WORDS: Final = 16  # at each end of a command, that are taken for possible
 
 
 def install() -> None:
-    _replace(os, "stat", _stat(os.stat))
-    for module, name, hook in (
-        *((os, name, _moves_on) for name in ("rename", "replace", "remove", "unlink")),
+    functions: list[tuple[Any, str, Hook]] = [
+        *((os, name, _moves) for name in ("rename", "replace")),
+        *((os, name, _removes) for name in ("remove", "unlink")),
+        (os, "stat", _stat),
         (os, "mkdir", _makes_folder),
         (os, "utime", _touches),
         (os, "open", _opens),
         (os, "access", _tests),
         (os.path, "lexists", _tests),
         (os, "system", _system),
-    ):
-        _replace(module, name, _hooked(getattr(module, name), hook))
+    ]
+    for module, name, hook in functions:
+        _replace(module, name, hook)
     hooks: dict[str, Hook] = {"Popen.__init__": _starts, "Popen._handle_exitstatus": _ends}
     Hooks({"subprocess": hooks}, everywhere=False).activate(True)
 
@@ -46,9 +48,10 @@ def mind_readers() -> None:
     Hooks({**hooks, "os": {"listdir": _lists, "scandir": _lists}}).activate(True)
 
 
-def _replace(module: Any, name: str, wrapper: Callable[..., Any]) -> None:
+def _replace(module: Any, name: str, hook: Hook) -> None:
     """In its first home too, which is where a pickle names it."""
-    functools.update_wrapper(wrapper, original := getattr(module, name))
+    original = getattr(module, name)
+    wrapper = functools.update_wrapper(_Hooked(hook, original), original)
     for abilities in (getattr(os, x) for x in dir(os) if x.startswith("supports_")):
         if isinstance(abilities, set) and original in abilities:
             abilities.add(wrapper)
@@ -59,8 +62,19 @@ def _replace(module: Any, name: str, wrapper: Callable[..., Any]) -> None:
         setattr(sys.modules[original.__module__], name, wrapper)
 
 
-def _hooked(original: Any, hook: Hook) -> Callable[..., Any]:
-    return lambda *args, **named: hook(original, *args, **named)
+class _Hooked:
+    """Like a built-in function, it does not become a method in a class."""
+
+    __name__: str
+
+    def __init__(self, hook: Hook, original: Any) -> None:
+        self._call = functools.partial(hook, original)
+
+    def __call__(self, /, *args: Any, **named: Any) -> Any:
+        return self._call(*args, **named)
+
+    def __reduce__(self) -> str:
+        return self.__name__
 
 
 def _caller() -> FrameType:
@@ -90,18 +104,15 @@ def _miss(path: Any, passing: BaseException | None) -> None:
         report(path, Use.MISS)
 
 
-def _stat(original: Any) -> Callable[..., Any]:
-    def stat(path: Any, *, dir_fd: int | None = None, follow_symlinks: bool = True) -> Any:
-        if dir_fd is None and file_watch.minds_reads():
-            _look(path)
-        try:
-            return original(path, dir_fd=dir_fd, follow_symlinks=follow_symlinks)
-        except FileNotFoundError as error:
-            if dir_fd is None:
-                _miss(path, error.__context__)
-            raise
-
-    return stat
+def _stat(original: Any, path: Any, **named: Any) -> Any:
+    if file_watch.minds_reads() and named.get("dir_fd") is None:
+        _look(path)
+    try:
+        return original(path, **named)
+    except FileNotFoundError as error:
+        if named.get("dir_fd") is None:
+            _miss(path, error.__context__)
+        raise
 
 
 def _path_in(args: tuple[Any, ...], named: dict[str, Any]) -> Any:
@@ -117,8 +128,27 @@ def _tests(original: Any, *args: Any, **named: Any) -> Any:
     return answer
 
 
-def _moves_on(original: Any, *args: Any, **named: Any) -> None:
-    original(*args, **named)
+def _moves(original: Any, src: Any, dst: Any, **named: Any) -> None:
+    _report_own(src, named.get("src_dir_fd"), Use.REMOVE)
+    original(src, dst, **named)
+    _report_own(dst, named.get("dst_dir_fd"), Use.ARRIVE)
+    _move_on()
+
+
+def _removes(original: Any, path: Any, *, dir_fd: int | None = None) -> None:
+    _report_own(path, dir_fd, Use.REMOVE)
+    original(path, dir_fd=dir_fd)
+    _move_on()
+
+
+def _report_own(path: Any, folder: int | None, use: Use) -> None:
+    if isinstance(path, str | bytes | os.PathLike) and next(file_watch.own_frames(), None):
+        text = os.path.join("" if folder is None else open_files.path_of(folder), os.fsdecode(path))
+        if not file_watch.is_scratch(text, use):
+            report(text, use)
+
+
+def _move_on() -> None:
     if sys.exception() is None:
         report_address("", Use.MOVE_ON)
 
@@ -160,6 +190,7 @@ def _lists(original: Any, path: Any = None) -> Any:
 def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
     _run(args[0] if args else named.get("args"), named.get("cwd"))
     original(own, *args, **named)
+    open_files.programs.add(own)
 
 
 def _ends(original: Any, own: Any, *args: Any, **named: Any) -> None:

@@ -13,6 +13,7 @@ from tidegraph.protocol.names import client_of
 Waiter = Callable[[FileNewsHeard], object]
 
 _MOST_CLIENTS: Final = 1024
+_MOST_UNANSWERED: Final = 50_000
 _MAY_WAIT: Final = Event.INHERITS, Event.BEGINS, Event.ENTERS, Event.MEETS
 
 
@@ -30,6 +31,9 @@ class FileReports:
             self._revise(heirs.graph, heirs.edition)
 
     def tell(self, news: FileNews, waiter: Waiter) -> None:
+        if news.event is Event.PAUSES and len(self._asked) < _MOST_UNANSWERED:
+            waiter(FileNewsHeard(0))
+            return
         news = replace(news, request=next(self._requests))
         if news.event is Event.DIED:
             # It may be started again here, as may those in the queue, with no word of warning.

@@ -18,7 +18,7 @@ from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.writer import NoState
 
-_MOSTLY_QUESTIONS: Final = Event.ENTERS, Event.MEETS, Event.ADDS
+_QUESTIONS: Final = Event.ENTERS, Event.MEETS, Event.PAUSES
 
 
 class BegunFiles:
@@ -85,9 +85,9 @@ class BegunFiles:
         for worker, news, answer in files.answers:
             if party := self._workers.get(worker):
                 send = partial(party.send, [answer])
-                if files.notes or news.event not in _MOSTLY_QUESTIONS:
+                if news.is_awaited and news.event not in _QUESTIONS:
                     self._inbox.post(partial(self._state.once_synced_or_lapsed, send))
-                else:
+                else:  # the state is synced soon enough, and a busy disk must not stall all tasks
                     send()
         for worker, errand in files.errands:
             if party := self._workers.get(worker):
