@@ -68,7 +68,7 @@ Testers found eight ways past the first (T97 to T104), and the audit showed that
 | A file that an exception closed | It stays, and is named, unless that exception ends the run | Whole: a download that is retried in a loop is not. Set aside: that was T99 |
 | Programs and C code | Guess from what the task finds missing, and from a command's words | Failing every lost run of unknown code: a death would cost most graphs. `ptrace`, `fanotify` or a preloaded library: they need rights or a compiler. `inotify`: it cannot say who wrote |
 | Moving a guessed file | Never | It may be another's, or the only copy |
-| A closed header | Look in the task's bytecode for a later call that appends to that path | Holding every closed file until its run returns: it refuses each task that skips the files it had finished |
+| A closed header | It counts as whole until the first append, so [T116](bug-t116-unseen-writers.md) stays open | A search of the task's bytecode, which was built and withdrawn. Holding every closed file until its run returns: it refuses each task that skips the files it had finished |
 
 A task's own exception still leaves its files in place, as in a serial run, and a note on the error names them. If another error came first, nobody sees that note, so its files count as a lost run's.
 
@@ -77,13 +77,14 @@ A task's own exception still leaves its files in place, as in a serial run, and 
 ### Wrong guesses
 
 - To take any file that was closed by the instruction which raised for unfinished. In a loop of `shutil.move` or `to_csv`, that is the previous, whole file. It must have been opened by another instruction of the same call, and be that one's latest.
-- To look for any appending call. `h5py.File(path, "a")` is itself one, so it must come later, or be in a loop.
+- That a new, unclosed file holds nothing which its task cannot make again. See T123 and T124.
+- To sync the state for a guess, though nobody waits for it. Tasks that polled for a file then kept the scheduler syncing. So a guess is lost if the scheduler's machine dies within a moment of it.
 - To read an array's chunks under the watcher's lock. Zarr reads on another thread, whose hooks wait for that lock.
 - That a graph which is submitted just after an executor has died is protected. The model showed that it is only once the scheduler has heard. Until then it races a writer, as it would with no fault.
 
 ### What still escapes
 
 - C code whose task skips by a listing or a database, and never asks for the path. A program whose output is neither looked for nor in its command.
-- A file that one program finishes and another then adds to, and a header whose appending call is over one function away or works its path out afresh.
+- A file that one program finishes and another then adds to, and a header that awaits its first row.
 - Remote storage other than through fsspec and Zarr.
 - A rerun that appends to its half file: nothing says whether it resumes or repeats.

@@ -139,12 +139,14 @@ class BegunCore:
         if (errand := self._recall(report.ticket)) is None:
             return
         own = self._users[errand.user]
-        for entry, file in zip(errand.entries, report.files, strict=False):
+        for entry, remaining in zip(errand.entries, report.files, strict=False):
             if own.records.by_key.get(key := entry.key) is not entry:
                 continue
-            if file is None or (file.is_aside and not self._world.is_member(entry.worker)):
+            is_cut_off = entry.file.may_grow and self._world.is_member(entry.worker)
+            if remaining is None and not (is_cut_off and _may_be_made(entry.file)):
                 self._end(entry)
                 continue
+            file = remaining or entry.file._replace(start=Start.PARTIAL, may_return=True)
             visitors = own.visitors.get(key, set())
             if file != entry.file and (seen := replace(entry, file=file)).key == key:
                 self._put(seen)
@@ -162,9 +164,9 @@ class BegunCore:
             for entry in [x for raised in own.records.raised.values() for x in raised.values()]:
                 if not world.may_be_retried(entry):
                     self._end(entry)
-            for entry in [x for x in own.records.left.values() if x.file.is_aside]:
+            for entry in [x for x in own.records.left.values() if x.file.may_return]:
                 if not world.is_member(entry.worker):
-                    self._end(entry)
+                    self._put(replace(entry, file=entry.file._replace(may_return=False)))
             if rechecks:
                 guesses = [x for x in own.records.left.values() if x.file.start.is_guess]
                 for entry in [x for x in guesses if not x.file.left_as][:-_MOST_GUESSES]:
@@ -285,7 +287,7 @@ class BegunCore:
         if entry.is_running:
             file = entry.file._replace(time=time, may_grow=may_grow or entry.file.may_grow)
         else:  # it was given up, and has now been heard to end
-            file = entry.file._replace(time=time, may_grow=False, left_as=None, is_aside=False)
+            file = entry.file._replace(time=time, may_grow=False, left_as=None, may_return=False)
         return replace(entry, file=file, since=None, is_running=False)
 
     # What it asks about others'.
@@ -432,6 +434,10 @@ class BegunCore:
 
 def _shared(entry: FileEntry) -> FileEntry:
     return replace(entry, file=entry.file._replace(start=Start.PARTIAL), is_shared=True)
+
+
+def _may_be_made(file: BegunFile) -> bool:
+    return not (file.start.is_guess or file.left_as)
 
 
 def _has_program(entry: FileEntry) -> bool:

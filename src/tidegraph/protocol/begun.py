@@ -54,7 +54,7 @@ class BegunFile(NamedTuple):
     is_named: bool = False  # in an error, which tells its user to touch it if it is whole
     was_empty: bool = False  # even before it was emptied, as a lock is
     inode: int = 0  # of what its run made, if that is known
-    is_aside: bool = False  # but it is a store, which a run that is only cut off would make again
+    may_return: bool = False  # it is not there, but its run is only cut off, and may yet make it
 
     @property
     def is_remote(self) -> bool:

@@ -23,13 +23,10 @@ def settle(file: BegunFile) -> BegunFile | None:
     """Set it aside if that is safe. Gives it as it remains, if it may be half written."""
     if file.is_remote or not is_in_sight(file):
         return file
-    if not is_left(file):
+    if not is_left(file) or set_aside(file):
         return None
-    may_return = file.may_grow and os.path.isdir(file.path)
-    if set_aside(file):
-        return file._replace(start=Start.PARTIAL, is_aside=True) if may_return else None
     start = Start.PARTIAL if file.start is Start.NEW else file.start
-    return file._replace(start=start, left_as=file.left_as or sight_of(file.path))
+    return file._replace(start=start, may_return=False, left_as=file.left_as or sight_of(file.path))
 
 
 def is_left(file: BegunFile) -> bool:

@@ -1,13 +1,10 @@
 """Tell the scheduler of the running task's files, by way of the worker. See ``protocol.begun``."""
 
-import time
 from collections.abc import Callable
-from typing import Final
 
 from tidegraph.protocol.begun import MOST_UNAWAITED, BegunFile, Event, FileNews, FileNewsHeard, Run
+from tidegraph.runtime.executor import unwinding
 from tidegraph.runtime.executor.channel import Channel
-
-_STOP_SECONDS: Final = 5.0
 
 
 class Teller:
@@ -30,7 +27,7 @@ class Teller:
         heard = self._ask(FileNews(self._run(), event, file, call=call))
         if heard.is_superseded:
             if event in (Event.BEGINS, Event.FINISHED):
-                self._await_stop()
+                unwinding.begin_now()  # or its signal would cut into the cleaning up
             raise InterruptedError("this run has been cancelled or replaced, so may begin no file")
         self._await_lease()
         return heard
@@ -45,12 +42,6 @@ class Teller:
         else:
             self._unawaited += 1
             self._channel.send(FileNews(self._run(), event, file, is_awaited=False))
-
-    def _await_stop(self) -> None:
-        """Had it begun to unwind from our error, that would cut into its cleaning up."""
-        deadline = time.monotonic() + _STOP_SECONDS
-        while not self._is_stopped() and time.monotonic() < deadline:
-            time.sleep(0.01)
 
     def _ask(self, news: FileNews) -> FileNewsHeard:
         heard, _ = self._channel.ask(news)

@@ -101,7 +101,8 @@ class LeftFiles:
         unfinished = [self.misread] if self.misread else []  # whether or not it caught that error
         for path, met in list(self.met.items()):
             if self._is_mended(met):
-                self._teller.tell(Event.CLEARS, self.met.pop(path).file)
+                if not self.met.pop(path).file.may_return or os.path.lexists(path):
+                    self._teller.tell(Event.CLEARS, met.file)
             elif not (met.is_only_inherited and (was_temporary(path) or _is_a_lock(met.file))):
                 unfinished.append(path)
         if unfinished:
@@ -141,7 +142,7 @@ class LeftFiles:
             self.met.setdefault(os.fsdecode(file.path), _Met(file, None))
         elif not half_files.is_in_sight(file):
             return
-        elif half_files.is_left(file):
+        elif half_files.is_left(file) or file.may_return:
             met = _Met(file, half_files.sight_of(file.path), is_only_inherited)
             self.met.setdefault(os.fsdecode(file.path), met)
         else:

@@ -8,6 +8,7 @@ ends, the executor ends with it, and reports nothing.
 import contextlib
 import os
 import signal
+import threading
 from collections.abc import Callable
 from typing import Final
 
@@ -25,6 +26,13 @@ def request(executor: int) -> None:
     with contextlib.suppress(ProcessLookupError, PermissionError):
         os.kill(executor, _SIGNAL)
         os.killpg(executor, signal.SIGINT)
+
+
+def begin_now() -> None:
+    """For any thread of a run that has heard of its end before its worker could signal it."""
+    main = threading.main_thread().ident
+    assert main is not None
+    signal.pthread_kill(main, _SIGNAL)
 
 
 def install(beginning: Callable[[], None]) -> None:
