@@ -37,6 +37,7 @@ class _Met:
     is_only_inherited: bool = False
     is_written: bool = False
     is_afresh: bool = False
+    is_touched: bool = False  # so its date says nothing
     is_passed: bool = False  # to a program, which may have written it
     chunks: dict[str, Any] = field(default_factory=dict)  # that Zarr wrote: ``StorePath`` by key
     has_filled_a_gap: bool = False
@@ -49,6 +50,7 @@ class LeftFiles:
         self.watched = watched
         self.met: dict[str, _Met] = {}
         self.misread: str | None = None
+        self.is_concluding = False  # Zarr's thread must not report our own looks, and wait for us
         self._teller = teller
         self._asked: set[str] = set()
 
@@ -82,6 +84,7 @@ class LeftFiles:
                 self.misread = own
                 raise UnfinishedFile(own)
             met.is_written |= use in _WRITES
+            met.is_touched |= use is Use.TOUCH
             met.is_passed |= use in _PROGRAMS
 
     def wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
@@ -94,11 +97,12 @@ class LeftFiles:
 
     def conclude(self, was_temporary: Callable[[str], bool]) -> None:
         """The run has returned. Raises if its result cannot be trusted."""
-        self.watched = frozenset()  # or Zarr's thread would report our own looks, and wait for us
+        self.is_concluding = True
         unfinished = [self.misread] if self.misread else []  # whether or not it caught that error
         for path, met in list(self.met.items()):
             if self._is_mended(met):
-                self._teller.tell(Event.CLEARS, self.met.pop(path).file)
+                if not self.met.pop(path).file.may_return or os.path.lexists(path):
+                    self._teller.tell(Event.CLEARS, met.file)
             elif not (met.is_only_inherited and (was_temporary(path) or _is_a_lock(met.file))):
                 unfinished.append(path)
         if unfinished:
@@ -138,7 +142,7 @@ class LeftFiles:
             self.met.setdefault(os.fsdecode(file.path), _Met(file, None))
         elif not half_files.is_in_sight(file):
             return
-        elif half_files.is_left(file):
+        elif half_files.is_left(file) or file.may_return:
             met = _Met(file, half_files.sight_of(file.path), is_only_inherited)
             self.met.setdefault(os.fsdecode(file.path), met)
         else:
@@ -154,6 +158,7 @@ class LeftFiles:
             return False
         # A lost run may still be writing, so a change counts only if this one could have made it.
         may_grow = file.may_grow and not (met.is_passed or file.start is Start.POSSIBLE)
+        may_grow |= met.is_touched and not met.is_passed
         if file.start.is_guess and not may_grow and half_files.sight_of(file.path) != met.sight:
             return True
         return not half_files.is_left(file._replace(left_as=met.sight, may_grow=may_grow))

@@ -1,7 +1,8 @@
 """The files that a run is seen to begin, and when each of them is whole.
 
-A closed file is whole, unless an exception closed it or the task is going to add to it. Such a one
-may be whole too, so it is set aside only if that very exception ends the run.
+A closed file is whole, unless an exception closed it or the run has been adding to it. Such a
+one may be whole too, so it is set aside only if that very exception ends the run. Nor is one set
+aside that was open as the run removed another file, of which it may hold the only copy.
 """
 
 import functools
@@ -12,12 +13,12 @@ import stat
 import threading
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final
 
 from tidegraph.protocol.begun import BegunFile, Event, Start
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import appends, file_watch, open_files
+from tidegraph.runtime.executor import file_watch, open_files
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Site, Use
 from tidegraph.runtime.executor.left_files import around
@@ -30,6 +31,7 @@ _CLOSED: Final = "_tidegraph_closed"  # an exception's attribute, since we must 
 class _Begun:
     file: BegunFile  # as the scheduler has it
     start: Start  # as it was begun
+    site: Site | None = field(default_factory=file_watch.site)  # that opened it
     is_draft: bool = False  # from ``tempfile``, and not opened in our sight since
     is_closed: bool = False
     is_spoilt: bool = False  # an exception closed it, or a program failed on it
@@ -45,7 +47,8 @@ class OwnFiles:
         self._open: dict[str, _Begun] = {}  # a store's mere folder has a slash at its end
         self._created: set[str] = set()
         self._added_to: set[str] = set()
-        self._last_closed: dict[Site, tuple[str, _Begun, bool]] = {}
+        # By the site that opened it, with the one that closed it.
+        self._last_closed: dict[Site | None, tuple[Site, str, _Begun]] = {}
 
     def files(self) -> list[BegunFile]:
         return [begun.file for begun in self._open.values()]
@@ -54,6 +57,7 @@ class OwnFiles:
         return any(around(path, self._open))
 
     def begin(self, path: str, use: Use) -> Finish | None:
+        self._last_closed.pop(file_watch.site(), None)
         known = self._open.get(path)
         if known and (known.is_draft or known.is_closed):
             return self._reopen(path, known, use)
@@ -77,8 +81,20 @@ class OwnFiles:
             self._open[path].appender = threading.get_ident()
         return finish
 
+    def removes(self, path: str) -> None:
+        if not (
+            any(around(path, self._created)) or file_watch.is_temporary(path)
+        ) and os.path.lexists(path):
+            for begun in [x for x in self._open.values() if x.start is Start.NEW]:
+                begun.start = Start.PARTIAL
+                self._amend(begun, Start.PARTIAL)
+
+    def replaced(self, path: str) -> None:
+        """As when a backup is put back."""
+        if path in self._open:
+            self._finish(path)
+
     def move_on(self) -> None:
-        self._release_those_not_added_to()
         for path, begun in list(self._open.items()):
             if begun.is_draft and not (os.path.lexists(path) and _may_be_unwritten(path, begun)):
                 self._finish(path)
@@ -104,14 +120,13 @@ class OwnFiles:
         return _UNIQUE.sub("", path) in (_UNIQUE.sub("", own) for own in gone)
 
     def _let_go_by(self, error: BaseException) -> Iterator[tuple[str, _Begun]]:
-        """Python hides an exception from the finalisers that it sets off, and from a failed flush's
-        ``close``. So look for files that were closed by the very instructions that raised."""
+        """Python hides an exception from the finalisers that it sets off. So look for files that
+        were closed by the very instructions that raised, in the functions that opened them."""
         step = error.__traceback__
         while step:
             site = Site(id(step.tb_frame), step.tb_frame.f_code, step.tb_lasti)
             step = step.tb_next
-            if (closed := self._last_closed.get(site)) and closed[2]:
-                yield closed[:2]
+            yield from (closed[1:] for closed in self._last_closed.values() if closed[0] == site)
 
     def _start_of(self, path: str, use: Use) -> Start | None:
         if use is Use.FILL:  # though an array's folder may be there
@@ -139,8 +154,10 @@ class OwnFiles:
 
     def _begin(self, path: str, start: Start, name: str) -> Finish:
         was_empty = start is Start.EMPTIED and _is_empty(path)
+        is_old = start is Start.EMPTIED and os.path.isfile(path) and not was_empty
+        before = half_files.sight_of(path) if is_old else None
         for _ in range(2):
-            file = half_files.describe(path, start)._replace(was_empty=was_empty)
+            file = half_files.describe(path, start)._replace(before=before, was_empty=was_empty)
             self._teller.ask(Event.BEGINS, file)
             if time.time() <= file.time + 1:  # or else an heir may have run since
                 break
@@ -163,19 +180,27 @@ class OwnFiles:
     def _closed(self, name: str, begun: _Begun, closing: Closing) -> None:
         if self._open.get(name) is not begun or begun.is_closed or self.has_failed:
             return
-        if closing.site:
-            self._last_closed[closing.site] = name, begun, closing.is_by_opener
+        if (
+            (site := closing.site)
+            and begun.site
+            and site[:2] == begun.site[:2]
+            and site != begun.site
+        ):
+            self._last_closed[begun.site] = site, name, begun
         is_temporary = file_watch.is_temporary(name)
         if closing.error is not None or closing.is_cut:
             begun.is_closed = begun.is_spoilt = True
             if closing.error is not None:
                 vars(closing.error).setdefault(_CLOSED, []).append(name)
+            if sight := half_files.sight_of(name):
+                begun.file = begun.file._replace(inode=sight.inode)
             if is_temporary or not isinstance(closing.error, Exception | GeneratorExit | None):
+                self._amend(begun, begun.file.start)
                 return
         elif begun.is_draft and _is_empty(name):  # only its name was wanted
             return
-        elif begun.appender or (not is_temporary and appends.will_append(name)):
-            begun.is_closed, begun.appender = True, threading.get_ident()
+        elif begun.appender:
+            begun.is_closed = True
         else:
             self._finish(name)
             return
@@ -183,9 +208,10 @@ class OwnFiles:
             self._amend(begun, Start.PARTIAL)
 
     def _release_those_not_added_to(self) -> None:
+        """This thread has gone on to another file."""
         for path, begun in list(self._open.items()):
             is_held = begun.is_closed and begun.appender == threading.get_ident()
-            if is_held and not begun.is_spoilt and not appends.will_append(path):
+            if is_held and not begun.is_spoilt:
                 self._finish(path)
 
     def _finish(self, name: str) -> None:

@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import os
 import signal
+import threading
 from collections.abc import Callable
 from typing import Final
 
@@ -26,6 +27,13 @@ def request(executor: int) -> None:
     ctypes.CDLL(None).tgkill(executor, executor, int(_SIGNAL))  # to wake the main thread
     with contextlib.suppress(ProcessLookupError, PermissionError):
         os.killpg(executor, signal.SIGINT)
+
+
+def begin_now() -> None:
+    """For any thread of a run that has heard of its end before its worker could signal it."""
+    main = threading.main_thread().ident
+    assert main is not None
+    signal.pthread_kill(main, _SIGNAL)
 
 
 def install(beginning: Callable[[], None]) -> None:
