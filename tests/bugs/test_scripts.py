@@ -111,6 +111,10 @@ NEEDS = [
             "results_stay_in_",
             "results_wait_behind_",
             "scratch_volume_",
+            "stalled_mirror_passes_",
+            "old_state_without_its_",
+            "unsaved_values_are_",
+            "full_state_disk_makes_",
             "lost_list_is_",
             "small_results_fill_",
             "spool_on_the_",
@@ -124,6 +128,7 @@ NEEDS = [
         lambda: os.access("/dev/fuse", os.R_OK | os.W_OK),
         (
             "hung_mirror_",
+            "stalled_mirror_passes_",
             "hung_spill_disk_",
             "hung_home_",
             "short_spill_",
