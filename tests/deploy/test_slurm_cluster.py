@@ -96,8 +96,10 @@ def test_jobs_follow_the_queue_and_keep_the_data(cluster, client):
         eventually(lambda: sizes.add(len(job_ids())) or job.done())
         assert (job.result(), max(sizes)) == (expected, 3)
 
-        eventually(lambda: len(job_ids()) == 1)
-        await_drained(client, 2)
+        eventually(lambda: len(job_ids()) == 2)
+        await_drained(client, 1)
+        time.sleep(3 * BRISK["idle_seconds"])
+        assert len(job_ids()) == 2, "one death would lose the data"
         np.testing.assert_array_equal(kept.compute(), before)
         client.close()
         eventually(lambda: not job_ids())

@@ -312,6 +312,8 @@ def test_data_that_the_disk_has_no_room_for_stops_nothing_and_is_saved_later(
             rig.client.submit({"x": (len, os.urandom(50 << 20))}, "x", detach=True)
         if then == "killed":
             rig.restart()
+            eventually(lambda: large.progress().state in ("failing", "failed"))
+            rig.diary.open("open")  # its running task is left to finish
             with pytest.raises(ClusterError, match="disk"):
                 large.result(PATIENCE)
         else:

@@ -69,6 +69,7 @@ def test_no_task_queues_behind_a_run_that_is_left_to_finish():
 def with_a_stray_run():
     """A power cut makes the scheduler forget that it has assigned a long task."""
     world = cluster(2, durable=True)
+    world.scheduler.stop_syncing()
     shape = [[], *[[0]] * 7], [1.0, 200.0, *[3.0] * 6], [LARGE] * 8, [0, 1, *[2] * 6]
     job = world.add_client().submit(Plan("night", *shape, writes={0}, harmless=False))
     world.run_for(2.0)

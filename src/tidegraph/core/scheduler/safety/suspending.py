@@ -52,8 +52,6 @@ def on_failure(s: Cluster, g: Graph, task: int, failure: GraphFailed) -> None:
         setback.failures[task] = failure
         setback.is_suspended = not g.submit.keep_going or len(setback.failures) >= MOST_FAILURES
         s.changed[g.id] = g
-        if setback.is_suspended:
-            stopping.halt(s, g)
 
 
 def settle(s: Cluster, g: Graph) -> None:
@@ -63,6 +61,9 @@ def settle(s: Cluster, g: Graph) -> None:
         setback.is_suspended = True
         if not stopping.has_effects_under_way(g):
             _suspend(s, g)
+        elif not setback.is_halted:
+            setback.is_halted = True
+            stopping.halt(s, g)
     if setback.report is not None and g.failure is None:
         for importer in g.lending.importers.values():
             fail_readers(s, importer, g, partial(_is_unfinished, g), Ending.SOURCE_LOST)
@@ -124,6 +125,7 @@ def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
     g.attempts.failures.clear()
     g.attempts.crashes.clear()
     setback.failures, setback.report, setback.is_suspended = {}, None, False
+    setback.is_halted = False
     s.unblocked[g.id] = g
 
 
