@@ -2,17 +2,13 @@
 
 import os
 import signal
-import sys
 import time
 
-import cloudpickle
 import numpy as np
 import pytest
 
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
-
-cloudpickle.register_pickle_by_value(sys.modules[__name__])  # or each executor imports the rig
 
 # Each writer stores two ones, and calls ``midway`` between them.
 
