@@ -54,9 +54,11 @@ def test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped(rig, di
 
     def slow_write(value, _):
         if len(diary.runs("random")) == 1:
-            diary.wait("never")
-        old = diary.runs("slow")[:2]
-        return diary.note([value, any(is_running(run.executor) for run in old)])
+            diary.wait("old")
+            time.sleep(1)
+            (diary.folder / "old run has ended").touch()
+            return None
+        return diary.note([value, not (diary.folder / "old run has ended").exists()])
 
     rig.start(1, AMPLE, NO_SPARES)
     graph = {"random": (diary.draw,), "write": (quick, "random")}
@@ -72,6 +74,9 @@ def test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped(rig, di
     time.sleep(1)
     assert len(diary.runs("write")) == 1 and len(diary.runs("slow")) == 2
     writer.link.heal()
+    time.sleep(3)  # it has now heard, and leaves its run to finish
+    assert len(diary.runs("write")) == 1 and len(diary.runs("slow")) == 2
+    diary.open("old")
     answer = list(job.result(PATIENCE))
     assert answer == [[(rig.folder / "quick").read_bytes(), False]] * 2
     assert len(diary.runs("write")) == 2
