@@ -77,7 +77,10 @@ def test_graphs_that_have_not_begun_are_taken_to_be_like_the_others():
 
 @pytest.mark.parametrize(("saved", "jobs"), [(False, 2), (True, 0)])
 def test_results_that_are_not_on_disk_keep_a_second_job(saved, jobs):
-    assert demand().jobs(0, cluster("done", held_bytes=1, detached=True, saved=saved)) == jobs
+    view = cluster("done", held_bytes=1, saved=saved, holds_irreplaceable=not saved)
+    assert demand().jobs(0, view) == jobs
+    view.graphs, view.failed = [], view.graphs
+    assert demand().jobs(0, view) == jobs
 
 
 def test_jobs_are_submitted_as_soon_as_slurm_answers_again(monkeypatch):

@@ -125,6 +125,8 @@ class Play:
                 assert len(held) != 1, "a job is done, but one death could still fail it"
 
     def answer(self, order):
+        if isinstance(order, control.Cancel):
+            return [control.Stopped(order.graph, order.ticket)]
         if not isinstance(order, control.Assign):
             return answers(io.ToWorker(0, [order]), 1)
         reports = []

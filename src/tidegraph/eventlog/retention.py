@@ -6,6 +6,7 @@ import fcntl
 import math
 import os
 import shutil
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Final
@@ -22,6 +23,8 @@ from tidegraph.eventlog.layout import (
 
 _BESIDE_STATE: Final = ".beside-state"
 _STATE_BYTES: Final = 2 << 30  # or half of a smaller disk
+_CLAIM_TRIES: Final = 100
+_CLAIM_PAUSE: Final = 0.01
 
 
 def note_state(folder: Path, state: Path | None) -> None:
@@ -49,12 +52,23 @@ def require_room(folder: Path) -> None:
 
 
 def claim(log: Path) -> int:
-    """Create a log's folder, and mark it as being written until the descriptor is closed."""
+    """Create a log's folder, and mark it as being written until the descriptor is closed.
+
+    A sweep holds its lock for a moment. A worker that had this number before a power cut may go on.
+    """
     log.mkdir(parents=True, exist_ok=True)
     fd = os.open(log / LOCK, os.O_RDWR | os.O_CREAT, 0o644)
-    with contextlib.suppress(OSError):  # without locks, ``sweep`` takes every log to be alive
-        fcntl.flock(fd, fcntl.LOCK_EX)
-    return fd
+    for _ in range(_CLAIM_TRIES):
+        try:
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            time.sleep(_CLAIM_PAUSE)
+            continue
+        except OSError:
+            pass  # without locks, ``sweep`` takes every log to be alive
+        return fd
+    os.close(fd)
+    raise OSError(errno.EBUSY, f"another process is writing {log}")
 
 
 def size_of(log: Path) -> int:

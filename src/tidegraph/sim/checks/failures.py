@@ -78,7 +78,11 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
         case Ending.OVER_CAP:
             witness = scheduler.witness
             user = witness.user(witness.histories[job.graph])
-            graphs = [h for h in witness.histories.values() if not h.job.removed or _kept(job, h)]
+            graphs = [
+                h
+                for h in witness.histories.values()
+                if not (h.job.removed or h.job.has_failed) or _kept(job, h)
+            ]
             held = witness.bytes_of([h for h in graphs if witness.user(h) == user], living=False)
             return 0 < world.conditions.memory_cap < held and not history.announced
         case Ending.NOT_REPEATABLE if history.crowded[task]:

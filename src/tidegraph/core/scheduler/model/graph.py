@@ -58,7 +58,6 @@ class Copies:
     awaited: set[int] = field(default_factory=set)
     awaited_since: float = 0.0  # when the last of their copies came
     lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
-    tripled: set[int] = field(default_factory=set)  # copied again while a worker was silent
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any

@@ -124,6 +124,7 @@ class Cuts:
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
     summaries: dict[int, int] = field(default_factory=dict)  # sizes; see ``policy.summaries``
     summary_bytes: int = 0
+    tripled: set[int] = field(default_factory=set)  # copied again while a worker was silent
     spread: tuple[int, ...] = ()  # how things stood when its copies were last seen to be apart
     history: int = -1  # microseconds to replay it from the last insured generation, once complete
     depth: int = 0  # generations up to and including it

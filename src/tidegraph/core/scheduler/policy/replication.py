@@ -192,7 +192,7 @@ def top_up(s: Cluster, g: Graph) -> None:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
     if s.settings.storage and (stranded := _on_leaving_workers(s, g)) is not None:
         _save_stranded(s, g, stranded)
-    if g.copies.backed_up and (s.silent or g.copies.tripled) and not s.returning:
+    if g.copies.backed_up and (s.silent or g.cuts.tripled) and not s.returning:
         _outlast_silences(s, g)
     if g.copies.backed_up and g.cuts.spread != _layout(s, g):
         _spread_over_machines(s, g)
@@ -201,12 +201,12 @@ def top_up(s: Cluster, g: Graph) -> None:
 def _outlast_silences(s: Cluster, g: Graph) -> None:
     """A silent worker has probably gone. Until that is known, its values have a third copy."""
     first, second = g.copies.backups
-    for task in sorted(g.copies.tripled):
+    for task in sorted(g.cuts.tripled):
         places = g.holder[task], first[task], second[task]
         if all(x in s.accepting for x in places) and not g.copies.kept[task]:
             commands.drop_third_copy(s, g, task, second[task])
         if not (first[task] and second[task]):
-            g.copies.tripled.remove(task)
+            g.cuts.tripled.remove(task)
     silent = [x for x in s.silent if s.workers[x].silent_ticks > SILENT_TICKS and x in g.loads]
     tasks = held(g, irreplaceable(g)) if silent else columns.ints([])
     tasks = tasks[g.want_backups(tasks) & (backups(g, tasks) == 1)]
@@ -216,7 +216,7 @@ def _outlast_silences(s: Cluster, g: Graph) -> None:
         for task in filter(lambda x: g.holder[x] in s.silent, tasks.tolist()):
             commands.rely_on_backup(s, g, task, first[task] + second[task])
         _copy_where_there_is_room(s, g, tasks, only_afar=False)
-        g.copies.tripled.update(tasks.tolist())
+        g.cuts.tripled.update(tasks.tolist())
 
 
 def tend_drains(s: Cluster) -> None:

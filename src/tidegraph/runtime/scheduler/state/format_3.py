@@ -12,6 +12,6 @@ def fill(core: SchedulerCore) -> None:
     for user in core.users.values():
         vars(user).setdefault("unwinding", {})
     for g in core.graphs.values():
-        vars(g.copies).setdefault("tripled", set())
+        vars(g.cuts).setdefault("tripled", set())
         vars(g).setdefault("trial", Trial())
         vars(g.lending).setdefault("withdrawn", set())
