@@ -136,7 +136,7 @@ def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bo
 
 def _kept(job: Job, history: History) -> bool:
     """Whether this is that job's own graph, or one that it imports and that went only with it."""
-    together = history.job.removed_at == job.removed_at and history.job.failure is None
+    together = history.job.removed_at == job.removed_at and not history.job.has_failed
     return history.job is job or (together and any(_kept(job, x) for x in history.importers))
 
 
