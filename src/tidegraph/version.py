@@ -4,9 +4,10 @@ import contextlib
 import functools
 import re
 import sys
+import time
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 VERSION = "0.2.0"
 
@@ -17,23 +18,42 @@ _INSTALLERS: Final = frozenset({"pip", "setuptools", "wheel", "uv"})
 _TOP_LEVEL: Final = re.compile(r"^(\w+)(?:/[^,]*)?\.(?:py|[\w.-]*so),", re.MULTILINE)
 
 
+class Installed(NamedTuple):
+    at: int  # when this process looked, in nanoseconds
+    versions: dict[str, str]
+
+
 @functools.cache
+def installed() -> Installed:
+    return Installed(time.time_ns(), versions_in(sys.path))
+
+
 def library_versions() -> dict[str, str]:
-    return versions_in(sys.path)
+    return installed().versions
 
 
 def versions_in(folders: Iterable[str]) -> dict[str, str]:
-    """Python's, and that of every installed library, by each name that it is imported as."""
+    """Python's, and that of every installed library, by each name that it is imported as.
+
+    Several may share a namespace package. Each but the first is then under ``package/library``.
+    """
     import platform
 
     versions = {"python": platform.python_version(), "tidegraph": VERSION}
+    first: dict[str, str] = {}
     for folder in filter(None, folders):
         # By the folders' names, since ``importlib.metadata`` would take a third of a second.
         for info in sorted(Path(folder).glob("*-*.*-info")):
             name, version, *_ = info.stem.split("-")
             for module in () if name in _INSTALLERS else _modules_of(info) or [name.lower()]:
-                versions.setdefault(module, version)
+                library = name.lower().replace(".", "_")
+                is_first = first.setdefault(module, library) == library
+                versions.setdefault(module if is_first else f"{module}/{library}", version)
     return versions
+
+
+def versions_of(module: str, versions: dict[str, str]) -> dict[str, str]:
+    return {name: x for name, x in versions.items() if name.partition("/")[0] == module}
 
 
 def _modules_of(info: Path) -> list[str]:

@@ -13,7 +13,6 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from tests.bugs.marks import expect, open_bug
 from tests.faults.network import require_namespaces
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
@@ -212,8 +211,8 @@ def test_a_task_moves_to_a_worker_that_is_doubted_for_another_mount(rig):
 
 
 @pytest.mark.slow
-@open_bug("T91: a path that a task reads from a file is not foreseen")
-def test_a_task_that_reads_its_path_from_a_file_does_not_find_it_empty(rig):
+@pytest.mark.parametrize("options", [{"retries": 1}, {"side_effects": False}])
+def test_a_task_that_reads_its_path_from_a_file_does_not_find_it_empty(rig, options):
     def look(diary, own, other, note):
         diary.open(own)
         return diary.wait(other, os.path.isdir(note.read_text()))
@@ -224,7 +223,35 @@ def test_a_task_that_reads_its_path_from_a_file_does_not_find_it_empty(rig):
     rig.add_worker(within=mounting(f"-t tmpfs none {data}"))
     rig.add_worker()
     both = {"a": (look, rig.diary, "x", "y", note), "b": (look, rig.diary, "y", "x", note)}
-    expect(all(rig.client.submit(both, ["a", "b"]).result(PATIENCE)), "one found nothing")
+    assert all(rig.client.submit(both, ["a", "b"], **options).result(PATIENCE))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("others_that_lack_it", [0, 2])
+def test_a_task_that_cannot_move_raises_however_it_looks(rig, others_that_lack_it):
+    data, note = fill(rig.folder / "data"), rig.folder / "note"
+    note.write_text(str(data))
+    rig.start()
+    rig.add_worker()
+    for options in [["--resources=GPU=1"]] + [[]] * others_that_lack_it:
+        rig.add_worker(*options, within=mounting(f"-t tmpfs none {data}"))
+
+    def run(way):
+        call = rig.client.submit(lambda: way(note.read_text()), resources={"GPU": 1})
+        return call.result(PATIENCE)
+
+    for way in (
+        lambda x: os.path.exists(f"{x}/days/0.npy"),
+        lambda x: glob.glob(f"{x}/days/*"),
+        lambda x: glob.glob(f"{x[:-2]}*/days"),
+        lambda x: list(Path(x).rglob("*.nc")),
+        lambda x: os.access(f"{x}/days", os.R_OK),
+        lambda x: subprocess.getoutput(f"ls {x}/days/*.npy | wc -l"),
+        os.listdir,
+    ):
+        with pytest.raises(RuntimeError, match="lacks the mount"):
+            run(way)
+    assert not run(lambda x: os.path.exists(f"{x}/days/nowhere"))
 
 
 def machine(kernel, **mounts):

@@ -235,6 +235,10 @@ class Draw(Record):
         return self == first or self.task == first.task < 0
 
 
+UNDER_WAY: Final = 2**31 - 1
+"""In ``Look.before``, for any task that has started, and so need not be able to move."""
+
+
 class Look(Record):
     """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
 

@@ -21,11 +21,11 @@ from typing import Any, Final
 
 from xxhash import xxh3_64
 
-COPY: Final = 0  # with its pickle
+COPY: Final = 0  # with its pickle, and its identity if it can change
 LARGE: Final = 1  # with its digest
 LOCAL: Final = 2  # with its class's name. Each process has its own, as of a lock or an open file
 HOLDER: Final = 3  # with its class, its items, its attributes and its identity
-CODE: Final = 4  # a function or a class: with its name, how to import it, and the values in it
+CODE: Final = 4  # a function or a class: with its name, how to import it, its values and identity
 
 MOST_BYTES: Final = 1 << 20  # of one global's description
 _SMALLEST_BYTES: Final = 4096
@@ -38,7 +38,7 @@ _STEADY: Final = frozenset(  # packages whose equal values have equal pickles
     {"builtins", "collections", "datetime", "decimal", "fractions", "pathlib", "re", "uuid"}
     | {"zoneinfo", "array", "functools", "operator", "string", "time", "pickle", "numpy", "types"}
 )
-_BOUND: Final = "tidegraph.", "numpy.random.", "numba.", "matplotlib.figure", "h5py."
+_BOUND: Final = "tidegraph.", "numpy.random.", "numba.", "matplotlib.figure", "h5py.", "pint."
 _DEFINED: Final = type, types.FunctionType, types.BuiltinFunctionType, enum.Enum
 _WRAPPERS: Final = staticmethod, classmethod, type(functools.cache(len))
 
@@ -186,7 +186,7 @@ class _Walk:
             self.watch.add_cells(*inner.__closure__ or ())
         elif inner.__module__ not in self._own:
             return None
-        return CODE, name_of(inner), leaf(value), self._attributes(inner)
+        return CODE, name_of(inner), leaf(value), self._attributes(inner), id(inner)
 
     def _holder(self, value: Any) -> Any:
         kind = type(value)
@@ -215,14 +215,15 @@ class _Walk:
         return {name: self.describe(x) for name, x in attributes_of(value).items()}
 
     def _leaf(self, value: Any) -> Any:
-        described = leaf(value)
+        described, identity = leaf(value), tuple[int, ...]()
         is_fixed = type(value).__hash__ is not None and _package_of(value) in {*_STEADY, "logging"}
         if described[0] == LARGE and name_of(type(value)) == "numpy.ndarray":
             is_fixed = not value.flags.writeable
         if described[0] != LOCAL and not (is_fixed or issubclass(type(value), _DEFINED)):
             self.watch.leaves.append((value, described))
+            identity = (id(value),) * (described[0] == COPY)
         self._spend(len(described[1]) if described[0] == COPY else 0)
-        return described
+        return described + identity
 
 
 def _package_of(value: Any) -> str:

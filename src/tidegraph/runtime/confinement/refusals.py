@@ -17,13 +17,15 @@ _REFUSALS: Final = (
 _MOST_NAMED: Final = 20
 
 _advice = ""
+_policy = Policy()
 
 
 def install(policy: Policy) -> None:
     """``glob`` and ``os.walk`` take a folder that raises ``OSError`` for an empty one."""
-    global _advice
+    global _advice, _policy
     if not policy.protects_paths:
         return
+    _policy = policy
     data = ", ".join(outermost(filter(is_real, policy.data))[:_MOST_NAMED])
     _advice = (
         f"This worker's tasks can use only software and the folders for data ({data}), less "
@@ -52,6 +54,13 @@ def install(policy: Policy) -> None:
     globber: Any = getattr(glob, "_StringGlobber", None)  # by which Python 3.13's pathlib lists
     if getattr(globber, "scandir", None) is original:
         globber.scandir = staticmethod(scandir)
+
+
+def advice_for(path: str) -> str:
+    """If something is there, in a folder that was not declared. Tasks must do without secrets."""
+    secrets = *_policy.hidden, *_policy.storage, *_policy.sockets
+    is_undeclared = not (_policy.shows(path) or is_within(path, secrets))
+    return _advice if is_undeclared and os.path.exists(path) else ""
 
 
 def advice_on(error: BaseException) -> str:

@@ -123,14 +123,14 @@ class Foresight:
     def _lacks(self, folder: str, wanted: set[str], are_words: bool) -> bool:
         """Any task has mere words, which are not worth a question for each graph."""
         try:
-            here = _names_in(folder)
+            here = names_in(folder)
             wanted = {"*"} if "/" in wanted and not here else wanted - here - {"/"}
             if not wanted:
                 return False
             for since in (clock() - _STALE_SECONDS if are_words else self._since), clock():
                 there = self._listings.of(folder, since)
                 if missing := there - here:
-                    missing -= _names_in(folder)
+                    missing -= names_in(folder)
                 is_fuller = len(there) >= len(here)  # or the stray files may be the other's
                 patterns = (x for x in wanted if is_fuller and ("*" in x or "?" in x))
                 if not (missing & wanted or any(fnmatch.filter(missing, x) for x in patterns)):
@@ -147,7 +147,7 @@ def _expanded(text: str) -> str:
     return _HOME.sub(lambda _: os.path.expanduser("~"), text)
 
 
-def _names_in(folder: str) -> set[str]:
+def names_in(folder: str) -> set[str]:
     try:
         return set(os.listdir(folder))
     except FileNotFoundError:

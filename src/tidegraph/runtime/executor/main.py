@@ -109,6 +109,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     os.set_inheritable(descriptors.journal, False)
     os.set_inheritable(descriptors.lifeline, False)
     faulthandler.enable(2)
+    edits.begin(start.installed)
     channel = Channel(descriptors.socket)
     runner = Runner(channel, Journal(descriptors.journal), start.epoch)
     current.describe = runner.describe

@@ -10,6 +10,7 @@ from tidegraph.protocol.begun import FileNews, FileNewsHeard, SetAside
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import CacheWrites, Look, Printed
 from tidegraph.runtime.confinement import Policy
+from tidegraph.version import Installed, installed
 
 LENGTH: Final = struct.Struct("<Q")
 """Precedes each message. A length of 0 from the executor says that its batch ended well."""
@@ -47,6 +48,7 @@ class Start(Record):
     policy: Policy
     folder: bytes = b""  # the worker's own, even if a task has removed it
     variant: Variant = USUAL
+    installed: Installed = msgspec.field(default_factory=installed)  # as the worker reported it
 
 
 class Descriptors(NamedTuple):

@@ -69,6 +69,16 @@ class Matcher:
                     copy.copy(unfilled[name]) if _is_filled(named.get(name)) else named.get(name)
                 )
 
+    def match_plain(self, module: types.ModuleType, described: dict[str, Any]) -> None:
+        """Only numbers and texts, which import nothing."""
+        unsent = self.memos.unsent(described)
+        plain = {k: x for k, x in described.items() if type(x) is not tuple and k not in unsent}
+        self.match_globals(module, plain, {})
+
+    def forget(self) -> None:
+        """The script may have given its objects' identities to others since."""
+        self._objects, self._taken = {}, set()
+
     def _matched(self, value: Any, wanted: Any, place: str) -> Any:
         if type(value) is _Differing:
             value = value._imported
@@ -88,16 +98,40 @@ class Matcher:
             return self._code(value, place, *wanted[1:])
         if wanted[0] == LOCAL:
             return value if _could_be(value, wanted[1]) else _ABSENT
+        if wanted[2:]:
+            return self._changeable(value, *wanted[1:])
         if wanted in (have := leaf(value), module_values.shrunk(have)):
             return value
         return module_values.load(wanted[1]) if wanted[0] == COPY else _ABSENT
 
-    def _code(self, value: Any, place: str, name: str, whole: Any, held: dict[str, Any]) -> Any:
+    def _changeable(self, value: Any, pickled: bytes, identity: int) -> Any:
+        """An array may have views, and an estimator may be part of a pipeline."""
+        value = self._objects.get(identity, _ABSENT if id(value) in self._taken else value)
+        if leaf(value) != (COPY, pickled):
+            if type(new := module_values.load(pickled)) is type(value):
+                with contextlib.suppress(Exception):
+                    if name_of(type(new)) != "numpy.ndarray":
+                        vars(value).update(vars(new))
+                    elif (value.shape, value.dtype) == (new.shape, new.dtype):
+                        value[...] = new
+            value = value if leaf(value) == (COPY, pickled) else new
+        return self._take(value, identity)
+
+    def _take(self, value: Any, identity: int) -> Any:
+        self._taken.discard(id(self._objects.get(identity)))
+        self._objects[identity] = value
+        self._taken.add(id(value))
+        return value
+
+    def _code(
+        self, value: Any, place: str, name: str, whole: Any, held: dict[str, Any], identity: int
+    ) -> Any:
+        value = self._objects.get(identity, _ABSENT if held and id(value) in self._taken else value)
         inner = module_values.unwrapped(value)
         if not issubclass(type(inner), type | types.FunctionType) or name_of(inner) != name:
             return module_values.load(whole[1]) if whole[0] == COPY else _ABSENT
         self._match_attributes(inner, inner, held, place)
-        return value
+        return self._take(value, identity) if held and value is inner else value
 
     def _holder(
         self, value: Any, place: str, kind: Any, items: Any, held: dict[str, Any], identity: int
@@ -113,8 +147,7 @@ class Matcher:
         elif type(value) is not cls or id(value) in self._taken:
             value = cls() if cls.__module__ == "configparser" else base.__new__(cls)
         if base not in (tuple, frozenset):
-            self._objects[identity] = value
-            self._taken.add(id(value))
+            self._take(value, identity)
         if issubclass(cls, dict):
             self._match_entries(value, imported, items, place)
         elif base in (list, tuple, set, frozenset):

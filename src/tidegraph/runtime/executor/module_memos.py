@@ -12,6 +12,7 @@ from tidegraph.graph.recipes.module_values import is_whole
 
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
 _SAYERS: Final = frozenset({"print", "debug", "info", "warn", "warning"})
+_PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
 
 
 class Memos:
@@ -36,7 +37,7 @@ class Memos:
                 stored = frozenset(_stored(nodes))
                 if tested := stored.intersection(map(_name_in, ast.walk(test))):
                     self._groups.add(stored)
-                    self.flagged |= stored if tested.intersection(_raised(nodes)) else set()
+                    self.flagged |= _own_to_process(nodes, tested, stored)
             self._groups.update(frozenset([x]) for x in _buffers(function))
 
     def unsent(self, described: dict[str, Any]) -> set[str]:
@@ -87,12 +88,27 @@ def _stored(nodes: list[ast.AST]) -> Iterator[str]:
             yield from filter(None, [_name_in(node)])
 
 
+def _own_to_process(
+    nodes: list[ast.AST], tested: frozenset[str], stored: frozenset[str]
+) -> set[str]:
+    """Flags, with what would be added to twice when this process sets itself up."""
+    if _PROCESSES_OWN.intersection(map(_name_in, nodes)):
+        return set(stored)
+    grown = {
+        _name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS
+    }
+    grown |= {_name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
+    return grown | flags if (flags := tested.intersection(_raised(nodes))) else set()
+
+
 def _raised(nodes: list[ast.AST]) -> Iterator[str]:
     """The flags that it sets, unless it only assigns and says so, as a setter does."""
     called = {_name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
-    for node in nodes if called - _SAYERS else ():
+    for node in nodes if called - _SAYERS - {"add"} else ():
         if isinstance(node, ast.Assign) and getattr(node.value, "value", None) is True:
-            yield from (_name_in(x) for x in node.targets if not isinstance(x, ast.Subscript))
+            yield from map(_name_in, node.targets)
+        elif isinstance(node, ast.Attribute) and node.attr == "add":
+            yield _name_in(node.value)
 
 
 def _buffers(function: ast.FunctionDef) -> Iterator[str]:

@@ -65,6 +65,10 @@ class Replay:
         for module, known, state in self._present():
             if state.number > known.number and state.source == known.source:  # it was reloaded
                 vars(module)["__spec__"].loader.exec_module(module)
+        if any(known.packed != state.packed for _, known, state in self._present()):
+            self._matcher.forget()
+            for _, known, _ in self._present():  # whose caches may rest on the other's values
+                known.packed = b""
         self._match()
         self._in_force = states, modules
 
@@ -85,8 +89,8 @@ class Replay:
 
     def _execute(self, loader: Any, module: ModuleType) -> None:
         spec = vars(module)["__spec__"]
-        _, number, _, packed = self._states[spec.name]
-        cwd, around, _ = _unpacked(packed)
+        _, number, _, packed = state = self._states[spec.name]
+        cwd, around, described = _unpacked(packed)
         source = loader.get_data(getattr(loader, "copy", spec.origin))
         token = _is_importing.set(True)
         try:
@@ -100,6 +104,8 @@ class Replay:
             self._copies[module] = _Copy(
                 number, zlib.crc32(source), set(_imported_by(tree)), unfilled_in(module)
             )
+            if self._copies[module].source == state.source and not self._edited():
+                self._matcher.match_plain(module, described)  # for the modules that import it
         finally:
             _is_importing.reset(token)
             if not _is_importing.get():  # by when a circle of imports is whole
@@ -111,6 +117,9 @@ class Replay:
             for module, known in list(self._copies.items())
             if (name := module.__name__) in self._states and sys.modules.get(name) is module
         ]
+
+    def _edited(self) -> bool:
+        return any(known.source != state.source for _, known, state in self._present())
 
     def _match(self) -> None:
         edited: set[str] = set()

@@ -21,7 +21,7 @@ from tidegraph.graph.recipes.texts import Texts
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
-from tidegraph.protocol.wire import FINGERPRINTS_BLOB, CacheWrites, Look
+from tidegraph.protocol.wire import FINGERPRINTS_BLOB, UNDER_WAY, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
@@ -70,6 +70,7 @@ from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
 from tidegraph.runtime.executor.settings import Settings
+from tidegraph.runtime.executor.unseen_paths import UnseenPathError, UnseenPaths
 from tidegraph.runtime.executor.variants import Imports
 from tidegraph.runtime.executor.warming import Warmth
 from tidegraph.runtime.executor.whole_chunks import WholeChunks
@@ -142,6 +143,8 @@ class Runner:
         )
         self._early_reads = EarlyReads()
         self._listings = Listings(self._list_elsewhere)
+        elsewhere = Listings(lambda folder: self._list_elsewhere(folder, UNDER_WAY))
+        self._unseen = UnseenPaths(elsewhere, self._is_seen, lambda: self._switcher.unseen)
         heap.tune()
         self._batch_at = 0.0
         self.printer = Printer(
@@ -160,7 +163,9 @@ class Runner:
                 heap.allow(message.room)
                 self._files.is_in_batch = True
                 self._batch_at = clock()
+                self._unseen.doubt(message.doubts)
                 failure = self._run(message)
+                self._unseen.doubt([])
                 self._files.end_batch(has_raised=failure is not None)
                 cached_copies.exchange = None
                 self._handed.close()  # now, or the worker could not reuse what it frees next
@@ -238,6 +243,8 @@ class Runner:
             try:
                 if call is None:
                     call = self._enter(self._graphs[batch.graph], any(batch.inputs)).run
+                    if edits.has_newer:
+                        edits.look(self._graph.environment, clock() - batch.submitted)
                     if fencing.current().lifts_early:
                         call = functools.partial(unlisted.lifting, call)
                 if doubts and (failure := self._refusal(doubts, recipe, map(values.get, sources))):
@@ -280,6 +287,8 @@ class Runner:
                     streams.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:
                     notices.after_success(took, journal)
+                if self._unseen.reason:
+                    raise UnseenPathError(self._unseen.reason)
                 if early_reads.refused:
                     raise EarlyRead(early_reads.refused)
                 if files.run:
@@ -386,7 +395,8 @@ class Runner:
         trail = opened[0].take_trail() if opened else b""
         failure = encode_failure(error, stage, position, trail, refusals.advice_on(error))
         only_here = mounts.ask(error, self._switcher.unseen, self._is_seen, self._files.has_written)
-        return Raised(failure, only_here or mounts.judge(error, clock() - self._batch_at))
+        lacked = self._unseen.end_run()
+        return Raised(failure, only_here or lacked or mounts.judge(error, clock() - self._batch_at))
 
     def _refusal(self, doubts: list[str], recipe: bytes, inputs: Iterable[Any]) -> Raised | None:
         """If the task had better start on another worker."""
@@ -400,8 +410,8 @@ class Runner:
         graph.foresight = None
         return Raised(encode_failure(OSError(f"this worker lacks {folder}")), Unseen.BEFOREHAND)
 
-    def _list_elsewhere(self, folder: str) -> set[str]:
-        question = Look(os.fsencode(folder), before=(self._graph.id, self._task))
+    def _list_elsewhere(self, folder: str, task: int = 0) -> set[str]:
+        question = Look(os.fsencode(folder), before=(self._graph.id, task or self._task))
         answer, _ = self._channel.ask(question)
         names = answer.data if isinstance(answer, Blob) else None
         return set(os.fsdecode(names).split("/")) if type(names) is bytes else set()

@@ -2,8 +2,8 @@
 
 It may make what is missing, as on a worker's own disk. What it writes over an existing file goes to
 a draft, which it can read back, and what it removes stays. A file that it leaves open, such as a
-log, is then joined to the end of the real one, for tasks to add to. A command that removes or
-moves files is left out, where the script's import has run it.
+log, is then joined to the end of the real one, for tasks to add to. A command that removes, moves
+or redirects to files is left out, where the script's import has run it.
 """
 
 import builtins
@@ -26,7 +26,9 @@ from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
-_REMOVES: Final = re.compile(r"(^|[\s;&|/'])(rm|rmdir|mv|truncate|-delete)($|[\s'])")
+_REMOVES: Final = re.compile(
+    r"(^|[\s;&|/'])(rm|rmdir|mv|truncate|-delete)($|[\s'])|>(?! *(/dev/|&))"
+)
 
 temporary_names: Final[set[str]] = set()
 """Those that ``tempfile`` has made for these imports."""
@@ -141,13 +143,15 @@ def _real(path: Any, folder: int | None = None) -> str:
 
 
 def _open(drafts: _Drafts, call: Any, file: Any, mode: str = "r", *args: Any, **named: Any) -> Any:
-    path = _real(file)
+    path, caller = _real(file), str(sys._getframe(3).f_globals.get("__name__"))
+    if caller in ("logging", "tempfile"):  # whose files ``file_uses`` keeps no record of
+        call = call.__wrapped__
     if "r" in mode:
         return call(file if "+" in mode else drafts.drafts.get(path, file), mode, *args, **named)
     if not drafts.spares(path) or "x" in mode or os.path.isdir(path):
         with suspended(drafts if named.get("opener") else None):
             return call(file, mode, *args, **named)
-    if str(sys._getframe(3).f_globals.get("__name__")).endswith(".memmap"):
+    if caller.endswith(".memmap"):
         mapped = call(file, "r+b")  # tasks must share the real one
         mapped.write = len  # by which NumPy would set its last byte
         return mapped

@@ -23,7 +23,7 @@ from tidegraph.runtime.worker import forking
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.memory import machine_memory
 from tidegraph.runtime.worker.process import GAVE_UP, STOP_SIGNALS, run_worker
-from tidegraph.version import library_versions
+from tidegraph.version import installed
 
 logger = logging.getLogger(__name__)
 
@@ -91,7 +91,8 @@ def share_of_machine(config: WorkerConfig, count: int) -> WorkerConfig:
 
 def fork_workers(config: WorkerConfig, count: int) -> list[int]:
     """Start workers as children that die with this process, and give their pids."""
-    library_versions()  # cached, so that the children need not each look them up
+    installed.cache_clear()  # a replacement runs what is installed now
+    installed()  # cached, so that the children need not each look them up
     gc.freeze()  # or each child's first collection would copy every page that they share
     return [fork_child("worker", lambda: run_worker(config)) for _ in range(count)]
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tidegraph.core.scheduler.safety import blindness, reports
 from tidegraph.core.scheduler.tuning import MOST_BLIND_MACHINES
-from tidegraph.protocol.wire import Look
+from tidegraph.protocol.wire import UNDER_WAY, Look
 from tidegraph.runtime.confinement.paths import is_within
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.outbox import Party
@@ -22,12 +22,14 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
     others = [w for w in others if core.responsive[w.id]]
     others = [w for w in others if not w.is_blind] or others
     if look.before is not None:
-        if not _could_move(context, sender.id, *look.before):
+        if look.before[1] != UNDER_WAY and not _could_move(context, sender.id, *look.before):
             others = []
         elif not others:
             return  # it asks again, and by then one may have come back
         folder, doubts = os.fsdecode(look.path), context.mounts.doubts
         others = [w for w in others if not is_within(folder, doubts(w.id))] or others
+    likeliest = context.mounts.likeliest(sender.id, os.fsdecode(look.path), [w.id for w in others])
+    others = [w for w in others if w.id in likeliest]
     others.sort(key=lambda w: w.id < sender.id)  # so that the same few are not asked by all
     # One on each machine comes first, since a machine's workers mostly share its mounts.
     in_order = dict.fromkeys([*{w.peer.host: w for w in others}.values(), *others])

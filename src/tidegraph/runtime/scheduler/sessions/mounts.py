@@ -1,8 +1,11 @@
 """Compare workers' ``Mounts``, so that only one which differs need look before its tasks start."""
 
 from collections import Counter, defaultdict
+from typing import Final
 
 from tidegraph.protocol.wire import REMOTE
+
+_MOST_RARE: Final = 64
 
 
 class MountTables:
@@ -13,6 +16,8 @@ class MountTables:
         # By the bit length of their count, so that the many rare ones are never gone through.
         self._by_order = defaultdict[int, set[tuple[str, str]]](set)
         self._doubts: dict[int, list[str]] = {}  # until the next change
+        self._suspects: dict[int, list[str]] = {}
+        self._by_kernel = defaultdict[str, set[int]](set)
 
     def note(self, worker: int, table: dict[str, str]) -> None:
         """One that has left has an empty table."""
@@ -23,7 +28,13 @@ class MountTables:
             self._tables[worker] = table
         for mount in old.items() ^ table.items():
             self._count(mount, 1 if mount in table.items() else -1)
+        self._by_kernel[_kernel_of(old)].discard(worker)
+        if not self._by_kernel[_kernel_of(old)]:
+            del self._by_kernel[_kernel_of(old)]
+        if table:
+            self._by_kernel[_kernel_of(table)].add(worker)
         self._doubts.clear()
+        self._suspects.clear()
 
     def _count(self, mount: tuple[str, str], change: int) -> None:
         self._by_order[self._mounts[mount].bit_length()].discard(mount)
@@ -44,6 +55,24 @@ class MountTables:
             self._doubts[worker] = sorted(x for x in points if _around(own, x)[1] != REMOTE)
         return self._doubts[worker]
 
+    def suspects(self, worker: int) -> list[str]:
+        """With the mounts that only a few have, for a task may need one that most have lost."""
+        if worker not in self._suspects:
+            kernel = _kernel_of(own := self._tables.get(worker, {}))
+            points = {x for x in self._points if (x, REMOTE) in self._mounts and x not in own}
+            for other in self._by_kernel[kernel] if kernel not in ("", REMOTE) else ():
+                points |= own.keys() ^ self._tables[other].keys()
+            lacking = {x for x in points - {"/"} if _around(own, x)[1] != REMOTE}
+            self._suspects[worker] = sorted({*self.doubts(worker), *sorted(lacking)[:_MOST_RARE]})
+        return self._suspects[worker]
+
+    def likeliest(self, worker: int, path: str, others: list[int]) -> set[int]:
+        """Those to ask about a path: the ones with other storage there, if there are any."""
+        own = _around(self._tables.get(worker, {}), path)[1]
+        storage = {x: _around(self._tables.get(x, {}), path)[1] for x in others}
+        differing = {x for x in others if storage[x] != own != REMOTE}
+        return {x for x in differing if storage[x] == REMOTE} or differing or set(others)
+
     def _lacks(self, own: dict[str, str], point: str, storage: str) -> bool:
         """Another machine's disk is not missed, and nor is one that a neighbour has to itself."""
         if point == "/" or storage == own.get(point):
@@ -58,6 +87,10 @@ class MountTables:
 
     def _are_most(self, others: int) -> bool:
         return 2 * others >= len(self._tables)
+
+
+def _kernel_of(table: dict[str, str]) -> str:
+    return table.get("/", "").partition(" ")[0]
 
 
 def _around(table: dict[str, str], path: str) -> tuple[str, str]:

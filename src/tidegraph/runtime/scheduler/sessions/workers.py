@@ -288,7 +288,7 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    doubts = self._context.mounts.doubts(self.id)
+                    doubts = self._context.mounts.suspects(self.id)
                     if doubts != self._doubts and (doubts or not self._context.core.returning):
                         self._doubts = doubts
                         outgoing.append(Doubts(doubts))

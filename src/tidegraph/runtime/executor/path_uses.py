@@ -1,0 +1,136 @@
+"""See which paths a task looks for, lists, or gives to a program, and what came of it."""
+
+import builtins
+import contextlib
+import enum
+import functools
+import glob
+import os
+import re
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterable
+from typing import Any, Final
+
+
+class Outcome(enum.Enum):
+    MISSING = enum.auto()
+    REFUSED = enum.auto()  # to a reader
+    LISTED = enum.auto()
+    GIVEN = enum.auto()  # to a program, which may have met any of those
+    MADE = enum.auto()  # or is about to be
+
+
+Watcher = Callable[[str, Outcome], None]
+
+_WORD: Final = re.compile(r"""[^\s'"=;|&<>()]+""")
+_PATTERN: Final = re.compile(r"[^/]*[*?\[].*")
+_LISTERS: Final = frozenset({"ls", "find", "du"})
+_SEARCHERS: Final = "importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"
+
+_busy: Final = threading.local()
+
+
+def watch(watcher: Watcher) -> None:
+    """The watcher may raise. Call this before ``file_uses.watch``, which goes by its callers."""
+    builtins.open = _wrapped(open, watcher, lambda mode="r", *_, **__: "r" not in str(mode))
+    _replace("open", watcher, lambda flags=0, *_, **__: flags & os.O_ACCMODE)
+    for name in ("listdir", "access"):
+        _replace(name, watcher)
+    start, system = subprocess.Popen.__init__, os.system
+
+    @functools.wraps(start)
+    def starting(process: Any, args: Any, *rest: Any, **named: Any) -> None:
+        _tell_of_command(
+            watcher, args if isinstance(args, list | tuple) else [args], named.get("cwd")
+        )
+        start(process, args, *rest, **named)
+
+    @functools.wraps(system)
+    def running(command: Any) -> int:
+        _tell_of_command(watcher, [command], None)
+        return system(command)
+
+    running.__module__ = "os"
+    subprocess.Popen.__init__, os.system = starting, running  # type: ignore[method-assign, assignment]
+
+
+def watch_closely(watcher: Watcher) -> None:
+    """These are called so often that only a worker which may lack a mount pays for them."""
+    for name in ("stat", "lstat", "scandir"):
+        _replace(name, watcher)
+    _replace("mkdir", watcher, lambda *_, **__: True)
+    for name in ("lstat", "scandir"):  # by which Python 3.13's pathlib searches
+        if (globber := getattr(glob, "_StringGlobber", None)) and getattr(
+            globber, name, None
+        ) is getattr(os, name).__wrapped__:
+            setattr(globber, name, staticmethod(getattr(os, name)))
+
+
+def _replace(name: str, watcher: Watcher, writes: Callable[..., object] | None = None) -> None:
+    wrapper = _wrapped(original := getattr(os, name), watcher, writes)
+    wrapper.__module__ = "os"  # where a pickle finds it
+    for supported in (os.supports_fd, os.supports_dir_fd, os.supports_follow_symlinks):
+        supported.update([wrapper] * (original in supported))
+    setattr(os, name, wrapper)
+
+
+def _wrapped(original: Any, watcher: Watcher, writes: Callable[..., object] | None) -> Any:
+    lists = original.__name__ in ("listdir", "scandir")
+
+    @functools.wraps(original)
+    def wrapper(*args: Any, **named: Any) -> Any:
+        path = args[0] if args else named.get("path", named.get("file", "."))
+        if type(path) is int or named.get("dir_fd") is not None:
+            return original(*args, **named)
+        if writes and writes(*args[1:], **named):
+            _tell(watcher, path, Outcome.MADE)
+            return original(*args, **named)
+        if lists:
+            _tell(watcher, path, Outcome.LISTED)
+        try:
+            result = original(*args, **named)
+        except FileNotFoundError:
+            _tell(watcher, path, Outcome.MISSING)
+            raise
+        except PermissionError:
+            _tell(watcher, path, Outcome.REFUSED)
+            raise
+        if result is False:
+            _tell(watcher, path, Outcome.MISSING)
+        return result
+
+    return wrapper
+
+
+def _tell_of_command(watcher: Watcher, arguments: Iterable[Any], cwd: Any) -> None:
+    texts = [os.fsdecode(x) for x in arguments if isinstance(x, str | bytes | os.PathLike)]
+    words = [*_WORD.findall(os.path.expandvars(" ".join(texts))), *texts[1:]]
+    is_listing = not _LISTERS.isdisjoint(words) and not any("/" in x for x in words)
+    for word in dict.fromkeys(words[1:] + ["."] * is_listing):
+        if len(word) > 1 or word in ("*", "."):
+            path = os.path.expanduser(_PATTERN.sub("", word))
+            if path or word.startswith("*"):
+                _tell(watcher, os.path.join(os.fsdecode(cwd or "."), path), Outcome.GIVEN)
+
+
+def _tell(watcher: Watcher, path: Any, outcome: Outcome) -> None:
+    if isinstance(path, str | bytes | os.PathLike) and not vars(_busy):
+        _busy.is_telling = True
+        try:
+            with contextlib.suppress(OSError, ValueError):  # the call says what is wrong with it
+                watcher(os.fsdecode(path), outcome)
+        finally:
+            vars(_busy).clear()
+
+
+def is_pythons_own() -> bool:
+    """Whether the use that is being told of is a search for modules, or for their source."""
+    frame: Any = sys._getframe()
+    while (name := str(frame.f_globals.get("__name__"))).startswith(
+        ("tidegraph.", "pathlib", "genericpath", "posixpath")
+    ):
+        if (frame := frame.f_back) is None:
+            return True
+    return name.startswith(_SEARCHERS)
