@@ -35,7 +35,7 @@ _POLL_SECONDS: Final = 0.02
 LOST: Final = "this call lost its turn to write to another writer: check its target"
 _WHAT_IS_CLAIMED: Final = (
     *("name", "has_zarr", "_exposed", "_emptied", "_of_runs", "_of_granted"),
-    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "concealed"),
+    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "concealed", "is_also_read"),
 )
 
 _held: Final[set["Claims"]] = set()
@@ -66,9 +66,10 @@ class Claims:
     def __init__(self) -> None:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
-        self.has_unknown = self.lifts_early = False  # as in ``Fences``
+        self.has_unknown = self.lifts_early = self.appends = False  # as in ``Fences``
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
         self.concealed: dict[str, str] = {}  # likewise
+        self.is_also_read = False  # one of its Zarr arrays is
         self.is_chained = False  # one of its writes comes after another
         self.stays_in_sight = False  # it is never concealed for the graphs that it encloses
         self.is_sent = False  # or is about to be
@@ -193,7 +194,7 @@ class Claims:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
         fences = Fences(by_folder, *kinds, *self.followed, self.caution, self.lifts_early)
-        return fences._replace(concealed=self.concealed)
+        return fences._replace(concealed=self.concealed, appends=self.appends)
 
     def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
         """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from tidegraph.protocol.begun import MOST_UNAWAITED, BegunFile, Event, FileNews, FileNewsHeard, Run
+from tidegraph.runtime.executor import unwinding
 from tidegraph.runtime.executor.channel import Channel
 
 
@@ -25,13 +26,17 @@ class Teller:
             return FileNewsHeard(0)
         heard = self._ask(FileNews(self._run(), event, file, call=call))
         if heard.is_superseded:
+            if event in (Event.BEGINS, Event.FINISHED):
+                unwinding.begin_now()  # or its signal would cut into the cleaning up
             raise InterruptedError("this run has been cancelled or replaced, so may begin no file")
         self._await_lease()
         return heard
 
     def tell(self, event: Event, file: BegunFile | None = None, *, waits: bool = False) -> None:
         """It is never refused."""
-        if (waits and not self._is_stopped()) or self._unawaited >= MOST_UNAWAITED:
+        if self._unawaited >= MOST_UNAWAITED:
+            self._ask(FileNews(self._run(), Event.PAUSES))
+        if waits and not self._is_stopped():
             self._ask(FileNews(self._run(), event, file))
             self._await_lease()
         else:

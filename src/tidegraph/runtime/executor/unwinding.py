@@ -6,8 +6,10 @@ ends, the executor ends with it, and reports nothing.
 """
 
 import contextlib
+import ctypes
 import os
 import signal
+import threading
 from collections.abc import Callable
 from typing import Final
 
@@ -22,9 +24,16 @@ class Stopped(KeyboardInterrupt):
 
 def request(executor: int) -> None:
     """For the worker. The executor is told first, or it could go on from a subprocess's end."""
+    ctypes.CDLL(None).tgkill(executor, executor, int(_SIGNAL))  # to wake the main thread
     with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.kill(executor, _SIGNAL)
         os.killpg(executor, signal.SIGINT)
+
+
+def begin_now() -> None:
+    """For any thread of a run that has heard of its end before its worker could signal it."""
+    main = threading.main_thread().ident
+    assert main is not None
+    signal.pthread_kill(main, _SIGNAL)
 
 
 def install(beginning: Callable[[], None]) -> None:

@@ -25,11 +25,13 @@ from tidegraph.protocol.wire import (
     AskStory,
     AskUnwinding,
     AskWhy,
+    AskWriters,
     Datasets,
     KeyBlobs,
     Query,
     Recipe,
     StatusReport,
+    WritersView,
 )
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
 from tidegraph.runtime.scheduler.sessions import sharing
@@ -41,6 +43,8 @@ _QUERY_COST = 100
 _STATUS_COST = 1000
 _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
 _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
+
+_Found = StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | bool
 
 
 class _Refused(Exception):
@@ -173,9 +177,7 @@ async def _answer_slowly(
         _send(client, Answer(query.request, result))
 
 
-def _look_up(
-    context: Context, client: Party, query: Query
-) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | bool | None:
+def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
     core = context.core
     view: GraphView | TaskView | None
     match query:
@@ -193,6 +195,8 @@ def _look_up(
             return Datasets(sharing.open_to(context, client))
         case AskSaved(graph=graph):
             return _obstacle_to_saving(context, client, graph)
+        case AskWriters(folders=folders):
+            return context.writable.view(folders, context.workers)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):
