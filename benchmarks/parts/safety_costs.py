@@ -42,6 +42,17 @@ def main() -> None:
         def write(chunks: int, size: int) -> None:
             noise(chunks, size).to_zarr(f"{folder}/{next(numbers)}")
 
+        def write_files(stem: str, mode: str) -> None:
+            for number in range(200):
+                with open(f"{stem}-{number * (mode == 'w')}", mode) as file:
+                    file.write("a line")
+
+        def small_writes(mode: str) -> None:
+            stems = [f"{folder}/{next(numbers)}" for _ in range(8)]
+            client.gather(client.map(write_files, stems, mode=mode))
+
+        report("8 calls write 200 small files each", 3, lambda: small_writes("w"))
+        report("8 calls append 200 lines each", 3, lambda: small_writes("a"))
         report("one task", 200, lambda: dask.delayed(abs)(next(numbers)).compute())
         report("one call", 200, lambda: client.submit(abs, next(numbers)).result())
         report("persist 800 MB and sum it", 3, persist)
