@@ -13,6 +13,11 @@ The open ones are the [known issues](../docs/known-issues.md), and [tests/bugs/]
 An id's letter is its group: J for lost jobs, T for users' files, V for wrong answers, C for crashes, I for isolation, H for hangs,
 N for needless failures, and K for what had been written down as a limit.
 
+## Since af1c33f2
+
+- [Letting runs finish](letting-runs-finish.md)
+- [What the fixes cost](beside-af1c33f2.md)
+
 ## The design
 
 - [Splitting state from I/O: what others do, and what we took](state-and-io.md)

@@ -1,0 +1,25 @@
+# What the fixes since af1c33f2 cost
+
+af1c33f2 and 44fa6075 took turns on an idle machine of 32 cores, three times each, with no round to warm up. Every analysis of every night ended, with the serial answer.
+
+```sh
+python -m benchmarks real-night --engines tidegraph --users 60 --scale 0.25 --gap 3 --keep-state \
+    --workloads anomaly,quadratic-means,vorticity,regional-means,resample,netcdf-files
+python benchmarks/parts/safety_costs.py  # the later commit's, for both
+```
+
+| | af1c33f2 | 44fa6075 | Ratio of medians |
+|---|---|---|---|
+| The calm night, s | 11.8, 11.2, 10.1 | 10.9, 9.7, 9.9 | 0.88 |
+| The faulty night, s | 17.7, 17.5, 12.0 | 17.5, 11.6, 15.8 | 0.90 |
+| 8 calls write 200 small files each, ms | 1,363, 1,632, 1,491 | 1,668, 1,596, 1,878 | 1.12 |
+| 8 calls append 200 lines each, ms | 37, 39, 33 | 42, 48, 42 | 1.15 |
+| One task, ms | 9.0, 8.9, 8.5 | 8.3, 7.9, 9.9 | 0.93 |
+| One call, ms | 7.7, 7.7, 7.2 | 7.3, 7.5, 8.3 | 0.97 |
+| Persist 800 MB and sum it, ms | 373, 355, 321 | 308, 322, 367 | 0.91 |
+| A detached job of 80 MB, ms | 387, 385, 379 | 366, 390, 406 | 1.02 |
+| Zarr, 200 chunks of 4 MB, ms | 831, 809, 801 | 797, 918, 980 | 1.13 |
+| Zarr, 4,000 chunks of 8 kB, ms | 5,063, 5,559, 4,713 | 4,910, 6,425, 5,348 | 1.06 |
+
+Only the appends' ranges do not overlap. The nights show no cost, and [no gain](cost-of-the-rules.md) either: they vary by more than that.
+None of this uses a module of the analyst's own, or meets an error, so it does not time what those now cost.
