@@ -72,7 +72,7 @@ Testers found eight ways past the first (T97 to T104), and the audit showed that
 
 A task's own exception still leaves its files in place, as in a serial run, and a note on the error names them. If another error came first, nobody sees that note, so its files count as a lost run's.
 
-`tests/scheduler/test_begun_core.py` plays generated histories of deaths, silences, cancellations and restarts against a model of the disk.
+`tests/scheduler/test_begun_core.py` plays generated histories of deaths, silences, cancellations and restarts against a model of the disk. It found two faults in this design: an errand that finds nothing just before a cut-off run creates its file, and a run that is told its file is finished after that was set aside.
 
 ### Wrong guesses
 

@@ -251,7 +251,7 @@ class BegunCore:
     def _finish(self, own: _User, entry: FileEntry) -> bool:
         """False if the file may have been set aside, so that its run must not count on it."""
         other = own.records.by_key.get(entry.key)
-        if other is None or other.run != entry.run or entry.key in own.visiting:
+        if other is None or other.run != entry.run or not other.is_running:
             return self._world.is_current(entry.run)
         for x in own.records.at(entry.file.path):
             is_outdated = x.file.start.is_guess and x.file.place == entry.file.place
