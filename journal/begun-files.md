@@ -88,3 +88,17 @@ A task's own exception still leaves its files in place, as in a serial run, and 
 - A file that one program finishes and another then adds to, and a header that awaits its first row.
 - Remote storage other than through fsspec and Zarr.
 - A rerun that appends to its half file: nothing says whether it resumes or repeats.
+- C code's file, if its run had already found 256 other paths missing.
+
+### Its cost
+
+Microseconds for each turn of a loop in one task, on a local cluster of two workers. It had four cores of a machine whose load was about 50. Two alternating runs each.
+
+| | af1c33f2 | After |
+|---|---|---|
+| Create a file of 100 B | 1,229, 1,691 | 1,207, 1,938 |
+| Open a file to read it | 11, 11 | 13, 13 |
+| Append to a file | 57, 56 | 89, 84 |
+| `exists`, of a file that does | 3.1, 3.0 | 4.4, 4.1 |
+| ... that does not | 13, 13 | 221, 220 |
+| Run `true` with two paths | 1,869, 1,697 | 2,567, 2,597 |
