@@ -72,7 +72,7 @@ Testers found eight ways past the first (T97 to T104), and the audit showed that
 
 A task's own exception still leaves its files in place, as in a serial run, and a note on the error names them. If another error came first, nobody sees that note, so its files count as a lost run's.
 
-`tests/scheduler/test_begun_core.py` plays generated histories of deaths, silences, cancellations and restarts against a model of the disk.
+`tests/scheduler/test_begun_core.py` plays generated histories of deaths, silences, cancellations and restarts against a model of the disk. It found two faults in this design: an errand that finds nothing just before a cut-off run creates its file, and a run that is told its file is finished after that was set aside.
 
 ### Wrong guesses
 
@@ -88,3 +88,17 @@ A task's own exception still leaves its files in place, as in a serial run, and 
 - A file that one program finishes and another then adds to, and a header that awaits its first row.
 - Remote storage other than through fsspec and Zarr.
 - A rerun that appends to its half file: nothing says whether it resumes or repeats.
+- C code's file, if its run had already found 256 other paths missing.
+
+### Its cost
+
+Microseconds for each turn of a loop in one task, on a local cluster of two workers. It had four cores of a machine whose load was about 50. Two alternating runs each.
+
+| | af1c33f2 | After |
+|---|---|---|
+| Create a file of 100 B | 1,229, 1,691 | 1,207, 1,938 |
+| Open a file to read it | 11, 11 | 13, 13 |
+| Append to a file | 57, 56 | 89, 84 |
+| `exists`, of a file that does | 3.1, 3.0 | 4.4, 4.1 |
+| ... that does not | 13, 13 | 221, 220 |
+| Run `true` with two paths | 1,869, 1,697 | 2,567, 2,597 |
