@@ -4,7 +4,7 @@
 
 **Cause.** With T105's fix, a retry waited for writes of its own targets too.
 
-**Fix.** It does so only if the job also reads them.
+**Fix.** It does so only if the job also reads them. An older part stays **open**: a change anywhere in the array counts, so the second is still refused if the first has written a chunk by then. Only the job's own cells should be looked at, which has not been tried.
 
 **Cost.** None.
 

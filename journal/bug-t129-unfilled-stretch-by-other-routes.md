@@ -6,6 +6,6 @@
 
 **Fix.** The name comes from its address, and only a graph that appends is exempt.
 
-**Cost.** An array that is opened so heeds its copy of a record, even once the record has been deleted by hand.
+**Cost.** None.
 
 **Test.** `test_an_unfilled_stretch_is_refused_however_its_array_is_opened_or_written`.

@@ -116,7 +116,7 @@ def test_a_sites_own_variable_is_only_mentioned(run, caplog):
 
 def test_batch_jobs_get_the_workers_guards(run, capsys):
     run("slurm --print-script", 'hide = "/a"\n[slurm]\nworker-options = ["--machine", "a b"]')
-    assert "=30 --hide=/a --machine 'a b'" in capsys.readouterr().out
+    assert "=30 --machine 'a b' --hide=/a" in capsys.readouterr().out
 
 
 def test_every_command_reads_the_file():

@@ -542,3 +542,25 @@ def test_a_futures_retry_does_not_wait_for_an_unrelated_write(client, source, tm
     future.retry()
     assert future.result(120)[0] == 1
     job.cancel()
+
+
+def test_a_retried_region_waits_for_another_that_it_reads_by_path(client, tmp_path):
+    def first(block):
+        (tmp_path / "mended").read_text()
+        time.sleep(1)  # for the other to overtake
+        return block
+
+    def second(_):
+        (tmp_path / "mended").read_text()
+        return zarr.open_array(path)[:1]
+
+    path = str(tmp_path / "out" / "a.zarr")
+    target, jobs = zarr.create_array(path, shape=(2,), chunks=(1,), dtype="f8"), []
+    for n, function in enumerate((first, second)):
+        x = da.ones(1).map_blocks(function, meta=np.empty(0))
+        jobs.append(client.submit(x.to_zarr(target, region=(slice(n, n + 1),), compute=False)))
+        failure_of(jobs[-1].result)
+    (tmp_path / "mended").touch()
+    with pytest.raises(CannotRetry, match="written since"):
+        client.retry(jobs)
+    assert jobs[0].done() and target[0] == 1

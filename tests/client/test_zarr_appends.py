@@ -313,3 +313,12 @@ def test_an_append_is_not_retried_for_a_caller_that_had_more_to_do(client, local
         update()
     with pytest.raises(CannotRetry, match="only one step"):
         client.retry(failure.value)
+
+
+def test_a_copy_of_a_record_counts_only_while_the_record_stands(client, tmp_path):
+    days(0, 4).rename(v="rain").to_zarr(tmp_path)
+    broken = days(4, 6, bad_file).rename(v="rain")
+    with pytest.raises(OSError, match="bad file"):
+        broken.to_zarr(tmp_path, append_dim="time", compute=False).compute()
+    (tmp_path / "time/.unfinished-appends/0-4.json").unlink()
+    assert np.isnan(da.from_zarr(tmp_path / "rain")[4:].compute()).all()

@@ -29,11 +29,15 @@ def flag_name(option: click.Parameter) -> str:
     return option.opts[0].removeprefix("--")
 
 
+def variable_for(name: str) -> str:
+    return _PREFIX + name.upper().replace("-", "_")
+
+
 class Setting(click.Option):
     def __init__(self, declarations: list[str], also: str | None = None, **options: Any) -> None:
         options.setdefault("show_default", True)
         super().__init__(declarations, **options)
-        self.variable = _PREFIX + flag_name(self).upper().replace("-", "_")
+        self.variable = variable_for(flag_name(self))
         self.envvar = self.variables = [self.variable, also] if also else [self.variable]
 
     def from_file(self, value: object) -> str | list[str]:

@@ -1,6 +1,7 @@
 """``tidegraph slurm``: run workers as batch jobs."""
 
 import contextlib
+import os
 import signal
 import threading
 from pathlib import Path
@@ -18,6 +19,7 @@ from tidegraph.cli.settings import (
     seconds,
     setting,
     size,
+    variable_for,
 )
 
 
@@ -72,8 +74,11 @@ def slurm(cluster_file: Path, print_script: bool, **options: Any) -> None:
 
     from tidegraph.deploy import SlurmJob, SlurmWorkers
 
-    guards = [f"--{name}={text}" for name, texts in guards_in_file().items() for text in texts]
-    options["worker_options"] = *guards, *options["worker_options"]
+    own = options["worker_options"]
+    for name, texts in guards_in_file().items():
+        is_overridden = {"--config", f"--{name}"} & {x.partition("=")[0] for x in own}
+        if not (is_overridden or os.environ.get(variable_for(name))):
+            options["worker_options"] += tuple(f"--{name}={text}" for text in texts)
     given = {name: value for name, value in options.items() if value is not None}
     shape = {f.name: given.pop(f.name) for f in fields(SlurmJob) if f.name in given}
     try:

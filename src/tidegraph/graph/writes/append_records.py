@@ -36,9 +36,9 @@ class Record(msgspec.Struct):
 
     def places(self, group: Any) -> list[Any]:
         """Its copies', and then its own."""
-        return [group / name for name in self._names()]
+        return [group / name for name in self.names()]
 
-    def _names(self) -> list[str]:
+    def names(self) -> list[str]:
         ordered = sorted(self.stretches.items(), key=lambda pair: (pair[1].start, pair[0]))
         return [f"{name}/{FOLDER}/{own.axis}-{own.start}.json" for name, own in ordered]
 
@@ -55,7 +55,7 @@ class Record(msgspec.Struct):
             f"an earlier append to {root} did not finish, so "
             f"{self.length} steps of {name!r}{labels} may hold only fill values. {first} "
             f"them with region={{{name!r}: slice({start}, {start + self.length})}} "
-            f"and then remove {root}/{self._names()[-1]}. "
+            f"and then remove {root}/{self.names()[-1]}. "
             "To drop them instead, with all that follows them, "
             f"resize {', '.join(sorted(self.stretches))} to {start} along {name!r}, consolidate, "
             "and delete that file"
@@ -97,8 +97,19 @@ async def of_array(array: Any) -> list[Record]:
     names = [name async for name in folder.store.list_dir(folder.path) if name.endswith(".json")]
     copies = filter(None, [await _read(folder / name) for name in names])
     own = [x for x in copies if (array.basename or address_of(array)[1]) in x.stretches]
-    group = _above(array.store_path, 1)
-    return [x for x in own if not array.path or await _read(x.place(group)) == x]
+    return [x for x in own if await _stands(x, array)]
+
+
+async def _stands(record: Record, array: Any) -> bool:
+    """If the array was opened as a store of its own, its group is outside that store."""
+    if array.path:
+        return await _read(record.place(_above(array.store_path, 1))) == record
+    name, store = record.names()[-1], zarr_identity.unwrapped(array.store)
+    if zarr_identity.local_root(store) is not None:
+        return os.path.exists(os.path.join(address_of(array)[0], name))
+    if not hasattr(store, "fs"):
+        return True
+    return bool(await store.fs._exists(f"{posixpath.dirname(store.path.rstrip('/'))}/{name}"))
 
 
 def of_arrays(group: Any, arrays: dict[str, Any]) -> list[Record]:

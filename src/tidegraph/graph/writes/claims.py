@@ -35,7 +35,7 @@ _POLL_SECONDS: Final = 0.02
 LOST: Final = "this call lost its turn to write to another writer: check its target"
 _WHAT_IS_CLAIMED: Final = (
     *("name", "has_zarr", "_exposed", "_emptied", "_of_runs", "_of_granted"),
-    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "concealed", "is_also_read"),
+    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "concealed", "only_writes"),
 )
 
 _held: Final[set["Claims"]] = set()
@@ -69,7 +69,7 @@ class Claims:
         self.has_unknown = self.lifts_early = self.appends = False  # as in ``Fences``
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
         self.concealed: dict[str, str] = {}  # likewise
-        self.is_also_read = False  # one of its Zarr arrays is
+        self.only_writes = False  # a search of its graph has found no read of its Zarr arrays
         self.is_chained = False  # one of its writes comes after another
         self.stays_in_sight = False  # it is never concealed for the graphs that it encloses
         self.is_sent = False  # or is about to be

@@ -36,6 +36,7 @@ class FileWrites:
         self.handles: list[tuple[Any, str]] = []  # the caller's own, each with its file
         self.folders: list[str] = []  # staging folders that last as long as the graph
         self.claims = Claims()
+        self.has_regions = False  # it writes only a part of some Zarr array
         self.also_read: list[Any] = []  # Zarr arrays that it writes
         self.targets: dict[str, list[Any]] = {}  # by path
         self._ender: dict[str, bool] = {}  # whether a job is to end it. The first to say decides

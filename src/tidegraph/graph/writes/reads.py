@@ -75,7 +75,7 @@ def writers_before_retry(own: claims.Claims | None) -> list[claims.Claims]:
 
     As at first, what it only writes is left to its turn.
     """
-    written = set() if own is None or own.is_also_read else own.addresses
+    written = own.addresses if own is not None and own.only_writes else set()
     return [x for x in claims.under_way() if not x.addresses <= written]
 
 
@@ -91,10 +91,13 @@ def writers_named_in(pickles: Iterable[bytes]) -> list[claims.Claims]:
 def earlier_writers(
     graph: Any, own: FileWrites | None, opaque: tuple[type, ...]
 ) -> list[claims.Claims]:
-    if not (earlier := claims.under_way()):
+    earlier = claims.under_way()
+    if not (earlier or (own and own.has_regions and not own.claims.appends)):  # for its retry
         return []
     written = {x: _with_folders(x.addresses) for x in earlier}
     endings = {posixpath.basename(name) for names in written.values() for name in names}
+    ours = _with_folders(own.claims.addresses) if own else set()
+    endings.update(map(posixpath.basename, ours))
     trees = {name for x in earlier for name in x.tree_names}
     read, named, texts, links = set(), set[str](), set[str](), _Links()
     for item in held_by([graph], opaque):
@@ -110,10 +113,10 @@ def earlier_writers(
             named.add(_address(text))
     read |= named
     if own is not None:
-        read -= _with_folders(own.claims.addresses)
         # A graph names its own Zarr targets by their handles, so any text that does is a read.
-        stores = filter(_is_zarr, named & _with_folders(own.claims.addresses))
-        read.update(map(_address_of_array, own.also_read), stores if own.claims.has_zarr else ())
+        stores = filter(_is_zarr, named & ours) if own.claims.has_zarr else ()
+        also = {*map(_address_of_array, own.also_read), *stores}
+        read, own.claims.only_writes = read - ours | also, not also
     return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
 
 

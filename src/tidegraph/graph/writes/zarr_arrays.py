@@ -77,6 +77,10 @@ class _Array:
             for *along, width in zip(*picks, self.places[0].cell_shape, strict=True)
         ]
 
+    def is_more_than(self, box: Box) -> bool:
+        sides = zip(box, self.places[0].cell_shape if box else (), self.handle.shape, strict=False)
+        return any((last + 1 - first) * width < size for (first, last), width, size in sides)
+
     def _fits(self, other: Any) -> bool:
         own = self.handle
         return (
@@ -128,7 +132,6 @@ def plan_stores(
     arrays = {identity: _Array(own) for identity, own in direct.items()}
 
     read = _also_read(arrays, zarr_reads.arrays_read(scan, nodes), identities)
-    claims.is_also_read |= bool(read)
     duties.also_read += [handle for identity in read for handle in arrays[identity].handles]
     in_turn = {identity for identity, array in arrays.items() if not array.is_planned}
     in_turn |= _possible_aliases(arrays)
@@ -155,7 +158,8 @@ def plan_stores(
         edits.split_off(store)
         edits.run_once(store, _QUEUE)
     for identity, array in arrays.items():
-        _claim(array.handles, [] if identity in in_turn else array.box(), claims)
+        _claim(array.handles, box := [] if identity in in_turn else array.box(), claims)
+        duties.has_regions |= array.is_more_than(box)
     by_arrays = [(array.handles, array.stores) for array in arrays.values()]
     for own, calls in by_arrays + [(held[id(x.arguments.get("out"))], [x]) for x in hidden]:
         for folder in set(filter(None, map(local_folder, own))) if own else [""]:
