@@ -81,4 +81,4 @@ def test_a_dataframes_function_is_given_its_arguments_as_they_are(client, marked
         checked = frame().k.map_partitions(check, table, len, other=max, meta=("k", int))
     table[2] = 20.0
     assert dask.compute(mapped.sum(), checked.sum(), scheduler="sync") == (30.0, 2)
-    assert kept_marks.optimizing(same, cycle) is cycle
+    assert kept_marks.applying(same, cycle) is cycle

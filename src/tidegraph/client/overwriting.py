@@ -19,7 +19,7 @@ from fsspec.core import url_to_fs
 
 from tidegraph.client.connection import TICK
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import addresses, cleanup, skeletons
+from tidegraph.graph.writes import addresses, caches, cleanup, skeletons
 from tidegraph.protocol.wire import AskWriters, WritersView
 
 _REFUSALS: Final = errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOENT
@@ -36,12 +36,15 @@ class Remote(NamedTuple):
     file_system: Any = None
 
     def opened(self) -> tuple[Any, str]:
-        """A mapping or a Zarr store has both, but the latter's file system is asynchronous."""
-        if not hasattr(own := getattr(self.path, "fs", self.file_system), "storage_options"):
+        """A new file system, past any cache: one that Zarr uses is bound to its own loop."""
+        if hasattr(own := getattr(self.path, "fs", self.file_system), "storage_options"):
+            path = getattr(self.path, "root", None) or getattr(self.path, "path", self.path)
+        else:
             own, path = url_to_fs(os.fspath(self.path), **self.options or {})
-            return own, path
-        own = type(own)(*own.storage_args, **own.storage_options | {"asynchronous": False})
-        return own, getattr(self.path, "root", None) or getattr(self.path, "path", self.path)
+        while caches.is_cached(own) or hasattr(own, "sync_fs"):
+            own = getattr(own, "sync_fs", None) or own.fs
+        options = own.storage_options | {"asynchronous": False, "skip_instance_cache": True}
+        return type(own)(*own.storage_args, **options), path
 
 
 def require_writable(

@@ -135,6 +135,10 @@ def save(group: Any, record: Record) -> None:
 
     if are_kept(group.store):
         data = default_buffer_prototype().buffer.from_bytes(msgspec.json.encode(record))
+        if (root := zarr_identity.local_root(group.store)) is not None:  # fsspec makes no folders
+            for place in record.places(group):
+                with contextlib.suppress(OSError):
+                    os.mkdir(os.path.dirname(zarr_identity.absolute(root, place.path)))
         _all(place.set(data) for place in record.places(group))
 
 
