@@ -18,6 +18,7 @@ class Use(enum.Enum):
     READ = enum.auto()
     LOOK = enum.auto()  # at whether it is there, or at its size or date
     LIST = enum.auto()  # a folder. The path ends with a pattern of the names that are sought
+    TOUCH = enum.auto()  # set its date
     REPLACE = enum.auto()  # create or empty it
     CREATE = enum.auto()  # or else fail
     UPDATE = enum.auto()  # create it or add to it
@@ -28,6 +29,8 @@ class Use(enum.Enum):
     WRAP = enum.auto()  # make a file object of its descriptor
     MISS = enum.auto()  # find that it is not there
     FOLDER = enum.auto()  # make a plain one
+    REMOVE = enum.auto()  # or move it away
+    ARRIVE = enum.auto()  # it has just moved another file to it
     RAW = enum.auto()  # create or empty it with ``os.open``
     PASS = enum.auto()  # to a program
     REDIRECT = enum.auto()  # a program's output to it
@@ -47,13 +50,12 @@ class Site(NamedTuple):
 class Closing(NamedTuple):
     error: BaseException | None = None  # that was passing
     site: Site | None = None
-    is_by_opener: bool = False  # in the same call of the same function
     is_cut: bool = False  # its run had been told to stop
 
 
 Finish = Callable[[Closing], None]
 
-PASSIVE: Final = Use.READ, Use.LOOK, Use.LIST
+PASSIVE: Final = Use.READ, Use.LOOK, Use.LIST, Use.TOUCH
 _SCRATCH: Final = re.compile(
     r"^/(proc|sys|dev(?!/shm/))/|\.tidegraph-|/__pycache__/|\.[0-9a-f]{32}\.partial$|\.lock$"
 )
@@ -159,12 +161,10 @@ def opening(finish: Finish | None) -> Iterator[Callable[[], None] | None]:
     if finish is None:
         yield None
         return
-    handled, opener = id(sys.exception()), id(next(own_frames(), None))
+    handled = id(sys.exception())
 
     def closed() -> None:
-        error, frame = sys.exception(), next(own_frames(), None)
-        site = frame and Site(id(frame), frame.f_code, frame.f_lasti)
-        finish(Closing(None if id(error) == handled else error, site, id(frame) == opener))
+        finish(Closing(None if id(sys.exception()) == handled else sys.exception(), site()))
 
     try:
         yield closed
@@ -185,6 +185,12 @@ def after_close(handle: Any, closed: Callable[[], None]) -> None:
                 closed()
 
     handle.close = close
+
+
+def site() -> Site | None:
+    """Where the task's own code has got to."""
+    frame = next(own_frames(), None)
+    return frame and Site(id(frame), frame.f_code, frame.f_lasti)
 
 
 def package_of(frame: FrameType) -> str:

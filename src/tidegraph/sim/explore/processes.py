@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.tuning import TICKS_PER_LEASE
 from tidegraph.core.worker import WorkerCore
 from tidegraph.protocol import control, worker_io
 from tidegraph.protocol import scheduler_io as io
+from tidegraph.protocol.jobs import Failing
 from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.sim.model.plans import Plan
 from tidegraph.sim.model.timeline import NEVER, check
@@ -115,7 +116,7 @@ def step_scheduler(scheduler: Scheduler, now: float, given: Frame, sender: int) 
             to_workers += [(instruction.worker, frame(*x)) for x in (pings[-1:], others) if x]
             sent += others
         elif isinstance(instruction, io.ToClient):
-            to_client += map(frame, instruction.messages)
+            to_client += [frame(x) for x in instruction.messages if type(x) is not Failing]
         check(not isinstance(instruction, io.Expel), "the client was expelled:", instruction)
     orders = sorted((x.first, len(x.tasks)) for x in sent if isinstance(x, control.Assign))
     return SchedulerStep(

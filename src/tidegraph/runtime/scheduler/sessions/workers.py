@@ -35,6 +35,7 @@ from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.resources import checked_resources
 from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
 from tidegraph.protocol.wire import (
+    FINGERPRINTS_BLOB,
     Activity,
     CacheWrites,
     ClientEnded,
@@ -59,7 +60,7 @@ from tidegraph.protocol.wire import (
     Writable,
 )
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
-from tidegraph.runtime.scheduler.sessions import looks
+from tidegraph.runtime.scheduler.sessions import fingerprints, looks
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.disk_wait import DiskWait
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Party
@@ -193,6 +194,8 @@ class WorkerSession(Party):
                 self._context.files.were_set_aside(message)
             case Look():
                 looks.pass_on(self._context, self, message)
+            case PullBlob() if message.blob == FINGERPRINTS_BLOB:
+                self.send([fingerprints.piece(self._context.core, message)])
             case PullBlob():
                 self.pull(message)
             case RelayPull():
@@ -291,7 +294,7 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    doubts = self._context.mounts.doubts(self.id)
+                    doubts = self._context.mounts.suspects(self.id)
                     if doubts != self._doubts and (doubts or not self._context.core.returning):
                         self._doubts = doubts
                         outgoing.append(Doubts(doubts))
