@@ -108,13 +108,14 @@ class Matcher:
         """An array may have views, and an estimator may be part of a pipeline."""
         value = self._objects.get(identity, _ABSENT if id(value) in self._taken else value)
         if leaf(value) != (COPY, pickled):
-            if type(new := module_values.load(pickled)) is type(value):
+            loaded = leaf(new := module_values.load(pickled))
+            if type(new) is type(value) and leaf(value) != loaded:
                 with contextlib.suppress(Exception):
                     if name_of(type(new)) != "numpy.ndarray":
                         vars(value).update(vars(new))
                     elif (value.shape, value.dtype) == (new.shape, new.dtype):
                         value[...] = new
-            value = value if leaf(value) == (COPY, pickled) else new
+            value = value if leaf(value) == loaded else new
         return self._take(value, identity)
 
     def _take(self, value: Any, identity: int) -> Any:

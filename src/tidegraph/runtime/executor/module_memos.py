@@ -4,6 +4,7 @@ Such a value may differ from the script's without harm, since each process fills
 """
 
 import ast
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any, Final
@@ -13,6 +14,7 @@ from tidegraph.graph.recipes.module_values import is_whole
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
 _SAYERS: Final = frozenset({"print", "debug", "info", "warn", "warning"})
 _PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
+_SCRATCH: Final = re.compile(r"scratch|te?mp|work|part", re.IGNORECASE)
 
 
 class Memos:
@@ -29,7 +31,9 @@ class Memos:
         for node in ast.iter_child_nodes(tree):
             if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
                 targets = node.targets if isinstance(node, ast.Assign) else [node.target]
-                if {"getpid", *self.from_pid}.intersection(map(_name_in, ast.walk(node.value))):
+                names = set(map(_name_in, ast.walk(node.value)))
+                is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
+                if is_scratch or names & {"getpid", *self.from_pid}:
                     self.from_pid.update(filter(None, map(_name_in, targets)))
         for function in (x for namesakes in functions.values() for x in namesakes):
             for test, guarded in _guards(function):
@@ -104,7 +108,7 @@ def _own_to_process(
 def _raised(nodes: list[ast.AST]) -> Iterator[str]:
     """The flags that it sets, unless it only assigns and says so, as a setter does."""
     called = {_name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
-    for node in nodes if called - _SAYERS - {"add"} else ():
+    for node in nodes if called - _SAYERS - _FILLERS else ():
         if isinstance(node, ast.Assign) and getattr(node.value, "value", None) is True:
             yield from map(_name_in, node.targets)
         elif isinstance(node, ast.Attribute) and node.attr == "add":

@@ -6,10 +6,12 @@ import enum
 import functools
 import glob
 import os
+import posix
 import re
 import subprocess
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterable
 from typing import Any, Final
 
@@ -27,7 +29,12 @@ Watcher = Callable[[str, Outcome], None]
 _WORD: Final = re.compile(r"""[^\s'"=;|&<>()]+""")
 _PATTERN: Final = re.compile(r"[^/]*[*?\[].*")
 _LISTERS: Final = frozenset({"ls", "find", "du"})
-_SEARCHERS: Final = "importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"
+_SEARCHERS: Final = (
+    *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
+    *(f"{__package__}.{name}" for name in ("foresight", "mounts", "module")),
+    "tidegraph.graph.recipes.sources",
+)
+_GO_BETWEENS: Final = sys.stdlib_module_names | {"tidegraph", "zipp"}
 
 _busy: Final = threading.local()
 
@@ -60,6 +67,8 @@ def watch_closely(watcher: Watcher) -> None:
     """These are called so often that only a worker which may lack a mount pays for them."""
     for name in ("stat", "lstat", "scandir"):
         _replace(name, watcher)
+    for name in ("listdir", "access"):  # as a pickle names them, when they are a task's function
+        setattr(posix, name, getattr(os, name))
     _replace("mkdir", watcher, lambda *_, **__: True)
     for name in ("lstat", "scandir"):  # by which Python 3.13's pathlib searches
         if (globber := getattr(glob, "_StringGlobber", None)) and getattr(
@@ -125,12 +134,11 @@ def _tell(watcher: Watcher, path: Any, outcome: Outcome) -> None:
             vars(_busy).clear()
 
 
-def is_pythons_own() -> bool:
-    """Whether the use that is being told of is a search for modules, or for their source."""
-    frame: Any = sys._getframe()
-    while (name := str(frame.f_globals.get("__name__"))).startswith(
-        ("tidegraph.", "pathlib", "genericpath", "posixpath")
-    ):
-        if (frame := frame.f_back) is None:
-            return True
-    return name.startswith(_SEARCHERS)
+def is_tasks() -> bool:
+    """Whether the use that is being told of is, and not a search for modules or for mounts."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if (name := str(frame.f_globals.get("__name__"))).startswith(_SEARCHERS):
+            return False
+        if name.partition(".")[0] not in _GO_BETWEENS:
+            break
+    return True

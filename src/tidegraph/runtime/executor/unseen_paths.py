@@ -54,7 +54,7 @@ class UnseenPaths:
 
     def _judge(self, named: str, outcome: Outcome) -> None:
         may_be_refused = outcome in (Outcome.REFUSED, Outcome.GIVEN)
-        if not (may_be_refused or self._points) or path_uses.is_pythons_own():
+        if not (may_be_refused or self._points) or not path_uses.is_tasks():
             return
         path = os.path.realpath(os.path.join(self._lacking_cwd(), named))
         if _NO_DATA.search(path):
