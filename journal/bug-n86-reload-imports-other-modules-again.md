@@ -1,13 +1,13 @@
-# N86: a reload makes another module's tasks fail (open)
+# N86: an edit makes another module's tasks fail (partly open)
 
 **Found by:** An independent tester.
 
-**How it showed.** One module filled a cache as it was imported, and was reloaded. Tasks of another, which registers an Arrow type as it is imported, then raised that it was already defined. A slow import is repeated too.
+**How it showed.** One module was reloaded. Tasks of another, which registers an Arrow type as it is imported, then raised that it was already defined.
 
-**Cause.** After an edit, an executor imports all the analyst's modules afresh in the same process. [V60](bug-v60-reload-and-a-look-keep-an-old-cache.md)'s fix extends that to such a reload.
+**Cause.** After an edit, an executor imports all the analyst's modules afresh in the same process. [V60](bug-v60-reload-and-a-look-keep-an-old-cache.md)'s fix extended that to some reloads.
 
-**Fix.** Open. Undoing V60's fix would bring back a silently stale value, which is worse than this error. Each set of modules would need an executor of its own, which was not built.
+**Fix.** A reload now runs only that module again ([V68](bug-v68-reload-is-ignored.md)). An edit still imports them all: each set of modules would need an executor of its own, which was not built.
 
-**Test.** `tests/bugs/client/reload_imports_other_modules_again.py`, expected to fail.
+**Test.** `tests/bugs/client/reload_imports_other_modules_again.py` passes. The edit is expected to fail in `tests/client/test_module_values.py`.
 
 **Cost.** None that we know of.

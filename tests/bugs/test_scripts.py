@@ -74,6 +74,7 @@ NEEDS = [
             "append_that_fills_",
             "overwrite_empties_",
             "former_state_",
+            "confined_task_finds_",
         ),
     ),
     ("mkfs.xfs", lambda: succeeds("mkfs.xfs", "-V"), ("power_cut_in_an_append_",)),

@@ -11,6 +11,7 @@ import threading
 import numpy as np
 import pytest
 
+from tests.bugs.marks import BugShows, expect, open_bug
 from tidegraph import Client, GraphError, LocalCluster
 
 
@@ -299,3 +300,46 @@ def test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task(lone, r
     shown = subprocess.check_output(command, env=os.environ | {"SHELLS_SECRET": "x"}, text=True)
     assert shown.strip() == "['set', None]"
     assert run(lambda: os.getenv("SET_SECRET")) is None
+
+
+def test_what_shares_a_value_still_does_once_it_is_matched(run, load):
+    helper = load("""
+        import numpy as np
+        from sklearn import linear_model, pipeline, preprocessing
+        STATE, FIT = np.zeros((2, 3)), linear_model.LinearRegression()
+        ROW, STEPS = STATE[0], pipeline.make_pipeline(preprocessing.StandardScaler(), FIT)
+        def get(k):
+            STATE[:] = k
+            STEPS.fit([[0], [1]], [0, k])
+            return ROW[0], FIT.coef_[0].round(3)
+    """)
+    helper.get(1)
+    assert run(lambda: helper.get(2)) == helper.get(2)
+
+
+@open_bug("V85: an edited module gets none of the script's values")
+def test_what_the_script_assigns_outlasts_an_edit_without_a_reload(run, load):
+    helper = load(source := "X = 1\ndef get(): return X")
+    pathlib.Path("helper.py").write_text(f"{source}  # edited")
+    helper.X = 2
+    expect(run(helper.get) == 2, "the task had the file's value")
+
+
+@open_bug("N105: a value that differs harmlessly is refused")
+def test_a_task_may_add_to_a_long_list_that_nothing_reads(run, load):
+    helper = load("TIMES = []\ndef get(): TIMES.append(0)")
+    helper.TIMES += map(float, range(200_000))
+    try:
+        run(helper.get)
+    except GraphError as error:
+        raise BugShows from error
+
+
+@open_bug("N86: after an edit, executors import all the analyst's modules again")
+def test_an_edit_imports_no_other_module_again(run, load):
+    counted = load("import sys\nsys.imported = getattr(sys, 'imported', 0) + 1", "counted")
+    del sys.imported
+    helper = load("def get(): return 1")
+    assert run(lambda: (helper.get(), counted.sys.imported)) == (1, 1)
+    pathlib.Path("helper.py").write_text("def get(): return 22")
+    expect(run(lambda: (helper.get(), counted.sys.imported)) == (22, 1), "it was imported twice")

@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.network import require_namespaces
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
@@ -252,6 +253,16 @@ def test_a_task_that_cannot_move_raises_however_it_looks(rig, others_that_lack_i
         with pytest.raises(RuntimeError, match="lacks the mount"):
             run(way)
     assert not run(lambda x: os.path.exists(f"{x}/days/nowhere"))
+
+
+@pytest.mark.slow
+@open_bug("T91: a mount that every worker lacks looks empty")
+def test_a_lone_worker_does_not_find_its_mount_empty(rig):
+    data = fill(rig.folder / "data")
+    rig.start()
+    rig.add_worker(within=mounting(f"-t tmpfs none {data}"))
+    call = rig.client.submit(os.path.isdir, data / "days")
+    expect(call.exception(PATIENCE) or call.result(), "it found nothing")
 
 
 def machine(kernel, **mounts):

@@ -112,7 +112,7 @@ class Matcher:
             if type(new) is type(value) and leaf(value) != loaded:
                 with contextlib.suppress(Exception):
                     if name_of(type(new)) != "numpy.ndarray":
-                        vars(value).update(vars(new))
+                        _pour(value, new)
                     elif (value.shape, value.dtype) == (new.shape, new.dtype):
                         value[...] = new
             value = value if leaf(value) == loaded else new
@@ -189,6 +189,22 @@ class Matcher:
                 found = self._matched(before, wanted, f"{place}.{name}")
             if found is not _ABSENT and (found is not before or value is not imported):
                 _assign(value, name, found)
+
+
+def _pour(value: Any, new: Any) -> None:
+    vars(value).update({name: _poured(vars(value).get(name), x) for name, x in vars(new).items()})
+
+
+def _poured(value: Any, new: Any) -> Any:
+    """The new value, but with the estimators of the old."""
+    if type(value) is not type(new):
+        return new
+    if type(new) in (list, tuple) and len(value) == len(new):
+        return type(new)(map(_poured, value, new))
+    if not hasattr(type(new), "fit"):
+        return new
+    _pour(value, new)
+    return value
 
 
 def _has_cache(defaults: tuple[Any, ...], wanted: Any) -> bool:

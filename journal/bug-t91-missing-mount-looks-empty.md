@@ -1,0 +1,13 @@
+# T91: a missing mount looks empty (partly open)
+
+**Found by:** An independent tester.
+
+**How it showed.** On a worker without the mount, `exists` and `glob` found nothing if the path came from a file, or the task had nowhere else to go.
+
+**Cause.** Paths were guessed from a task's code before it started.
+
+**Fix.** A worker whose mounts differ from any other's now judges each path as it is used, by asking workers that have other storage there. If they see it, the run fails and the worker is set aside. The guess stays, since only a task that has not started can move without a retry. Hidden names do not count, which answers [the earlier objection](blind-workers.md) about optional files. Still open: no other worker sees the mount or answers, it is inside another remote mount or went in the last 2 s, or C code lists it.
+
+**Test.** `tests/faults/test_foreseen_mounts.py`. Its lone worker is expected to fail.
+
+**Cost.** On such a worker `stat` costs a Python call, and a use of that folder asks the others up to once a second, or each time if they differ.
