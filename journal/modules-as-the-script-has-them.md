@@ -18,7 +18,8 @@
 | Containers can be matched by where they are | `ACTIVE = CASES["b"]` overwrote `CASES["a"]` | Descriptions carry identities |
 | A differing array or estimator can be replaced | Its views and pipelines kept the old one | It is filled in place |
 | Every small value should be the script's | A flag said that a library was set up, and executors shared one scratch folder | `module_memos` finds these in the source |
-| A program whose output is unread can be left out | `os.system("which cdo")` took the wrong branch | Only commands that remove, move or redirect are |
+| A program whose output is unread can be left out | `os.system("which cdo")` took the wrong branch | Only commands that remove or move are, and a redirection goes to a draft |
+| A module can be matched before those that import it | Their imports met values from later on, such as "already initialised" | Matching waits for the outermost import |
 
 `module_memos` goes by names and shapes of code, so it is the weakest part. [V85](bug-v85-values-that-still-differ.md) and [N105](bug-n105-harmless-difference-is-refused.md) are what remains.
 

@@ -248,6 +248,7 @@ DESTROYERS = {
     "hdf5": "import h5py\nh5py.File('out/a', 'w').close()",
     "parquet": "import pandas\npandas.DataFrame({'v': [1]}).to_parquet('out/a')",
     "shell": "os.system('rm -f out/*')",
+    "redirect": "assert os.system('false > out/a')",
     "program": "import subprocess\nsubprocess.run(['rm', '-f', 'out/a'], check=True)",
 }
 

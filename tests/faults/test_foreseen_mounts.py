@@ -212,7 +212,14 @@ def test_a_task_moves_to_a_worker_that_is_doubted_for_another_mount(rig):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("options", [{"retries": 1}, {"side_effects": False}])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"retries": 1},
+        {"side_effects": False},
+        pytest.param({}, marks=open_bug("T91: a task that has started needs a retry to move")),
+    ],
+)
 def test_a_task_that_reads_its_path_from_a_file_does_not_find_it_empty(rig, options):
     def look(diary, own, other, note):
         diary.open(own)
@@ -224,7 +231,13 @@ def test_a_task_that_reads_its_path_from_a_file_does_not_find_it_empty(rig, opti
     rig.add_worker(within=mounting(f"-t tmpfs none {data}"))
     rig.add_worker()
     both = {"a": (look, rig.diary, "x", "y", note), "b": (look, rig.diary, "y", "x", note)}
-    assert all(rig.client.submit(both, ["a", "b"], **options).result(PATIENCE))
+    try:
+        assert all(rig.client.submit(both, ["a", "b"], **options).result(PATIENCE))
+    except RuntimeError as error:
+        expect(
+            "lacks the mount" not in str(error), "it failed, though another worker has the mount"
+        )
+        raise
 
 
 @pytest.mark.slow

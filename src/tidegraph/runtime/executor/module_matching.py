@@ -69,12 +69,6 @@ class Matcher:
                     copy.copy(unfilled[name]) if _is_filled(named.get(name)) else named.get(name)
                 )
 
-    def match_plain(self, module: types.ModuleType, described: dict[str, Any]) -> None:
-        """Only numbers and texts, which import nothing."""
-        unsent = self.memos.unsent(described)
-        plain = {k: x for k, x in described.items() if type(x) is not tuple and k not in unsent}
-        self.match_globals(module, plain, {})
-
     def forget(self) -> None:
         """The script may have given its objects' identities to others since."""
         self._objects, self._taken = {}, set()

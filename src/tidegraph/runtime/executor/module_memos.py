@@ -38,7 +38,9 @@ class Memos:
         for function in (x for namesakes in functions.values() for x in namesakes):
             for test, guarded in _guards(function):
                 nodes = _reached(guarded, functions)
-                stored = frozenset(_stored(nodes))
+                stored = frozenset(_stored(nodes)) & frozenset(
+                    _stored([*nodes, *ast.walk(function)])
+                )
                 if tested := stored.intersection(map(_name_in, ast.walk(test))):
                     self._groups.add(stored)
                     self.flagged |= _own_to_process(nodes, tested, stored)
@@ -83,9 +85,11 @@ def _reached(code: list[Any], functions: dict[str, list[ast.FunctionDef]]) -> li
 
 def _stored(nodes: list[ast.AST]) -> Iterator[str]:
     shared = {name for x in nodes if isinstance(x, ast.Global | ast.Nonlocal) for name in x.names}
+    assigned = (x for x in nodes if isinstance(x, ast.Name) and isinstance(x.ctx, ast.Store))
+    local = {x.id for x in assigned} - shared
     for node in nodes:
         if isinstance(node, ast.Attribute) and node.attr in _FILLERS:
-            yield from filter(None, [_name_in(node.value)])
+            yield from {_name_in(node.value)} - local - {""}
         elif isinstance(getattr(node, "ctx", None), ast.Store) and (
             not isinstance(node, ast.Name) or node.id in shared
         ):
@@ -102,7 +106,7 @@ def _own_to_process(
         _name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS
     }
     grown |= {_name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
-    return grown | flags if (flags := tested.intersection(_raised(nodes))) else set()
+    return grown & stored | flags if (flags := tested.intersection(_raised(nodes))) else set()
 
 
 def _raised(nodes: list[ast.AST]) -> Iterator[str]:

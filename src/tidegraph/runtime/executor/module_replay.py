@@ -89,8 +89,8 @@ class Replay:
 
     def _execute(self, loader: Any, module: ModuleType) -> None:
         spec = vars(module)["__spec__"]
-        _, number, _, packed = state = self._states[spec.name]
-        cwd, around, described = _unpacked(packed)
+        _, number, _, packed = self._states[spec.name]
+        cwd, around, _ = _unpacked(packed)
         source = loader.get_data(getattr(loader, "copy", spec.origin))
         token = _is_importing.set(True)
         try:
@@ -104,8 +104,6 @@ class Replay:
             self._copies[module] = _Copy(
                 number, zlib.crc32(source), set(_imported_by(tree)), unfilled_in(module)
             )
-            if self._copies[module].source == state.source and not self._edited():
-                self._matcher.match_plain(module, described)  # for the modules that import it
         finally:
             _is_importing.reset(token)
             if not _is_importing.get():  # by when a circle of imports is whole
@@ -117,9 +115,6 @@ class Replay:
             for module, known in list(self._copies.items())
             if (name := module.__name__) in self._states and sys.modules.get(name) is module
         ]
-
-    def _edited(self) -> bool:
-        return any(known.source != state.source for _, known, state in self._present())
 
     def _match(self) -> None:
         edited: set[str] = set()

@@ -28,6 +28,7 @@ Watcher = Callable[[str, Outcome], None]
 
 _WORD: Final = re.compile(r"""[^\s'"=;|&<>()]+""")
 _PATTERN: Final = re.compile(r"[^/]*[*?\[].*")
+_TOP: Final = re.compile(r"/\w+/?")
 _LISTERS: Final = frozenset({"ls", "find", "du"})
 _SEARCHERS: Final = (
     *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
@@ -117,6 +118,8 @@ def _tell_of_command(watcher: Watcher, arguments: Iterable[Any], cwd: Any) -> No
     texts = [os.fsdecode(x) for x in arguments if isinstance(x, str | bytes | os.PathLike)]
     words = [*_WORD.findall(os.path.expandvars(" ".join(texts))), *texts[1:]]
     is_listing = not _LISTERS.isdisjoint(words) and not any("/" in x for x in words)
+    if _LISTERS.isdisjoint(words):  # as in ``df /home``, or a pattern of ``sed``
+        words[1:] = [x for x in words[1:] if not _TOP.fullmatch(x)]
     for word in dict.fromkeys(words[1:] + ["."] * is_listing):
         if len(word) > 1 or word in ("*", "."):
             path = os.path.expanduser(_PATTERN.sub("", word))

@@ -2,8 +2,8 @@
 
 It may make what is missing, as on a worker's own disk. What it writes over an existing file goes to
 a draft, which it can read back, and what it removes stays. A file that it leaves open, such as a
-log, is then joined to the end of the real one, for tasks to add to. A command that removes, moves
-or redirects to files is left out, where the script's import has run it.
+log, is then joined to the end of the real one, for tasks to add to. A command that removes or
+moves files is left out, where the script's import has run it.
 """
 
 import builtins
@@ -26,9 +26,8 @@ from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
-_REMOVES: Final = re.compile(
-    r"(^|[\s;&|/'])(rm|rmdir|mv|truncate|-delete)($|[\s'])|>(?! *(/dev/|&))"
-)
+_REMOVES: Final = re.compile(r"(^|[\s;&|/'])(rm|rmdir|mv|truncate|-delete)($|[\s'])")
+_REDIRECT: Final = re.compile(r"(?<=>) *([\w./-]+)")
 
 temporary_names: Final[set[str]] = set()
 """Those that ``tempfile`` has made for these imports."""
@@ -58,6 +57,13 @@ class _Drafts:
         is_left_out = self.is_beside_script and not is_own and bool(_REMOVES.search(str(command)))
         self.has_removed |= is_left_out
         return is_left_out
+
+    def redirected(self, command: Any) -> Any:
+        def target(match: re.Match[str]) -> str:
+            path = _real(match[1])
+            return self.draft_of(path) if os.path.isfile(path) and self.spares(path) else match[0]
+
+        return _REDIRECT.sub(target, command) if type(command) is str else command
 
     def draft_of(self, path: str) -> str:
         self._folder = self._folder or tempfile.mkdtemp(prefix="import.tidegraph-")
@@ -200,13 +206,13 @@ def _move(drafts: _Drafts, call: Any, src: Any, dst: Any, **named: Any) -> None:
 
 
 def _system(drafts: _Drafts, call: Any, command: Any) -> Any:
-    return 0 if drafts.leaves_out(command) else call(command)
+    return 0 if drafts.leaves_out(command) else call(drafts.redirected(command))
 
 
 def _start(drafts: _Drafts, call: Any, process: Any, args: Any, *rest: Any, **named: Any) -> None:
     if not rest and drafts.leaves_out(args):
         args, named["executable"] = "true", None
-    call(process, args, *rest, **named)
+    call(process, drafts.redirected(args) if named.get("shell") else args, *rest, **named)
 
 
 def _in_place_of(path: Any, mode: Any) -> Any:
