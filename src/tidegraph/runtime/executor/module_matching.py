@@ -69,12 +69,6 @@ class Matcher:
                     copy.copy(unfilled[name]) if _is_filled(named.get(name)) else named.get(name)
                 )
 
-    def match_plain(self, module: types.ModuleType, described: dict[str, Any]) -> None:
-        """Only numbers and texts, which import nothing."""
-        unsent = self.memos.unsent(described)
-        plain = {k: x for k, x in described.items() if type(x) is not tuple and k not in unsent}
-        self.match_globals(module, plain, {})
-
     def forget(self) -> None:
         """The script may have given its objects' identities to others since."""
         self._objects, self._taken = {}, set()
@@ -108,13 +102,14 @@ class Matcher:
         """An array may have views, and an estimator may be part of a pipeline."""
         value = self._objects.get(identity, _ABSENT if id(value) in self._taken else value)
         if leaf(value) != (COPY, pickled):
-            if type(new := module_values.load(pickled)) is type(value):
+            loaded = leaf(new := module_values.load(pickled))
+            if type(new) is type(value) and leaf(value) != loaded:
                 with contextlib.suppress(Exception):
                     if name_of(type(new)) != "numpy.ndarray":
-                        vars(value).update(vars(new))
+                        _pour(value, new)
                     elif (value.shape, value.dtype) == (new.shape, new.dtype):
                         value[...] = new
-            value = value if leaf(value) == (COPY, pickled) else new
+            value = value if leaf(value) == loaded else new
         return self._take(value, identity)
 
     def _take(self, value: Any, identity: int) -> Any:
@@ -188,6 +183,22 @@ class Matcher:
                 found = self._matched(before, wanted, f"{place}.{name}")
             if found is not _ABSENT and (found is not before or value is not imported):
                 _assign(value, name, found)
+
+
+def _pour(value: Any, new: Any) -> None:
+    vars(value).update({name: _poured(vars(value).get(name), x) for name, x in vars(new).items()})
+
+
+def _poured(value: Any, new: Any) -> Any:
+    """The new value, but with the estimators of the old."""
+    if type(value) is not type(new):
+        return new
+    if type(new) in (list, tuple) and len(value) == len(new):
+        return type(new)(map(_poured, value, new))
+    if not hasattr(type(new), "fit"):
+        return new
+    _pour(value, new)
+    return value
 
 
 def _has_cache(defaults: tuple[Any, ...], wanted: Any) -> bool:

@@ -4,6 +4,7 @@ Such a value may differ from the script's without harm, since each process fills
 """
 
 import ast
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any, Final
@@ -13,6 +14,7 @@ from tidegraph.graph.recipes.module_values import is_whole
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
 _SAYERS: Final = frozenset({"print", "debug", "info", "warn", "warning"})
 _PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
+_SCRATCH: Final = re.compile(r"scratch|te?mp|work|part", re.IGNORECASE)
 
 
 class Memos:
@@ -29,12 +31,16 @@ class Memos:
         for node in ast.iter_child_nodes(tree):
             if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
                 targets = node.targets if isinstance(node, ast.Assign) else [node.target]
-                if {"getpid", *self.from_pid}.intersection(map(_name_in, ast.walk(node.value))):
+                names = set(map(_name_in, ast.walk(node.value)))
+                is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
+                if is_scratch or names & {"getpid", *self.from_pid}:
                     self.from_pid.update(filter(None, map(_name_in, targets)))
         for function in (x for namesakes in functions.values() for x in namesakes):
             for test, guarded in _guards(function):
                 nodes = _reached(guarded, functions)
-                stored = frozenset(_stored(nodes))
+                stored = frozenset(_stored(nodes)) & frozenset(
+                    _stored([*nodes, *ast.walk(function)])
+                )
                 if tested := stored.intersection(map(_name_in, ast.walk(test))):
                     self._groups.add(stored)
                     self.flagged |= _own_to_process(nodes, tested, stored)
@@ -79,9 +85,11 @@ def _reached(code: list[Any], functions: dict[str, list[ast.FunctionDef]]) -> li
 
 def _stored(nodes: list[ast.AST]) -> Iterator[str]:
     shared = {name for x in nodes if isinstance(x, ast.Global | ast.Nonlocal) for name in x.names}
+    assigned = (x for x in nodes if isinstance(x, ast.Name) and isinstance(x.ctx, ast.Store))
+    local = {x.id for x in assigned} - shared
     for node in nodes:
         if isinstance(node, ast.Attribute) and node.attr in _FILLERS:
-            yield from filter(None, [_name_in(node.value)])
+            yield from {_name_in(node.value)} - local - {""}
         elif isinstance(getattr(node, "ctx", None), ast.Store) and (
             not isinstance(node, ast.Name) or node.id in shared
         ):
@@ -98,13 +106,13 @@ def _own_to_process(
         _name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS
     }
     grown |= {_name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
-    return grown | flags if (flags := tested.intersection(_raised(nodes))) else set()
+    return grown & stored | flags if (flags := tested.intersection(_raised(nodes))) else set()
 
 
 def _raised(nodes: list[ast.AST]) -> Iterator[str]:
     """The flags that it sets, unless it only assigns and says so, as a setter does."""
     called = {_name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
-    for node in nodes if called - _SAYERS - {"add"} else ():
+    for node in nodes if called - _SAYERS - _FILLERS else ():
         if isinstance(node, ast.Assign) and getattr(node.value, "value", None) is True:
             yield from map(_name_in, node.targets)
         elif isinstance(node, ast.Attribute) and node.attr == "add":
