@@ -6,7 +6,7 @@
 
 **Cause.** Summaries had no checksum, and indexes were never checked.
 
-**Fix.** New summaries are compressed, which adds a checksum, and SQLite's integrity check runs when the file is opened (`jobs/archive.py`). Summaries of earlier releases, and the figures of daily usage, still have no checksum.
+**Fix.** New summaries have a checksum, and SQLite's integrity check runs when the file is opened (`jobs/archive.py`). Summaries of earlier releases, and the figures of daily usage, still have no checksum.
 
 **Test.** `tests/bugs/operating/flipped_bit_changes_the_history.py`, also with `--drop`.
 

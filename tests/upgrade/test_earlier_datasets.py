@@ -54,7 +54,7 @@ def assert_datasets_are_whole(rig: Rig, serial: dict) -> None:
     np.testing.assert_equal(derived, serial["array"] + 1)
 
 
-@pytest.mark.parametrize("case", ["datasets", "datasets-saved"])
+@pytest.mark.parametrize("case", ["datasets", "datasets-killed", "datasets-saved"])
 def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     """No worker has outlasted it, so each chunk is read from storage, or remade and compared."""
     ended = unpack(case, rig.folder)

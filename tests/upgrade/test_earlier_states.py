@@ -107,7 +107,7 @@ def test_an_inherited_job_whose_results_are_damaged_fails_and_never_runs(rig):
         as_ada(rig).job(jobs["array"]).result(PATIENCE)
 
 
-@pytest.mark.parametrize("case", ["unfinished", "unfinished-killed", "format-1", "datasets-killed"])
+@pytest.mark.parametrize("case", ["unfinished", "unfinished-killed", "format-1"])
 def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
     def contents() -> dict:
         found = (rig.folder / "cluster.json.private").rglob("*")
@@ -117,7 +117,7 @@ def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
     scheduler = rig.run_in_background(sys.executable, "-m", "tidegraph", "scheduler")
     assert scheduler.process.wait(PATIENCE) == 1
     assert "Run the release that wrote it" in rig.messages()
-    assert "unfinished" not in case or f"({jobs['long']})" in rig.messages()
+    assert case == "format-1" or f"({jobs['long']})" in rig.messages()
     assert contents() == before
 
 

@@ -1,8 +1,7 @@
 """One flipped bit in history.sqlite changes a job, or hides one, with no warning (V4).
 
 Summaries and usage have no checksum, and the file's indexes are never checked.
-The bit is in a job's name, or anywhere in a summary that is compressed.
-With --drop it is in an index's count of rows.
+The bit is in a job's name. With --drop it is in an index's count of rows.
 In the control the file is left alone.
 """
 
@@ -27,10 +26,7 @@ def flip(history):
             (page,), (size,) = (database.execute(x).fetchone() for x in (query, "PRAGMA page_size"))
         data[(page - 1) * size + 4] ^= 1
     else:
-        with contextlib.closing(sqlite3.connect(history)) as database:
-            (summary,) = database.execute("SELECT summary FROM jobs ORDER BY started").fetchall()[1]
-        at = summary.index(b"year-2003") + 8 if b"year-2003" in summary else len(summary) // 2
-        data = data.replace(summary, summary[:at] + bytes([summary[at] ^ 1]) + summary[at + 1 :])
+        data[data.index(b"year-2003") + 8] ^= 1
     history.write_bytes(data)
 
 

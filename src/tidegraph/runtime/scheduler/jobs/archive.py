@@ -223,7 +223,7 @@ def _leaving_out(job: JobSummary) -> Iterator[None]:
 def _write_job(database: sqlite3.Connection, job: JobSummary, report: bytes) -> None:
     quick = not job.limit and job.state == "done"
     row = *parse_job_id(job.job), job.user, job.started, quick
-    blobs = zlib.compress(msgspec.msgpack.encode(job), 1), zlib.compress(report, 1)
+    blobs = zlib.compress(msgspec.msgpack.encode(job), 0), zlib.compress(report, 1)
     database.execute("REPLACE INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?)", row + blobs)
     database.execute(_PRUNE, (job.user, quick))
 
@@ -233,7 +233,7 @@ def day_of(when: float) -> str:
 
 
 def _decode_summary(packed: bytes) -> JobSummary:
-    """It is compressed for the sake of the checksum."""
+    """It is in zlib's format only for the sake of the checksum."""
     bare = zlib.decompress(packed) if packed[:1] == _COMPRESSED else packed
     return msgspec.msgpack.decode(bare, type=JobSummary)
 
