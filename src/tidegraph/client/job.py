@@ -117,6 +117,7 @@ class Job:
         self._result: tuple[Any] | None = None
         self._error: Exception | None = None
         self._retrying = threading.Lock()
+        self._on_retry: Callable[[Job], object] = bool
 
     @property
     def id(self) -> str:
@@ -181,6 +182,7 @@ class Job:
                         job._suspension()  # so as not to wait in vain
                         await_end(writers)
                     job._go_on(job._suspension())
+                    job._on_retry(job)
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
         return self

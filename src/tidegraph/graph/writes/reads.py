@@ -17,7 +17,7 @@ from pathlib import PurePath
 from typing import Any, Final
 
 from tidegraph.graph.recipes.environment import Unfinished
-from tidegraph.graph.writes import addresses, claims, zarr_identity
+from tidegraph.graph.writes import addresses, claims, durability, zarr_identity
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.referents import held_by
 
@@ -37,8 +37,16 @@ def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
         claims.await_end(below + [x for x in earlier if any(map(x.covers, folders))])
 
 
-def writers_of_array(array: Any) -> list[claims.Claims]:
-    return [x for x in claims.under_way() if _address_of_array(array) in x.addresses]
+def writers_of_array(array: Any, unless_in: str = "") -> list[claims.Claims]:
+    earlier = [x for x in claims.under_way() if _address_of_array(array) in x.addresses]
+    is_exempt = earlier and unless_in and _address_of_array(array).startswith(f"{unless_in}/")
+    return [] if is_exempt else earlier
+
+
+def await_writers_within(holders: Iterable[Any]) -> None:
+    """Those of the Zarr arrays that these hold."""
+    arrays = filter(zarr_identity.is_zarr, held_by(holders)) if claims.under_way() else ()
+    claims.await_end([x for array in arrays for x in writers_of_array(array)])
 
 
 def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
@@ -58,16 +66,26 @@ def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
 
 
 def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type, ...]) -> None:
-    """What the graph writes itself is left to its turn, so that regions can be written at once."""
+    """What the graph only writes is left to its turn, so that regions can be written at once."""
     claims.await_end(earlier_writers(graph, own, opaque))
 
 
-def writers_before_retry(own: claims.Claims | None = None) -> list[claims.Claims]:
-    """What is retried can no longer be searched, nor be told of new writes, so it awaits them all.
+def writers_before_retry(own: claims.Claims | None) -> list[claims.Claims]:
+    """A job can no longer be searched, nor be told of new writes, so its retry awaits them all.
 
-    As at first, what it writes itself is left to its turn.
+    As at first, what it only writes is left to its turn.
     """
-    return [x for x in claims.under_way() if own is None or not x.addresses <= own.addresses]
+    written = set() if own is None or own.is_also_read else own.addresses
+    return [x for x in claims.under_way() if not x.addresses <= written]
+
+
+def writers_named_in(pickles: Iterable[bytes]) -> list[claims.Claims]:
+    """By the last part of a target's name or its folder's, so some may be named only by chance."""
+    if not (earlier := claims.under_way()):
+        return []
+    text = b"\0".join(set(pickles))
+    names = {x: set(map(posixpath.basename, _with_folders(x.addresses))) for x in earlier}
+    return [x for x in earlier if any(os.fsencode(name) in text for name in names[x])]
 
 
 def earlier_writers(
@@ -78,7 +96,7 @@ def earlier_writers(
     written = {x: _with_folders(x.addresses) for x in earlier}
     endings = {posixpath.basename(name) for names in written.values() for name in names}
     trees = {name for x in earlier for name in x.tree_names}
-    read, texts, links = set(), set[str](), _Links()
+    read, named, texts, links = set(), set[str](), set[str](), _Links()
     for item in held_by([graph], opaque):
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
             texts.add(str.__str__(item))
@@ -89,9 +107,20 @@ def earlier_writers(
     for text in texts:
         is_path = len(text) < _LONGEST_PATH and not _IN_NO_PATH.search(text)
         if is_path and (_may_name(text, endings, trees) or links.are_on_the_way_to(text)):
-            read.add(_address(text))
-    read -= _with_folders(own.claims.addresses) if own else set()
+            named.add(_address(text))
+    read |= named
+    if own is not None:
+        read -= _with_folders(own.claims.addresses)
+        # A graph names its own Zarr targets by their handles, so any text that does is a read.
+        stores = filter(_is_zarr, named & _with_folders(own.claims.addresses))
+        read.update(map(_address_of_array, own.also_read), stores if own.claims.has_zarr else ())
     return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
+
+
+def _is_zarr(address: str) -> bool:
+    """And not just the folder that a store is in."""
+    marks = (os.path.join(address, name) for name in durability.METADATA)
+    return not addresses.is_local(address) or any(map(os.path.exists, marks))
 
 
 def _address_of_array(array: Any) -> str:

@@ -58,7 +58,6 @@ class Copies:
     awaited: set[int] = field(default_factory=set)
     awaited_since: float = 0.0  # when the last of their copies came
     lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
-    tripled: set[int] = field(default_factory=set)  # copied again while a worker was silent
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
@@ -129,6 +128,7 @@ class Setback:
     failures: dict[int, GraphFailed] = field(default_factory=dict)  # by the task that waits
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
+    is_halted: bool = False  # its workers have been told
     is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
     count: int = 0  # of its suspensions

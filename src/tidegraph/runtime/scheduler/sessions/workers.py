@@ -57,6 +57,7 @@ from tidegraph.protocol.wire import (
     WorkerCounters,
     WorkerHello,
     WorkerToScheduler,
+    Writable,
 )
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.sessions import fingerprints, looks
@@ -165,6 +166,8 @@ class WorkerSession(Party):
                 self._last_words, self._spoken_at = [message.report], time.monotonic()
             case Unconfined():
                 self.gaps = message.gaps
+            case Writable():
+                self._context.writable.note(self.id, message, self._context.workers)
             case Mounts():
                 self._context.mounts.note(self.id, message.table)
             case Preloaded():
@@ -291,7 +294,7 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    doubts = self._context.mounts.doubts(self.id)
+                    doubts = self._context.mounts.suspects(self.id)
                     if doubts != self._doubts and (doubts or not self._context.core.returning):
                         self._doubts = doubts
                         outgoing.append(Doubts(doubts))
