@@ -197,6 +197,12 @@ def without_a_page(data):
     return data[:start] + bytes(4096) + data[start + 4096 :]
 
 
+def without_its_end(data):
+    """At least two pages, and the last job's."""
+    last = data.index(format_job_id(1, 400).encode()) // 4096 * 4096
+    return data[: min(last, len(data) - 2 * 4096)]
+
+
 def with_a_bad_row(data):
     job = format_job_id(1, 200).encode()
     return data.replace(job, b"\xff" * len(job))
@@ -204,7 +210,7 @@ def with_a_bad_row(data):
 
 @pytest.mark.parametrize(
     ("spoil", "fewest"),
-    [(without_a_page, 380), (with_a_bad_row, 400), (lambda data: data[: -2 * 4096], 360)],
+    [(without_a_page, 380), (with_a_bad_row, 400), (without_its_end, 360)],
     ids=["page", "row", "end"],
 )
 def test_a_damaged_history_is_kept_and_its_whole_rows_are_carried_over(tmp_path, spoil, fewest):
