@@ -20,7 +20,7 @@ class ClientExecutor(concurrent.futures.Executor):
     """Its futures count as pending until they are done, so even one that runs can be cancelled.
 
     But one that is cancelled while a task's error is being handled, as by ``map`` or joblib, is
-    left to finish if it has started.
+    left to finish if it has started. So is one that ``shutdown`` cancels after a failure.
     """
 
     def __init__(
@@ -31,7 +31,7 @@ class ClientExecutor(concurrent.futures.Executor):
         self._lock = threading.Lock()
         self._unfinished: set[concurrent.futures.Future[Any]] = set()
         self._fetchers = Pool(_FETCHERS, "tidegraph-executor")
-        self._shut = False
+        self._shut = self._has_failed = self._is_sparing = False
 
     def submit(
         self, fn: Callable[..., _T], /, *args: Any, **kwargs: Any
@@ -66,7 +66,7 @@ class ClientExecutor(concurrent.futures.Executor):
         concurrent.futures.wait(cancelled)
 
     def _end(self, inner: Future) -> None:
-        is_for_failure = isinstance(sys.exception(), TaskError)
+        is_for_failure = self._is_sparing or isinstance(sys.exception(), TaskError)
         if is_for_failure and not inner.done():
             inner.key.call.withdraw()
         else:
@@ -76,12 +76,15 @@ class ClientExecutor(concurrent.futures.Executor):
         with self._lock:
             self._shut = True
             unfinished = list(self._unfinished)
+        self._is_sparing = self._has_failed
         for outer in unfinished if cancel_futures else ():
             outer.cancel()
+        self._is_sparing = False
         if wait:
             concurrent.futures.wait(unfinished)
 
     def _pass_on(self, inner: Future, outer: concurrent.futures.Future[Any]) -> None:
+        self._has_failed |= inner.status == "error"
         try:
             _copy_outcome(inner, outer)
         finally:

@@ -151,13 +151,13 @@ class Witness:
             if lender := self.histories.get(self._scheduler.world.jobs[source.name].graph):
                 lender.importers.append(history)
 
-    def note_removal(self, job: Job) -> None:
+    def note_ending(self, job: Job, failure: jobs.GraphFailed | None) -> None:
         """It buys its user time if it was ended for the cap, or has left them within it."""
         if cap := self._scheduler.world.conditions.memory_cap:
             user = self.user(self.histories[job.graph])
-            left = [h for h in self.histories.values() if not h.job.removed]
+            left = [h for h in self.histories.values() if not (h.job.removed or h.job.has_failed)]
             own = [h for h in left if self.user(h) == user]
-            capped = job.failure is not None and job.failure.ending == jobs.Ending.OVER_CAP
+            capped = failure is not None and failure.ending == jobs.Ending.OVER_CAP
             self.respites[user] += capped or self.bytes_of(own, living=True) <= cap
 
     def note_retry(self, job: Job) -> None:

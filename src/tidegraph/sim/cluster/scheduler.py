@@ -328,6 +328,8 @@ class Scheduler(JudgedScheduler):
             self._judge_removals()
         for g in failing:  # now, since its cause may have passed by the time that its runs end
             self._judge_cause(g)
+            if (job := self.jobs[g.id]).justified:
+                self.witness.note_ending(job, g.failure)
         self.witness.judge_step(not self.core.settings.durable or instructions[:1] == [io.Sync()])
         self._spins = self._spins + 1 if self.wake_at <= self.clock() else 0
         check(self._spins <= _MOST_SPINS, "the scheduler steps without pause, and assigns nothing")
@@ -424,7 +426,8 @@ class Scheduler(JudgedScheduler):
             self.jobs[g.id].failure = g.failure
         for g in gone:
             job = self.jobs[g.id]
-            self.witness.note_removal(job)
+            if job.justified is None:  # or else it ended when it failed
+                self.witness.note_ending(job, g.failure)
             if g.failure is not None:
                 self._judge_cause(g)
                 if not (g.closed or job.is_suspended):
