@@ -1553,3 +1553,36 @@ An independent tester, a model that wrote none of these changes, judged them. No
 | New tests of a restart, mounts and pint's registry, and a new planted bug | No old check | Stricter. The registry's test fails without its fix. Its file was skipped without pint, which the test extra now has |
 | T91's expected failure | No old check | Strict, and admits only the bug's own failure. The entry [omits some cases](closing-check.md#on-9924baf3) |
 | A doubled `@slow` goes, and a planted bug's seeds change order | No | As strict |
+
+## Verdicts since af1c33f2
+
+Independent testers, models that wrote none of these changes, judged them from the diffs.
+
+| Change | Why the old check had to go | Verdict |
+|---|---|---|
+| `test_sharing.py`: a capped user's endless task is killed only with `side_effects=False` | It demanded T92's kill | As strict. A second case checks that values go at once |
+| `test_failing_state_disk.py`: the error comes once a gated task ends | The same | As strict. The job must be failing before that |
+| `test_side_effects.py` and `scenarios/rollback_*`: the old run finishes | The same | As strict. No repeat may overlap it |
+| `test_slurm_cluster.py`: persisted data keeps two jobs | It demanded J88 | As strict. The count is bounded on both sides |
+| `test_slurm_planning.py` supplies `holds_irreplaceable` | The view changed | Accepted. It no longer shows by itself that a detached job gets that flag |
+| Planted bugs follow rewritten lines, and their seeds are recorded again | The lines changed | Each of the core's six plants the same fault |
+| Stand-ins answer `Cancel` and `FileNews` | The protocol | No assertion changed |
+| `test_begun_files.py`: a task fails on a cancelled writer's half file, which stays | It demanded that the half file be read | As strict |
+| N87's and N86's scripts must pass | Fixed | Stricter. The rest of N86 has a new expected failure |
+| T116's case of a header is an expected failure | Its fix caused V80, and was withdrawn | Accepted: it was open before |
+| `test_inner_values.py`: containers of views are copied | It demanded J86's cause | As strict |
+| `test_history.py` cuts as far back as the last job's page | With checksums, the last two pages hold no rows | As strict |
+| `test_foreseen_mounts.py` passes with retries, and must raise without | T91 is partly fixed | Weaker at first. The original case came back as an expected failure, and it is now as strict |
+| `chaos/cluster.py` gives `--hide` only where there are mount namespaces | A worker that cannot hide now stops (I34) | As strict |
+| `test_kept_marks.py` asks of `applying` what it asked of `optimizing` | That hook went with J89 | As strict |
+| `half_writers.py`: the h5py writer's mode | A file made in mode `a` is no longer set aside (T134) | Not yet judged |
+
+**The simulator was judged weaker in three places.** The tester planted four bugs, and two survived 876 seeds.
+
+| Place | What is weaker | State |
+|---|---|---|
+| `liveness.is_finishing` | A graph's ready tasks may idle while a run is left to finish | It excuses H78, and must go with it |
+| `witness._judge_stopping` | Nothing demands that a graph without effects stops its runs and fails at once | To be tightened |
+| `witness.has_unread_packs` | It excuses a released last copy for the whole graph, even after a good restore | To be tightened |
+
+No simulated client sends `Pause` or `Withdraw` yet.

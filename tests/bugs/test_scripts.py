@@ -102,6 +102,7 @@ NEEDS = [
             "cancel_and_revoke_",
             "interrupted_start_",
             "storage_mounted_",
+            "storage_away_for_",
             "mirror_mounted_",
             "hung_mirror_",
             "failed_mount_",
