@@ -59,10 +59,10 @@ def by_netcdf4(path, midway):
         fill(file.createVariable("v", "f8", [file.createDimension("t", 2)]), midway)
 
 
-def by_h5py(path, midway):
+def by_h5py(path, midway, mode="w"):
     import h5py
 
-    with h5py.File(path, "a") as file:
+    with h5py.File(path, mode) as file:
         fill(file.create_dataset("v", (2,), "f8"), midway)
 
 

@@ -54,6 +54,14 @@ def test_skipping_a_file_whose_end_cannot_be_told_is_an_error(client, tmp_path, 
         client.submit(unless_there, write, tmp_path / "day", crash).result(PATIENCE)
 
 
+@pytest.mark.slow
+def test_a_new_file_that_is_open_for_adding_is_kept_and_named(client, tmp_path, crash):
+    path = tmp_path / "day"
+    with pytest.raises(TaskError, match=f"{path} may be half written"):
+        client.submit(lambda: path.exists() or by_h5py(path, crash, "a")).result(PATIENCE)
+    assert os.listdir(tmp_path) == ["day"]
+
+
 def zarr_at_the_root(path, midway):
     import zarr
 

@@ -111,7 +111,12 @@ def _opened_by(
 ) -> tuple[Any, Use]:
     """By these arguments of a class of open files."""
     mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode", default_mode)
-    return args[0] if args else named.get(parameter), _use_in(mode)
+    path: Any = args[0] if args else named.get(parameter)
+    use = _use_in(mode)
+    is_path = isinstance(path, str | bytes | os.PathLike)
+    if use is Use.UPDATE and is_path and not os.path.exists(path):
+        return path, Use.FILL  # its task may count on what it has added so far
+    return path, use
 
 
 def _handle(parameter: str, default_mode: str) -> Hook:
