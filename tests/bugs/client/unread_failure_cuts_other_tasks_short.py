@@ -6,6 +6,7 @@ function that held unfinished persisted data. The control has no corrupt input.
 
 import contextlib
 import gc
+import sys
 import time
 from pathlib import Path
 
@@ -58,18 +59,15 @@ def by_dropping(client, paths):
 
 
 def check():
-    wrong = []
+    way = by_dropping if "--dropped" in sys.argv else by_closing
     with Cluster() as cluster:
         cluster.add_workers(2, "--slots", "2")
-        for way in (by_closing, by_dropping):
-            paths = lay_out(Path(cluster.shared) / way.__name__)
-            with Client(cluster.file) as client:
-                with contextlib.suppress(ValueError):
-                    way(client, paths)
-                gc.collect()
-                if (rows := rows_left(paths[1])) != 20:
-                    wrong.append(f"{way.__name__}: the table has {rows} rows, not 20")
-    return "; ".join(wrong)
+        paths = lay_out(Path(cluster.shared) / way.__name__)
+        with Client(cluster.file) as client:
+            with contextlib.suppress(ValueError):
+                way(client, paths)
+            gc.collect()
+            return (rows := rows_left(paths[1])) != 20 and f"the table has {rows} rows, not 20"
 
 
 main(check)
