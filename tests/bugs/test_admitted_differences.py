@@ -77,3 +77,14 @@ def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(
     rig.start(1)
     printed = subprocess.check_output([sys.executable, script, rig.cluster_file], timeout=PATIENCE)
     expect(printed.split() == [b"True"], "the task took the global for another")
+
+
+@open_bug("N106: a loop over all partitions looks like the choice of one")
+def test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused(rig):
+    rig.start(1)
+    records = [{"t": t} for t in np.random.default_rng(0).random(400).tolist()]
+    frame = db.from_sequence(records, npartitions=4).persist().to_dataframe().persist()
+    try:
+        assert sum(map(len, frame.set_index("t").partitions)) == 400
+    except GraphError as error:
+        expect(False, str(error))
