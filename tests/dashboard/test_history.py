@@ -61,8 +61,9 @@ def test_nobody_sees_anothers_keys_or_logs_while_it_runs_or_afterwards(watched):
 
     with watched.client("ada") as ada:
         graph = {"secret-wait": (waits_for(watched.folder / "never"),)}
-        check_hidden(ada.submit(graph, "secret-wait", name="secret-name"), "secret-wait")
+        check_hidden(endless := ada.submit(graph, "secret-wait", name="secret-name"), "secret-wait")
         job = failing_job(ada)
+        endless.cancel()
     for who in ("ada", "cluster"):
         report = watched.json("/api/job", who, job=job.id)
         lines = [(line["key"], line["text"].strip()) for line in report["log"]]
