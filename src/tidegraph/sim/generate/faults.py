@@ -4,6 +4,7 @@ Most faults heal by the end of the phase. Killed, frozen and cut-off workers may
 """
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import Final, get_args
 
@@ -220,6 +221,13 @@ def drain(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
         victim.draining = True
         world.scheduler.post(io.DrainOrdered(victim.id, grace))
     nemesis.replace_soon()
+    for executor in victim.executors:  # a shutdown may kill them first
+        if (
+            (run := executor.running())
+            and run[1] in run[0].plan.at_most_once
+            and rng.random() < 0.5
+        ):
+            nemesis.later(grace / 100, partial(executor.kill, crash=True))
 
 
 def all_at_once(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
