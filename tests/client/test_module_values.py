@@ -318,6 +318,20 @@ def test_what_shares_a_value_still_does_once_it_is_matched(run, load):
     assert run(lambda: helper.get(2)) == helper.get(2)
 
 
+def test_each_process_sets_a_library_up_for_itself(run, load):
+    helper = load("""
+        import mimetypes
+        _current = None
+        def get(kind="x/grib"):
+            global _current
+            if _current != kind:
+                mimetypes.add_type(kind, ".grb9")
+                _current = kind
+            return mimetypes.guess_type("a.grb9")[0]
+    """)
+    assert helper.get() == run(helper.get)
+
+
 @open_bug("V85: an edited module gets none of the script's values")
 def test_what_the_script_assigns_outlasts_an_edit_without_a_reload(run, load):
     helper = load(source := "X = 1\ndef get(): return X")

@@ -43,6 +43,7 @@ class Memos:
                 )
                 if tested := stored.intersection(map(_name_in, ast.walk(test))):
                     self._groups.add(stored)
+                    self.flagged |= tested if _sets_up(test, nodes, functions) else set()
                     self.flagged |= _own_to_process(nodes, tested, stored)
             self._groups.update(frozenset([x]) for x in _buffers(function))
 
@@ -107,6 +108,19 @@ def _own_to_process(
     }
     grown |= {_name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
     return grown & stored | flags if (flags := tested.intersection(_raised(nodes))) else set()
+
+
+def _sets_up(test: ast.AST, nodes: list[ast.AST], functions: dict[str, Any]) -> bool:
+    """As in ``if current != wanted: library.configure(wanted)``."""
+    effects = {
+        _name_in(x.value.func)
+        for x in nodes
+        if isinstance(x, ast.Expr) and isinstance(x.value, ast.Call)
+    }
+    is_comparison = any(isinstance(x, ast.Eq | ast.NotEq) for x in ast.walk(test))
+    return is_comparison and bool(
+        effects - _SAYERS - _FILLERS - {"clear", "cache_clear", *functions}
+    )
 
 
 def _raised(nodes: list[ast.AST]) -> Iterator[str]:
