@@ -358,3 +358,26 @@ def test_an_edit_imports_no_other_module_again(run, load):
     assert run(lambda: (helper.get(), counted.sys.imported)) == (1, 1)
     pathlib.Path("helper.py").write_text("def get(): return 22")
     expect(run(lambda: (helper.get(), counted.sys.imported)) == (22, 1), "it was imported twice")
+
+
+@open_bug("V86: a scratch file that is named by a module's random id is every process's")
+def test_a_scratch_file_with_a_random_name_is_each_processs_own(run, load):
+    helper = load("import uuid\nNAMELIST = f'namelist-{uuid.uuid4()}.txt'")
+    expect(run(lambda: helper.NAMELIST) != helper.NAMELIST, "executors would share it")
+
+
+@open_bug("V87: a list from a set is matched, but not a database that was built from it")
+def test_what_is_built_from_a_set_has_one_order(run, load):
+    helper = load("""
+        import os, sqlite3
+        class Name(str):
+            def __hash__(self):  # which differs between processes, whatever their seeds
+                return hash((os.getpid(), int(self)))
+        NAMES, DB = list(map(str, set(map(Name, range(100))))), sqlite3.connect(":memory:")
+        DB.execute("create table t(name)")
+        DB.executemany("insert into t values (?)", zip(NAMES))
+        def get(): return DB.execute("select name from t").fetchall() == list(zip(NAMES))
+    """)
+    assert helper.get()
+    helper.DB.close()
+    expect(run(helper.get), "the two have different orders")
