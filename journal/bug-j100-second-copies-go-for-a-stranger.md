@@ -6,8 +6,9 @@
 
 **Cause.** A full worker gave up every second copy at once, however small and whoever's.
 
-**Fix.** A user's second copies go only if they take a twentieth of that worker's memory. A dataset's go only for its owner's or readers' work (`keeping.may_lose_second_copies`).
+**Fix.** A user's second copies go only if they take a hundredth of that worker's memory. A dataset's go only for its owner's or readers' work (`keeping.may_lose_second_copies`).
 Keeping every persisted value's from strangers was tried first. It brought back N30, in which another user's task is killed for memory beside them.
+A twentieth was tried next. It refused the job in K12's script, which fits only once 40 MB have gone from workers of 1 GB.
 
 **Test.** `tests/bugs/core/neighbours_job_takes_a_datasets_second_copy.py`.
 

@@ -8,6 +8,7 @@
 
 **Fix.** A pack is done without only once something waits for its value. Making a persisted value again is then a *trial* (`safety/trials.py`): if it fails or differs, only the waiting readers fail, and the pack is tried again.
 Failing readers without a trial would have been simpler, but would refuse data that can be made again.
+CI then showed a read failing just after a worker with the storage had joined. So no pack is done without until the newest worker has had nine ticks.
 
 **Test.** `tests/bugs/operating/storage_away_for_a_minute_destroys_a_dataset.py` and `tests/sim/test_trials.py`.
 

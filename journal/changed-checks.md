@@ -1575,8 +1575,9 @@ Independent testers, models that wrote none of these changes, judged them from t
 | `test_foreseen_mounts.py` passes with retries, and must raise without | T91 is partly fixed | Weaker at first. The original case came back as an expected failure, and it is now as strict |
 | `chaos/cluster.py` gives `--hide` only where there are mount namespaces | A worker that cannot hide now stops (I34) | As strict |
 | `test_kept_marks.py` asks of `applying` what it asked of `optimizing` | That hook went with J89 | As strict |
-| `half_writers.py`: the h5py writer's mode | A file made in mode `a` is no longer set aside (T134) | Not yet judged |
-| `test_history.py` cancels its endless job before it closes | Closing beside a failure now waits for started tasks (T92) | Not yet judged |
+| `half_writers.py`: the h5py writer's mode | A file made in mode `a` is no longer set aside (T134) | As strict. Mode `a` has its own test, and must now fail by name, where it used to recover |
+| `test_history.py` cancels its endless job before it closes | Closing beside a failure now waits for started tasks (T92) | As strict. No assertion changed |
+| `test_environments.py`: a graph uses two equal workers, and not a third that lacks a library | It demanded V75's mixing | Not yet judged |
 | A simulated drain may kill an `at_most_once` run's executor | No old check | An added fault |
 
 **The simulator was judged weaker in three places.** The tester planted four bugs, and two survived 876 seeds.

@@ -116,6 +116,7 @@ def test_a_graph_has_its_clients_libraries_and_every_worker_that_agrees_with_the
     rig.add_worker("--slots=3", within=surroundings(tmp_path / "old", library("science", 1)))
     rig.add_worker(within=surroundings(tmp_path / "lean", library("science", 2)))
     rig.add_worker(within=mine)
+    rig.add_worker(within=mine)  # these two, and not the lean one, share a graph
     command = [*mine, sys.executable, "-c", ANALYST, rig.cluster_file]
     assert subprocess.check_output(command, text=True).split() == ["{2}", "{5}", "2"]
 

@@ -186,7 +186,8 @@ class Client(Publishing):
     def close(self) -> None:
         """Cancel unfinished jobs, except detached ones, and free what was persisted.
 
-        It first waits for whatever was given to ``fire_and_forget``.
+        It first waits for whatever was given to ``fire_and_forget``, and after a task's error for
+        the tasks that have started.
         """
         try:
             if self._close.alive:

@@ -202,6 +202,7 @@ class Witness:
             case control.Copied():
                 for name in filter(ledger.values.__contains__, report.assignments):
                     self.copies[name].add(worker)
+                    self._restoring.pop(name, None)
             case control.Dropped():
                 for name in filter(ledger.values.__contains__, report.assignments):
                     self._refusals[name] += worker not in self.copies[name]
@@ -417,7 +418,12 @@ class Witness:
 
     def _judge_stopping(self, graph: int, runs: Iterable[int], manner: control.Manner) -> None:
         """A run that may have effects is stopped only on request, and unknown code may unwind."""
-        for name in () if manner == control.Manner.FINISH else runs:
+        if manner == control.Manner.FINISH:
+            plan = self.histories[graph].job.plan
+            has_effects = not plan.harmless or plan.writes or plan.at_most_once
+            check(has_effects, "a run without effects is left to finish:", plan)
+            return
+        for name in runs:
             job, task = self.histories[graph].job, self.runs[name][1]
             if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
                 is_asked = job.closed or job.retired or job.cancelled

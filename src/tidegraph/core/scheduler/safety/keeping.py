@@ -24,7 +24,7 @@ from tidegraph.core.scheduler.tuning import (
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS
 
-_REAL_ROOM: Final = 0.05  # of a worker's memory
+_REAL_ROOM: Final = 0.01  # of a worker's memory
 
 
 def is_fragile(g: Graph) -> bool:

@@ -136,6 +136,9 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
             return True
     if promised and _is_only_kept(s, g, task):
         return True  # giving it up would gain nothing, and might fail its graph
+    newest = max([x.joined_at for x in s.workers.values()])
+    if promised and s.now < newest + PRECIOUS_STRIKES * s.tick_seconds:
+        return True  # that worker may have the storage, and has yet to have its turn
     pending = [g]
     while pending:
         if (x := pending.pop()).copies.pack_lost_at != s.now:

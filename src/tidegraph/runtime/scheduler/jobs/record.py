@@ -164,6 +164,7 @@ class JobRecord:
         self._read_activity()
         self._note_losses(watch)
         self._memory.add(survey)
+        before = [operation.done for operation in self._operations]
         self._count(watch)
         narrow = self._causes.observe(elapsed, graph, watch, survey)
         running = survey.running.get(graph.graph, [])
@@ -172,10 +173,18 @@ class JobRecord:
             operation = self._operations[self._group[run.task]]
             operation.running += 1
             operation.running_seconds += run.seconds
-        for _, run in running:  # short ones have finished since, but are typical
-            if graph.state == "running" and 0 <= run.task < len(self._group):
-                self._operations[self._group[run.task]].narrow += narrow / len(running)
+        self._share_out(narrow, elapsed, before)
         self._estimate(now)
+
+    def _share_out(self, narrow: float, elapsed: float, before: list[int]) -> None:
+        """Among the operations that ran since the last look. Pings may all fall between runs."""
+        weights = [
+            max(0, x.done - done) * min(x.each, elapsed) + x.running * elapsed
+            for x, done in zip(self._operations, before, strict=True)
+        ]
+        total = sum(weights) or 1.0
+        for operation, weight in zip(self._operations, weights, strict=True):
+            operation.narrow += narrow * weight / total
 
     def end(self, survey: Survey, ending: str = "") -> None:
         """Take a last look, and let go of the graph's columns. Workers may still have news."""
