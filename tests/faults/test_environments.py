@@ -116,7 +116,8 @@ def test_a_graph_has_its_clients_libraries_and_every_worker_that_agrees_with_the
     rig.add_worker("--slots=3", within=surroundings(tmp_path / "old", library("science", 1)))
     rig.add_worker(within=surroundings(tmp_path / "lean", library("science", 2)))
     rig.add_worker(within=mine)
-    rig.add_worker(within=mine)  # these two, and not the lean one, share a graph
+    twin = surroundings(tmp_path / "twin", library("science", 2) | library("onlymine", 5))
+    rig.add_worker(within=twin)  # this shares a graph with the last, and the lean one does not
     command = [*mine, sys.executable, "-c", ANALYST, rig.cluster_file]
     assert subprocess.check_output(command, text=True).split() == ["{2}", "{5}", "2"]
 

@@ -115,7 +115,7 @@ def test_a_user_past_their_cap_on_memory_loses_their_newest_graph(rig, diary, si
     job = ada.submit(graph, "end", side_effects=side_effects)
     if side_effects:  # its values go at once, but its running task is left to finish
         eventually(lambda: job.progress().state == "failing")
-        assert sum(graph.held_bytes for graph in ada.status().graphs) < 10_000_000
+        assert sum(graph.held_bytes for graph in ada.status().cluster.graphs) < 10_000_000
         diary.open("gate")
     with pytest.raises(ClusterError, match="may hold no more than"):
         job.result(PATIENCE)
