@@ -332,6 +332,14 @@ def test_each_process_sets_a_library_up_for_itself(run, load):
     assert helper.get() == run(helper.get)
 
 
+def test_a_library_is_left_alone_wherever_it_is_installed(run, load):
+    os.mkdir("helper-1.0.dist-info")
+    pathlib.Path("helper-1.0.dist-info/RECORD").write_text("helper.py,,\n")
+    helper = load("STATE = None")
+    helper.STATE = threading.Lock()
+    assert run(lambda: helper.STATE is None)
+
+
 @open_bug("V85: an edited module gets none of the script's values")
 def test_what_the_script_assigns_outlasts_an_edit_without_a_reload(run, load):
     helper = load(source := "X = 1\ndef get(): return X")

@@ -4,7 +4,9 @@ This starts when ``tidegraph`` is imported. Earlier imports are taken to have ha
 """
 
 import contextlib
+import functools
 import os
+import re
 import site
 import sys
 import zlib
@@ -62,10 +64,24 @@ def latest(module: ModuleType) -> Import:
 
 
 def _is_own(spec: Any) -> bool:
-    is_source = type(spec) is ModuleSpec and type(spec.loader) is SourceFileLoader
-    return is_source and not (
-        (file := str(spec.origin)).startswith(NOT_OWN) or "/site-packages/" in file
-    )
+    """Not if an installer put it there, wherever that is, as with ``pip install --target``."""
+    if type(spec) is not ModuleSpec or type(spec.loader) is not SourceFileLoader:
+        return False
+    if (file := str(spec.origin)).startswith(NOT_OWN) or "/site-packages/" in file:
+        return False
+    depth = spec.name.count(".") + 1 + file.endswith("/__init__.py")
+    return spec.name.partition(".")[0] not in _installed_in(file.rsplit("/", depth)[0])
+
+
+@functools.cache
+def _installed_in(folder: str) -> set[str]:
+    """A project that is installed in place has no such record beside it."""
+    names = set()
+    with contextlib.suppress(OSError, ValueError):
+        for info in (x for x in os.listdir(folder) if x.endswith(".dist-info")):
+            with contextlib.suppress(OSError, ValueError):
+                names.update(re.findall(r"(?m)^\w+", Path(folder, info, "RECORD").read_text()))
+    return names
 
 
 def _note(spec: Any) -> None:
