@@ -62,20 +62,24 @@ def test_the_pods_commands_make_a_cluster_that_answers_its_probes(tmp_path):
     """Without Kubernetes: on loopback, with TLS as it would be elsewhere, and volumes moved."""
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
+    (credentials := tmp_path / "credentials").mkdir()
 
     def moved(kind):
         changed = {"TIDEGRAPH_TLS": "true", "TIDEGRAPH_ADVERTISE": "127.0.0.1"}
         for name, value in variables(kind).items():
             value = value.replace("0.0.0.0:8787", f"127.0.0.1:{port}")
             value = re.sub(r"0\.0\.0\.0:\d+", "127.0.0.1:0", value)
-            changed.setdefault(name, re.sub("^/(data|credentials|scratch)", str(tmp_path), value))
+            value = re.sub("^/credentials", str(credentials), value)
+            changed.setdefault(name, re.sub("^/(data|scratch)", str(tmp_path), value))
         return changed
 
     shell = Shell(tmp_path)
     try:
         shell.start("scheduler", **moved("StatefulSet"))
         eventually(shell.cluster_file.exists)
-        shell.succeed("worker-file", "--output", "worker.json", **moved("StatefulSet"))
+        shell.succeed(
+            "worker-file", "--output", credentials / "worker.json", **moved("StatefulSet")
+        )
         worker = shell.start("worker", **moved("Deployment"))
         assert shell.await_workers(1)["workers"][0]["slots"] == 8
 
