@@ -83,11 +83,12 @@ class Undecodable:
 def test_a_value_that_another_worker_cannot_decode_names_its_task(rig):
     rig.start(1)
     stored = rig.client.persist(dask.delayed(Undecodable)(dask_key_name="maker"))
-    rig.client.submit({"hog": (rig.diary.wait, "never")}, "hog")
+    hog = rig.client.submit({"hog": (rig.diary.wait, "never")}, "hog")
     rig.started("hog")
     rig.add_worker()
     with pytest.raises(TaskError, match="maker"):
         rig.client.compute(dask.delayed(repr)(stored, dask_key_name="reader"))
+    hog.cancel()
 
 
 @slow

@@ -40,6 +40,7 @@ ONLY_SCRIPTED = [
     "scheduler: results that could not be saved",
     "scheduler: saved results taken off workers",
     "scheduler: saved results damaged",
+    "scheduler: trials undone",
 ]
 IN_TEST_ROOM = ["scheduler: waits for room", "scheduler: graphs that made way"]
 IN_SICK_TESTS = [  # test_sick_machines.py, and tests/faults/test_missing_mounts.py
@@ -71,6 +72,25 @@ def saved_results_in_trouble() -> run.Results:
     return run._results(world, [])
 
 
+def storage_away_while_a_reader_waits() -> run.Results:
+    """It fails, since the value comes out differently. The pack is kept for the next."""
+    world = World(Conditions(SchedulerSettings(storage=True)))
+    worker, client = world.add_worker(Machine("w1", "w1")), world.add_client()
+    client.submit(kept := Plan("kept", [[]], [1.0], [9000], [0], random={0}, persist=True))
+    world.run_for(5.0)
+    worker.drain(30.0)
+    world.run_for(35.0)
+    world.scheduler.storage.failing = True
+    world.add_worker(Machine("w2", "w2"))
+    for name, outcome in {"early": "failed: unreadable", "late": "answered"}.items():
+        plan = Plan(name, [[], [0]], [0.0, 0.1], [9000, 8], [0, 1], imports={0: (kept, 0)})
+        reader = client.submit(plan)
+        world.run_for(60.0)
+        assert reader.outcome == outcome
+        world.scheduler.storage.failing = False
+    return run._results(world, [])
+
+
 @pytest.mark.slow
 @pytest.mark.own_cores(8)  # on crowded ones it nears its timeout
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
@@ -80,7 +100,7 @@ def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() 
 
 
 def test_a_scripted_run_reaches_what_no_random_run_does() -> None:
-    paths = saved_results_in_trouble().paths
+    paths = saved_results_in_trouble().paths + storage_away_while_a_reader_waits().paths
     assert all(paths[path] for path in ONLY_SCRIPTED)
 
 
