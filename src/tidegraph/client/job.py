@@ -7,7 +7,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import finishing, notices
@@ -361,6 +361,8 @@ class Job:
         if failed.ending is Ending.SOURCE_LOST:
             if error := error_behind(failed, self._batches):
                 return error
+            if (cause := failed.cause) and (source := self._source(cause.graph)):
+                return source._explain(cause)
             if (origin := self._first_to_fail()) is not self and (error := origin._loss()):
                 return error
             if (cause := failed.cause) and (cause.graph, cause.task) in self._plan.futures:
@@ -376,10 +378,20 @@ class Job:
         once = failed.task in self._plan.at_most_once
         return explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
 
+    def _source(self, graph: int) -> "Job | None":
+        """This job, or one that it reads from at any remove."""
+        unvisited, seen = {self}, set()
+        while unvisited:
+            seen.add(job := unvisited.pop())
+            if job._remote.graph == graph:
+                return job
+            unvisited |= set(job._sources) - seen
+        return None
+
     def _first_to_fail(self) -> "Job":
         """Follow lost sources back, without recursion: a loop may have made thousands."""
         job = self
-        while getattr(job._remote.failure, "ending", None) is Ending.SOURCE_LOST:
+        while job is self or getattr(job._remote.failure, "ending", None) is Ending.SOURCE_LOST:
             failed = [source for source in job._sources if source._remote.failure is not None]
             if not failed:
                 break
@@ -485,6 +497,12 @@ class PersistedOutputs:
                 self._copying = None
                 self._copies = dict(zip(self._copied_tasks, copying.result(), strict=True))
         return self._copies
+
+    def loss(self, read: Mapping[int, Iterable[int]]) -> Exception | None:
+        """Why one of these outputs, by graph, could not be made again, if it is ours."""
+        remote = self.job._remote
+        lost = filter(None, map(remote.lost.get, read.get(remote.graph, ()) if remote.lost else ()))
+        return next((self.job._explain(failure.origin) for failure in lost), None)
 
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""

@@ -18,6 +18,7 @@ from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.jobs import (
     Admitted,
     Attach,
+    CallFailed,
     Close,
     Ending,
     Failing,
@@ -61,6 +62,7 @@ class RemoteGraph:
         self.outputs: list[Blob | None] = []
         self.shared = False  # by several handles, each of which decodes its own copy of those
         self.failure: GraphFailed | Exception | None = None  # a persisted graph may fail later
+        self.lost: dict[int, GraphFailed] = {}  # or only some of its outputs may, by task
         self.is_kept = False  # it has failed, and the scheduler keeps it for a retry
         self.failing: GraphFailed | None = None  # what it will fail with, once its runs have ended
         self.ticks_failing = 0
@@ -170,7 +172,7 @@ class RemoteGraph:
         self.session.send(AskSaved(self.session.expect(answered), self.graph))
 
     def received(
-        self, message: Admitted | Outputs | GraphFailed | Failing | Uploaded | Printed
+        self, message: Admitted | Outputs | GraphFailed | Failing | CallFailed | Uploaded | Printed
     ) -> None:
         if isinstance(message, Uploaded):
             self.blobs.update(zip(message.assignments, message.values, strict=True))
@@ -180,6 +182,8 @@ class RemoteGraph:
             self.notices.append(message)
         elif isinstance(message, Admitted):
             self.upload.admit()
+        elif isinstance(message, CallFailed):
+            self.lost[message.failure.task] = message.failure
         elif isinstance(message, Failing):
             self.failing, self.ticks_failing = message.failure, self.ticks_failing + 1
             self.session.note_failure()

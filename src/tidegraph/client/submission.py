@@ -99,7 +99,7 @@ def launch(
         blobs[DATASET_BLOB] = options.dataset[1]
     patience = Patience()
     session = connection.session(patience, linked=refusable)
-    check_sources(compiled.owners, session)
+    check_sources(compiled.owners, {x.source: x.source_tasks for x in compiled.imports}, session)
     if options.keep_seconds and not (session.has_disk or options.dataset):
         notices.warn_of_no_disk()
     described = surroundings or environment.describe(
@@ -231,7 +231,7 @@ def _pickle_plan(plan: Plan) -> bytes:
         raise GraphError(f"a detached job's arguments cannot be pickled: {error}") from error
 
 
-def check_sources(owners: Iterable[object], session: Session) -> None:
+def check_sources(owners: Iterable[object], read: dict[int, list[int]], session: Session) -> None:
     """A persisted graph's number means something else to every other scheduler."""
     for source in owners:
         assert isinstance(source, PersistedOutputs | Held)
@@ -239,6 +239,8 @@ def check_sources(owners: Iterable[object], session: Session) -> None:
             raise failure
         if source.cluster != (session.address, session.origin):
             raise GraphError("the graph reads data that was persisted on another cluster")
+        if isinstance(source, PersistedOutputs) and (failure := source.loss(read)) is not None:
+            raise failure
 
 
 def _stream(

@@ -88,6 +88,7 @@ class DatasetView(msgspec.Struct):
     graph: int  # the detached job that stands for it
     size: int  # of its persisted chunks
     is_lost: bool
+    is_whole: bool = True  # or else some chunks could not be made again
 
     @property
     def users(self) -> list[str]:

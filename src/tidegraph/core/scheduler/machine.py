@@ -348,7 +348,10 @@ def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
         stopping.on_unwound(s, user, report.ticket)
         return
     g = s.graphs[report.graph]
-    del g.repairs.stopping[report.ticket]
+    if report.but:
+        stopping.hold_back(s, g, report.ticket, report.but)
+    else:
+        del g.repairs.stopping[report.ticket]
     rollback.reconsider_fence(s, g)
 
 

@@ -224,6 +224,8 @@ def _audit_claims(g: Graph) -> None:
 
 
 def _audit_parked(s: Cluster, g: Graph, task: int) -> None:
+    if g.repairs.is_finishing(task):
+        return
     if task in g.repairs.parked:
         check(s.silent or s.reachability_changed, "nobody is silent, yet this is parked:", task)
         return

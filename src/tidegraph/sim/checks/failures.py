@@ -15,8 +15,21 @@ _TIMES_FULL: Final = 10
 
 
 def check_failure(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
+    is_persisted = job.plan.persist and scheduler.witness.histories[job.graph].announced
+    is_whole = job.has_failed and failure.task >= 0 and failure.task not in job.dropped
+    check(not (is_persisted and is_whole), "one task fails all of a persisted graph:", job.plan)
     for one in (failure, *failure.others):
         check(_is_justified(scheduler, job, one), "an unjustified failure of", job.plan, one)
+
+
+def check_drops(scheduler: JudgedScheduler, job: Job, failures: list[GraphFailed]) -> None:
+    """A persisted task is lost for good by its own failure, or for want of such an input."""
+    witness = scheduler.witness
+    witness.irrevocable = "a loss for good"
+    for failure in failures:
+        if job.dropped.keys().isdisjoint(job.plan.inputs[failure.task]):
+            is_tried = failure.origin.graph == job.graph and witness.has_unread_packs(job)
+            check_failure(scheduler, job, failure.origin if is_tried else failure)
 
 
 def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
@@ -109,6 +122,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             )
         case Ending.UNREADABLE:
             return scheduler.witness.has_unread_packs(world.jobs[plan.imports[task][0].name])
+        case Ending.SOURCE_LOST if failure.cause:
+            lent_ones = filter(None, map(plan.imports.get, [task, *plan.inputs[task]]))
+            return any(output in world.jobs[source.name].dropped for source, output in lent_ones)
         case Ending.SOURCE_LOST:
             source = world.jobs[plan.imports[task][0].name]
             lost = source.removed and (source.failure is not None or job.orphan)

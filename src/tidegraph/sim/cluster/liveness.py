@@ -268,8 +268,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
         return []
     if g.is_failing or g.follows_unwinding():  # ``deadlines`` sees that neither lasts needlessly
         return []
-    if any(w.conduct.is_finishing(g.id) for w in _working(world)):
-        return []  # known issue H78
+    finishing = {task for w in _working(world) for task in w.conduct.tasks_finishing(g.id)}
     roots_held = _may_hold_roots(world, g)
 
     def exists(task: int) -> bool:
@@ -286,6 +285,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
         if g.state[task] < DONE
         and task not in g.lending.imports
         and task not in g.setback.failures
+        and task not in finishing
         and not (roots_held and g.state[task] == ROOT)
         and all(map(exists, plan.inputs[task]))
     ]

@@ -85,6 +85,7 @@ class Repairs:
     # The changed values that those come from, each with the height at which its part begins.
     changed: list[tuple[int, int]] = field(default_factory=list)
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
+    finishing: dict[int, list[int]] = field(default_factory=dict)  # by ticket: all that it awaits
 
     @property
     def pending(self) -> bool:
@@ -92,8 +93,16 @@ class Repairs:
 
     @property
     def fenced(self) -> bool:
-        """During a rollback nothing is assigned, announced or imported."""
+        """Nothing is assigned or imported until it is known which cancelled runs go on."""
+        return bool(self.rollback) or len(self.stopping) > len(self.finishing)
+
+    @property
+    def undoing(self) -> bool:
+        """Nothing is announced until those have ended too."""
         return bool(self.rollback or self.stopping)
+
+    def is_finishing(self, task: int) -> bool:
+        return any(task in tasks for tasks in self.finishing.values())
 
 
 @dataclass(eq=False)
@@ -165,10 +174,13 @@ class Lending:
     retired: bool = False  # no further graph will import from it
     pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
+    dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
+    # Shared values that have changed in the remaking that is under way. See ``safety.rollback``.
+    changed: list[int] = field(default_factory=list)
+    drops_before: int = 0  # how many tasks had been dropped when the first of those did
     # Of separate calls. See ``safety.calls``.
     withdrawn: set[int] = field(default_factory=set)  # to be cancelled, unless they have started
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
-    dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
 
 
 @dataclass(eq=False)
@@ -314,6 +326,12 @@ class Graph:
         safe = self.reported or not (self.submit.keep_seconds or self.copies.awaited)
         lacking = self.tally.outputs_left or self.lending.pruned or self.setback.failures
         return self.running and not lacking and safe
+
+    @property
+    def is_persisted(self) -> bool:
+        """Its user has all its outputs, and each is sealed. So each can be lost by itself."""
+        is_sealed = self.reported and len(self.lending.sealed) == len(self.outputs)
+        return is_sealed and self.submit.persist and not self.submit.separate
 
     @property
     def has_work(self) -> bool:

@@ -152,7 +152,7 @@ def on_output(s: Cluster, g: Graph, task: int) -> None:
         fingerprint, origin = lending.doubted.pop(task)
         if fingerprint != g.fingerprint[task]:
             s.fail(g, Ending.UNSTABLE, task, cause=GraphFailed(g.id, Ending.UNSTABLE, origin))
-        elif not lending.doubted:
+        if not lending.doubted:
             imports.wake_watchers(s, g, list(lending.watchers))
     if lending.watchers:
         imports.wake_watchers(s, g, [task])

@@ -75,7 +75,8 @@ def on_source_removed(s: Cluster, g: Graph, source: Graph) -> None:
         for call in [call for x in lost for call in g.readers_of(x) if g.state[call] < DONE]:
             s.fail(g, Ending.SOURCE_LOST, call)
     elif lost:
-        s.fail(g, Ending.SOURCE_LOST, lost[0])
+        for x in lost:
+            s.fail(g, Ending.SOURCE_LOST, x)
     elif g.submit.publication:
         s.fail(g, Ending.SOURCE_LOST)
 

@@ -19,6 +19,7 @@ from tidegraph.core.scheduler.safety import (
     pruning,
     publishing,
     repair,
+    rollback,
     shelving,
     stopping,
     suspending,
@@ -30,6 +31,7 @@ from tidegraph.protocol.control import DropGraph
 from tidegraph.protocol.jobs import (
     Admitted,
     Attach,
+    CallFailed,
     Close,
     Ending,
     GraphFailed,
@@ -45,6 +47,7 @@ from tidegraph.protocol.names import (
     LONGEST_TIMEOUT,
     MOST_INPUTS,
     NO_WORKER,
+    OUTPUT,
     SMALL_GRAPH,
     split_graph_id,
 )
@@ -277,6 +280,8 @@ def on_locate(s: Cluster, g: Graph, locate: Locate) -> None:
 def _announce_again(s: Cluster, g: Graph) -> None:
     if g.submit.separate:
         calls.report_again(s, g)
+    for failure in filter(None, g.lending.dropped.values()):
+        s.tell_client(g.client, CallFailed(g.id, failure))
     if g.setback.report is not None:
         s.tell_client(g.client, g.setback.report)
     s.detached.pop(g.id, None)  # it is being collected, so its time starts again when announced
@@ -335,6 +340,8 @@ def settle(s: Cluster) -> None:
             continue
         if g.trial.unread and g.failure is None:
             trials.settle(s, g)
+        if g.lending.changed and not (g.tally.outputs_left or g.repairs.pending):
+            rollback.on_remade(s, g)
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
             if g.failure is None or not stopping.let_finish(s, g):
                 _remove(s, g)
@@ -344,7 +351,7 @@ def settle(s: Cluster) -> None:
             continue  # until ``restart.go_on``, when all who could take a copy are here
         elif g.setback.failures:
             suspending.settle(s, g)
-        elif g.running and not g.tally.outputs_left and not g.repairs.fenced and g.announce:
+        elif g.running and not g.tally.outputs_left and not g.repairs.undoing and g.announce:
             _announce(s, g)
     s.changed = postponed
 
@@ -382,7 +389,8 @@ def _announce(s: Cluster, g: Graph) -> None:
         g.lending.sealed.update(g.outputs)
     g.collecting = bool(g.client) and not g.submit.persist
     outputs = view(g.outputs)
-    for offset in range(0, len(outputs), CHUNK_ITEMS):
+    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]  # not the dropped ones
+    for offset in range(0, len(outputs) or 1, CHUNK_ITEMS):
         tasks = outputs[offset : offset + CHUNK_ITEMS]
         assert (view(g.state).take(tasks) == DONE).all(), "an output that does not exist"
         assignments, sizes = (view(column).take(tasks) for column in (g.assignment, g.size))

@@ -1,7 +1,10 @@
 """Undoing what was made from a value that came out differently when it was recomputed.
 
 The graph is fenced in constant time, so that nothing wrong can be assigned or announced. Then the
-walk goes on in slices, and the fence stays until every cancelled run is known to have stopped.
+walk goes on in slices, and the fence stays until it is known which cancelled runs go on.
+
+A persisted graph's outputs are each judged by their own fingerprints, so it first makes only those
+that it lacks. If one differs, it is lost, and the others stay as they are, with what they wrote.
 """
 
 import numpy as np
@@ -13,14 +16,15 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, RESTORING
 from tidegraph.core.scheduler.safety import copies, imports, repair
 from tidegraph.core.scheduler.tuning import MAX_MISMATCHES
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import BARRIER, NONE_SIZE, SIDE_EFFECTS
 
 
 def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
     s.must_sync = True  # or writes made from the new value could be taken for those of the old
     if task in g.lending.sealed:
-        s.fail(g, Ending.UNSTABLE, task)
+        causes = (GraphFailed(g.id, Ending.UNSTABLE, x) for x in g.lending.changed)
+        s.fail(g, Ending.UNSTABLE, task, cause=next(causes, None))
     elif g.is_shared(task):
         s.counters["fingerprint mismatches"] += 1
         count = g.attempts.mismatches[task] = g.attempts.mismatches.get(task, 0) + 1
@@ -29,9 +33,26 @@ def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
         # Undoing its readers may call for other released values, which may differ in turn. That
         # ends because each is pinned the first time, and so is never recomputed without a fault.
         copies.pin(g, task)
-        g.repairs.changed.append((len(g.repairs.rollback), task))
-        g.repairs.rollback += g.readers_of(task)
-        s.repairing[g.id] = g
+        if not g.is_persisted:
+            _begin(s, g, task)
+            return
+        if not g.lending.changed:
+            g.lending.drops_before = len(g.lending.dropped)
+        g.lending.changed.append(task)
+
+
+def _begin(s: Cluster, g: Graph, task: int) -> None:
+    g.repairs.changed.append((len(g.repairs.rollback), task))
+    g.repairs.rollback += g.readers_of(task)
+    s.repairing[g.id] = g
+
+
+def on_remade(s: Cluster, g: Graph) -> None:
+    """Outputs that came out as before may be mere receipts, for files that now differ."""
+    changed, g.lending.changed = g.lending.changed, []
+    if g.has_effects and len(g.lending.dropped) == g.lending.drops_before:
+        for task in reversed(changed):
+            _begin(s, g, task)
 
 
 def unrepeatable(g: Graph) -> int:
@@ -115,6 +136,9 @@ def walk(s: Cluster, g: Graph, budget: int) -> int:
 
 def reconsider_fence(s: Cluster, g: Graph) -> None:
     """If a rollback has just ended, resume everything that it held up."""
+    for ticket in sorted(g.repairs.finishing.keys() - g.repairs.stopping.keys()):
+        for task in g.repairs.finishing.pop(ticket):
+            s.schedule_review(g, task)
     if g.failure is not None:
         s.changed[g.id] = g
     elif not g.repairs.fenced:

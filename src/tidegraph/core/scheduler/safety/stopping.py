@@ -8,12 +8,15 @@ repeat, or the report of its graph's failure. So to a client a graph has failed 
 its effects is under way. Other runs are simply killed.
 """
 
+from bisect import bisect_left
+
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, PARKED, READY, ROOT
 from tidegraph.core.scheduler.safety import copies, repair
+from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.protocol.control import Cancel, Halt, Manner
 from tidegraph.protocol.jobs import Ending, Failing, Pause
 from tidegraph.protocol.names import SIDE_EFFECTS
@@ -62,6 +65,20 @@ def cancel_runs(s: Cluster, g: Graph, manner: Manner) -> None:
         s.cancel(worker, g, runs, manner)
     for task in _assigned(g).tolist():
         repair.unassign(s, g, task)
+
+
+def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
+    """Have only these tasks wait for this ticket's answer, and not their whole graph."""
+    if g.failure is not None or not all(0 <= task < g.spooled for task in tasks):
+        return
+    g.repairs.finishing[ticket] = tasks
+    for task in tasks:
+        if g.state[task] == ROOT:
+            g.queues.take_out(bisect_left(g.roots, task))
+        if g.state[task] in (ROOT, READY):
+            g.state[task] = TO_UNCHECKED[g.state[task]]
+        if g.state[task] < PARKED:
+            repair.review(s, g, task)
 
 
 def let_finish(s: Cluster, g: Graph) -> bool:

@@ -15,3 +15,5 @@ def fill(core: SchedulerCore) -> None:
         vars(g.cuts).setdefault("tripled", set())
         vars(g).setdefault("trial", Trial())
         vars(g.lending).setdefault("withdrawn", set())
+        vars(g.lending).setdefault("changed", [])
+        vars(g.repairs).setdefault("finishing", {})
