@@ -129,6 +129,10 @@ class SchedulerCore(Cluster):
             lifecycle.on_client_joined(self, stimulus)
         elif isinstance(stimulus, io.UserChanged):
             lifecycle.on_user_changed(self, stimulus)
+        elif isinstance(stimulus, io.Durable):
+            for g in filter(None, map(self.graphs.get, stimulus.graphs)):
+                g.unsynced -= 1
+                self.unblocked[g.id] = g
         elif isinstance(stimulus, io.Restarted):
             restart.on_restarted(self, stimulus)
             policy.forget_pauses(self)
@@ -291,7 +295,9 @@ class SchedulerCore(Cluster):
         instructions = self.instructions
         if self.must_sync and self.settings.durable:
             instructions.insert(0, io.Sync())
-        self.must_sync = False
+            if self.settings.overtaking:
+                instructions.insert(1, io.SyncScope(self.must_hold_all, list(self.begun)))
+        self.must_sync, self.must_hold_all, self.begun = False, False, ()
         for worker in self.returning.keys() & self.to_workers if self.returning else ():
             del self.to_workers[worker]
         instructions += map(io.ToWorker, self.to_workers, self.to_workers.values())
@@ -337,6 +343,11 @@ def _on_pong(s: Cluster, w: Worker, pong: control.Pong) -> None:
 def _on_locate(s: Cluster, g: Graph, locate: jobs.Locate) -> None:
     lifecycle.on_locate(s, g, locate)
     policy.remake_outputs(s, g)
+
+
+def _on_spool_failed(s: Cluster, g: Graph, failed: io.SpoolFailed) -> None:
+    for task in failed.tasks or [-1]:
+        s.fail(g, jobs.Ending.NO_SPACE, task)
 
 
 def _on_retracted(s: Cluster, w: Worker, _: control.Retracted) -> None:
@@ -409,7 +420,7 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.ClientLeft: lambda s, client, _: lifecycle.remove_client(s, client),
     io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
-    io.SpoolFailed: lambda s, g, _: s.fail(g, jobs.Ending.NO_SPACE),
+    io.SpoolFailed: _on_spool_failed,
     io.Shelved: shelving.on_shelved,
     io.ShelfDamaged: shelving.on_damaged,
     io.CancelRequested: lambda s, g, _: stopping.cancel(s, g),

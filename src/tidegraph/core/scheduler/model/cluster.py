@@ -47,6 +47,8 @@ class Dataset:
 class Cluster:
     # The simulator substitutes a subclass that counts each move.
     state_column = StateColumn
+    must_hold_all = False  # beside ``must_sync``: see ``SyncScope.everything``
+    begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 
     def __init__(self, settings: SchedulerSettings) -> None:
         self.settings = settings
@@ -127,9 +129,16 @@ class Cluster:
         if self.is_on_hold:
             self.resume_at = self.now + ARRIVAL_SECONDS
 
+    def await_sync(self, g: Graph) -> None:
+        """Its runs would wait for the disk, and so would every later run of their workers."""
+        if self.settings.overtaking:
+            g.unsynced += 1
+            self.begun += (g.id,)
+
     def next_ticket(self) -> int:
         self.last_ticket += 1
-        self.must_sync |= not self.last_ticket % (1 << 15)  # a restart skips twice as many
+        if not self.last_ticket % (1 << 15):  # a restart skips twice as many
+            self.must_sync = self.must_hold_all = True
         return self.last_ticket
 
     def outbox(self, worker: int) -> list[SchedulerMessage]:

@@ -244,6 +244,8 @@ class Tally:
 
 
 class Graph:
+    unsynced = 0  # how many of its start and retries have yet to reach the disk
+
     def __init__(self, submit: Submit, user: User, client: int, state: StateColumn) -> None:
         self.id = submit.graph
         self.submit = submit
@@ -325,7 +327,7 @@ class Graph:
         """Whether it may be called done. A detached job is not, until its results are safe."""
         safe = self.reported or not (self.submit.keep_seconds or self.copies.awaited)
         lacking = self.tally.outputs_left or self.lending.pruned or self.setback.failures
-        return self.running and not lacking and safe
+        return self.running and not lacking and safe and not self.shelf.problem
 
     @property
     def is_persisted(self) -> bool:
@@ -441,6 +443,7 @@ class Graph:
         awaits_client = self.collecting or self.unattended or self.tentative
         return (
             awaits_client
+            or self.unsynced > 0
             or self.deferred
             or self.setback.is_suspended
             or self.unaccounted

@@ -249,6 +249,7 @@ def _start(s: Cluster, g: Graph) -> None:
         ingest.queue_roots(g)
         s.repairing[g.id] = g
     g.running = s.must_sync = True
+    s.await_sync(g)
     g.tally.outputs_left = len(g.outputs)
     s.unblocked[g.id] = g
     if g.submit.persist:

@@ -33,6 +33,7 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
     s.responsive.append(1)
     s.leaving.append(0)
     s.counters["workers joined"] += 1
+    s.must_hold_all = True
     s.must_sync = True
     s.outbox(w.id).append(Ping(s.now, w.heard))
     _reassess(s, w)
@@ -67,6 +68,7 @@ def _reassess(s: Cluster, w: Worker) -> None:
 def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     silence, w.silent_ticks = w.silent_ticks, 0
     s.must_sync |= silence > SILENT_TICKS  # see ``restart``
+    s.must_hold_all |= silence > SILENT_TICKS
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
     w.gathering, w.disk = pong.gathering, pong.disk
@@ -134,6 +136,7 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     """End an incarnation. Nothing here depends on how much it held."""
     del s.workers[w.id]
     s.returning.pop(w.id, None)
+    s.must_hold_all = True
     s.must_sync = True
     unsent = {m.assignment for m in s.to_workers.pop(w.id, ()) if type(m) is Grant}
     s.gone.append(w.id)

@@ -59,6 +59,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.last_ticket += _SKIPPED_TICKETS
     s.restart_ticket = s.last_ticket
     s.must_sync = True
+    s.must_hold_all = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
     s.drains_at = s.resume_at = NEVER
     away, s.returning = s.returning, {worker: {} for worker in s.workers}
@@ -73,6 +74,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
         g.unaccounted = not is_known or bool(g.any_flags & SIDE_EFFECTS)
         g.copies.saving, g.shelf.writing, g.shelf.retry_at = {}, False, 0.0
         g.copies.awaited_since = g.heard_at = s.now
+        g.unsynced = 0
         g.attempts.asking = []  # they ask again
         for barrier in g.barriers.values():
             barrier.briefed = set()
@@ -121,6 +123,7 @@ def on_inventory(s: Cluster, w: Worker, inventory: Inventory) -> None:
     s.counters["workers that returned with reports missing"] += not trusted
     s.note_arrival()
     expected = s.returning.pop(w.id)
+    s.must_hold_all |= w.is_accounted
     s.must_sync, w.is_accounted = s.must_sync or w.is_accounted, False
     w.heard, w.silent_ticks, w.retraction = max(w.heard, inventory.sent), 0, 0
     w.peers_known = max(inventory.peers, default=0)

@@ -22,6 +22,7 @@ from tidegraph.protocol.names import BARRIER, NONE_SIZE, SIDE_EFFECTS
 
 def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
     s.must_sync = True  # or writes made from the new value could be taken for those of the old
+    s.must_hold_all = True
     if task in g.lending.sealed:
         causes = (GraphFailed(g.id, Ending.UNSTABLE, x) for x in g.lending.changed)
         s.fail(g, Ending.UNSTABLE, task, cause=next(causes, None))

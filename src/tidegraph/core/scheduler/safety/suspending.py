@@ -120,6 +120,7 @@ def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
         return
     s.counters["graphs retried"] += 1
     s.must_sync = True
+    s.await_sync(g)
     for task in sorted(setback.failures, reverse=True):
         s.schedule_review(g, task)
     g.attempts.failures.clear()
