@@ -192,6 +192,8 @@ class SchedulerCore(Cluster):
                 lifecycle.on_attach(self, client, request)
             elif (g := gate.live_graph(self, request.graph)) and g.client == sender:
                 _REQUESTS[type(request)](self, g, request)
+            elif type(request) is jobs.Retire and (g := self.graphs.get(request.graph)):
+                g.lending.retired |= g.client == sender  # it is failing, and its runs may finish
             elif type(request) is not jobs.Close or not lifecycle.on_close_of_failed(
                 self, client, request.graph
             ):

@@ -359,6 +359,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
         holds_irreplaceable=keeping.holds_irreplaceable(g),
         has_effects_under_way=g.unattended and stopping.has_effects_under_way(g),
+        calls_under_way=stopping.calls_under_way(g),
     )
 
 

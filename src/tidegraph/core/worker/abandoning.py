@@ -76,7 +76,9 @@ def _doom(w: WorkerState, run: Run, manner: Manner) -> bool:
     for slot in w.slots:
         if run.name in slot.batch:
             if slot.kill_at == NEVER and manner != Manner.FINISH:
-                slot.kill_at = w.now + CANCEL_GRACE
+                # Its user waits for an unwinding, so one that has had its moment gets no other.
+                since = slot.since if manner == Manner.UNWIND else w.now
+                slot.kill_at = max(w.now, since + CANCEL_GRACE)
             slot.unwinds |= manner == Manner.UNWIND and not slot.dying
             return True
     return False

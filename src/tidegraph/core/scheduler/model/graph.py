@@ -350,6 +350,11 @@ class Graph:
         return self.setback.report is None and bool(self.setback.is_suspended or self.failure)
 
     @property
+    def is_let_go(self) -> bool:
+        """Its client has dropped it, but has neither cancelled it nor left."""
+        return self.lending.retired and bool(self.client) and not self.setback.is_cancelled
+
+    @property
     def manner_of_undoing(self) -> Manner:
         """For runs that are to be repeated."""
         return Manner.FINISH if self.has_effects else Manner.KILL

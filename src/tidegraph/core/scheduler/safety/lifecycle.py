@@ -304,6 +304,7 @@ def close(s: Cluster, g: Graph) -> None:
     elif not g.closed and g.failure is None:
         pruning.begin(s, g)
     g.closed = True
+    g.setback.is_cancelled |= not g.lending.retired
     _retire(s, g)
 
 
@@ -344,6 +345,9 @@ def settle(s: Cluster) -> None:
         if g.lending.changed and not (g.tally.outputs_left or g.repairs.pending):
             rollback.on_remade(s, g)
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
+            if g.failure is None and g.is_let_go and stopping.has_effects_under_way(g):
+                g.closed = True
+                s.fail(g, Ending.CANCELLED)
             if g.failure is None or not stopping.let_finish(s, g):
                 _remove(s, g)
         elif s.is_on_hold:

@@ -133,7 +133,8 @@ def _skip(s: Cluster, g: Graph, task: int) -> None:
         if g.holder[task] in s.workers and g.harmless:
             s.outbox(g.holder[task]).append(Cancel(g.id, s.next_ticket(), [g.assignment[task]]))
         elif g.holder[task] in s.workers:
-            s.cancel(g.holder[task], g, [g.assignment[task]], Manner.UNWIND)
+            manner = Manner.FINISH if g.is_let_go else Manner.UNWIND
+            s.cancel(g.holder[task], g, [g.assignment[task]], manner)
         unassign(s, g, task)
     elif state[task] == PARKED:
         state[task] = TO_UNCHECKED[PARKED]

@@ -36,6 +36,11 @@ def has_effects_under_way(g: Graph) -> bool:
     return bool((view(g.flags).take(_assigned(g)) & SIDE_EFFECTS).any())
 
 
+def calls_under_way(g: Graph) -> list[int] | None:
+    """Of a paused batch, the only ones that a cancellation may have to wait for."""
+    return _assigned(g).tolist() if g.unattended and g.submit.separate and g.running else None
+
+
 def halt(s: Cluster, g: Graph) -> None:
     """Have no more of a halted graph's runs start. Those that finish still count."""
     if not has_effects_under_way(g):
@@ -83,7 +88,8 @@ def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
 
 def let_finish(s: Cluster, g: Graph) -> bool:
     """Whether a graph that has failed for good must stay for its runs. It keeps nothing else."""
-    if g.closed or g.setback.is_cancelled or not (g.is_failing and has_effects_under_way(g)):
+    is_awaited = g.is_failing and not (g.closed or g.setback.is_cancelled)
+    if not ((is_awaited or g.is_let_go) and has_effects_under_way(g)):
         return False
     if any(load.runs for load in g.loads.values()):
         cancel_runs(s, g, Manner.FINISH)
@@ -94,7 +100,8 @@ def let_finish(s: Cluster, g: Graph) -> bool:
 
 
 def tell_of_wait(s: Cluster, g: Graph) -> None:
-    s.tell_client(g.client, Failing(g.id, g.failure or g.setback.summary()))
+    if not g.closed:
+        s.tell_client(g.client, Failing(g.id, g.failure or g.setback.summary()))
 
 
 def cancel(s: Cluster, g: Graph) -> None:
