@@ -118,7 +118,8 @@ def main() -> int:
         if os.environ.get("OUTSIDE_UNSHARED") != str(os.getpid()):
             own = {"OUTSIDE_UNSHARED": str(os.getpid()), "AWS_EC2_METADATA_DISABLED": "true"}
             os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], os.environ | own)
-        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        for number in signal.SIGTERM, signal.SIGINT:  # children would inherit an ignored one
+            signal.signal(number, signal.default_int_handler)
         folder = Path(options.folder or tempfile.mkdtemp(prefix="outside-")).resolve()
         print(f"The record and the logs are in {folder}", flush=True)
         run(folder, options)

@@ -8,7 +8,7 @@ REFUSAL_SECONDS = 5.0  # for which a submission waits for a scheduler
 COPY_SECONDS = 3.0  # to replace a copy, once its loss can be known
 SILENCE_LEASES = 4 / 15  # after which a silent worker's copy is to be replaced
 
-_CHANGED = "gave a different value when recomputed"
+_LOST = re.compile("gave a different value when|dataset .* is lost|the persisted data behind")
 _ONCE = "is marked at_most_once, but a fault"
 
 
@@ -17,7 +17,7 @@ def keys_to_explain(timeline: Timeline) -> set[tuple[str, str]]:
     found = set()
     for error in timeline.events["raised"]:
         source = timeline.source(timeline.ops[error["op"]])
-        if _CHANGED in error["text"]:
+        if _LOST.search(error["text"]):
             found |= {(source.name, key) for x in source["keeps"] for key in x["keys"]}
         elif _ONCE in error["text"] and source.has_tasks("once"):
             found.add((source.name, error["key"]))
@@ -36,13 +36,13 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
         faults += timeline.on(["s"], op.start, t, ["cut"])
         faults = [x for x in faults if x.over - x.start >= timeline.lease * 13 / 15]
         return f"its client was silent for a lease: {timeline.tell(*faults)}" if faults else None
+    if _LOST.search(text) and (source.has_tasks("random") or source.has_tasks("once")):
+        return _every_copy_went(timeline, source, source["story"], t)
     if "TaskError" not in types:
         return None
     if "UnfinishedFile" in types:
         runs = [x for x in op.unfinished_runs("file", t) if x["task"] in text]
         return f"it names a half-written file: {runs[0]['task']}" if runs else None
-    if _CHANGED in text and source.has_tasks("random"):
-        return _every_copy_went(timeline, source, source["story"], t)
     if _ONCE in text and source["commits"]:
         deaths = [x for x, gone in timeline.gone.items() if op.when("commits") <= gone <= t + 1]
         faults = list(filter(None, map(timeline.cause_of_death, deaths)))
@@ -107,7 +107,8 @@ def _losses(timeline: Timeline, op: Operation, story: dict, by: float):
                 holders, alone_since = holders - {worker}, t
         elif found := re.match(r"worker (\d+) is gone .*: (a copy|its value there) is lost", line):
             holders.discard(worker := int(found[1]))
-            if (fault := timeline.cause_of_death(worker)) is None:
+            fault = timeline.cause_of_death(worker)
+            if fault is None or (fault.machine == "s" and not holders):  # it still had its copy
                 yield None
                 continue
             faults.append(fault)

@@ -96,7 +96,9 @@ class Faults:
         self._await_exit(machine)
 
     def _interrupt(self, machine: Machine) -> None:
-        self._stop(machine, signal.SIGINT)
+        # Before that, it may be importing, and would end with Python's own traceback.
+        has_joined = f"[{machine.process.pid}] Joined" in machine.output.read_text(errors="replace")
+        self._stop(machine, signal.SIGINT if has_joined else signal.SIGKILL)
 
     def _drain(self, machine: Machine) -> None:
         if self.random.random() < 0.5 or self.cluster.command("drain", machine.ip).returncode:

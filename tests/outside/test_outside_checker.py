@@ -156,6 +156,11 @@ def test_no_other_loss_is_excused(record):
     assert broken(record) == [ERROR]
 
 
+def test_cutting_off_the_scheduler_excuses_no_loss():
+    record = [x for x in lost_dataset({1: 26, 2: 26.1}) if "fault" not in x]
+    assert broken(record, fault("cut", "s", 10, 30)) == [ERROR]
+
+
 def test_a_refused_retry_needs_its_reason_in_the_record():
     refused = operation(1, 9) + raised(8, "CannotRetry", "an at_most_once task had begun")
     assert broken(refused, fault("kill", "w1", 5)) == [ERROR]
