@@ -26,6 +26,7 @@ from tidegraph.core.scheduler.policy import (
     limits,
     merges,
     moving,
+    reserving,
     resources,
     splits,
     stretches,
