@@ -16,7 +16,7 @@ _TIMES_FULL: Final = 10
 
 def check_failure(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
     is_persisted = job.plan.persist and scheduler.witness.histories[job.graph].announced
-    is_whole = job.has_failed and failure.task >= 0 and failure.task not in job.dropped
+    is_whole = failure.task >= 0
     check(not (is_persisted and is_whole), "one task fails all of a persisted graph:", job.plan)
     for one in (failure, *failure.others):
         check(_is_justified(scheduler, job, one), "an unjustified failure of", job.plan, one)
@@ -28,8 +28,10 @@ def check_drops(scheduler: JudgedScheduler, job: Job, failures: list[GraphFailed
     witness.irrevocable = "a loss for good"
     for failure in failures:
         if job.dropped.keys().isdisjoint(job.plan.inputs[failure.task]):
-            is_tried = failure.origin.graph == job.graph and witness.has_unread_packs(job)
-            check_failure(scheduler, job, failure.origin if is_tried else failure)
+            origin, inputs = failure.origin, job.plan.inputs[failure.task]
+            is_near = origin.task in inputs or witness.has_unread_packs(job)  # or ended a trial
+            cause = origin if origin.graph == job.graph and is_near else failure
+            check(_is_justified(scheduler, job, cause), "an unjustified loss in", job.plan, failure)
 
 
 def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:

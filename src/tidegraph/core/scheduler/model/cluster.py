@@ -245,9 +245,9 @@ class Cluster:
             self.schedule_review(g, task)
 
     def drop_readers(self, g: Graph, failure: GraphFailed) -> None:
-        """Those that wait for its task. An assigned one may have the old value."""
+        """Those that wait for its task. One that could start has the old value."""
         for task in g.readers_of(failure.task):
-            if g.state[task] < AHEAD:
+            if g.state[task] <= AHEAD:
                 self.drop(g, GraphFailed(g.id, Ending.SOURCE_LOST, task, cause=failure.origin))
 
     def sources(self, g: Graph, task: int) -> list[int]:

@@ -435,6 +435,9 @@ class Graph:
         """Whether a run is known to leave nothing behind, however far it has come."""
         return self.harmless and not self.flags[task] & SIDE_EFFECTS
 
+    def may_be_having_effects(self, task: int) -> bool:
+        return AHEAD <= self.state[task] <= ASSIGNED and not self.may_be_stopped(task)
+
     def timeout(self, task: int) -> float:
         return self.attempts.timeouts.get(task, self.submit.timeout)
 

@@ -125,7 +125,8 @@ def _see_to_unusual(
             copies.pin(g, task)  # it is collected hours later, when it may not be made the same
         if old_fingerprint:
             repeated.add(task)
-            is_tried = g.trial.unread and (task in g.lending.sealed or g.is_shared(task))
+            would_undo = g.trial.unread and g.is_shared(task) and not g.is_persisted
+            is_tried = would_undo or (g.trial.unread and task in g.lending.sealed)
             if is_tried and g.fingerprint[task] != old_fingerprint:  # nothing else must go for it
                 g.fingerprint[task] = old_fingerprint
                 g.trial.changed.append(task)

@@ -73,7 +73,8 @@ def on_source_removed(s: Cluster, g: Graph, source: Graph) -> None:
     lost = [x for x in sorted(g.lending.claiming) if g.lending.imports[x][0] is source]
     if g.submit.separate and g.running:
         for call in [call for x in lost for call in g.readers_of(x) if g.state[call] < DONE]:
-            s.fail(g, Ending.SOURCE_LOST, call)
+            if not g.may_be_having_effects(call):  # it finishes, or comes back and fails then
+                s.fail(g, Ending.SOURCE_LOST, call)
     elif lost:
         for x in lost:
             s.fail(g, Ending.SOURCE_LOST, x)

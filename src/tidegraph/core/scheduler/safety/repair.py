@@ -133,7 +133,7 @@ def _skip(s: Cluster, g: Graph, task: int) -> None:
         if g.holder[task] in s.workers and g.harmless:
             s.outbox(g.holder[task]).append(Cancel(g.id, s.next_ticket(), [g.assignment[task]]))
         elif g.holder[task] in s.workers:
-            manner = Manner.FINISH if g.is_let_go else Manner.UNWIND
+            manner = Manner.FINISH if g.is_let_go or g.lending.dropped.get(task) else Manner.UNWIND
             s.cancel(g.holder[task], g, [g.assignment[task]], manner)
         unassign(s, g, task)
     elif state[task] == PARKED:
@@ -167,6 +167,7 @@ def abandon(s: Cluster, g: Graph, task: int) -> None:
     _skip(s, g, task)
     g.state[task] = TO_ABSENT[DONE]
     g.repairs.unneeded += [task, *g.inputs_of(task)]
+    s.repairing[g.id] = g
     for x in g.inputs_of(task):
         if g.state[x] < DONE:
             s.schedule_review(g, x)
