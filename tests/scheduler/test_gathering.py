@@ -134,7 +134,8 @@ def test_stale_messages_change_no_decision_while_reports_gather(paced, seed):
                 mixed.insert(rng.randint(0, len(mixed)), io.FromWorker(worker, [stale]))
                 count += bool(twin.unrecorded)
         heard.extend(stimuli)
-        assert (decided := step(now, stimuli)) == twin.step(now, mixed)
+        decided = step(now, stimuli)
+        assert decided == twin.step(now, mixed)
         return decided
 
     paced.core.step = both

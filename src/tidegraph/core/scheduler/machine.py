@@ -80,6 +80,10 @@ class SchedulerCore(Cluster):
                     w = self.workers.get(stimulus.worker)
                     continue
                 if type(message) is control.Finished and w is not None and gate.is_whole(message):
+                    if self.pool.pace and gate.is_moot(self, w, message):
+                        self._hear_worker(w.id, message)
+                        w = self.workers.get(stimulus.worker)
+                        continue
                     batch = batches.get(message.graph) or batches.setdefault(message.graph, Batch())
                     batch.reports.append((w, message))
                     batch.tasks += len(message.tasks)
