@@ -17,6 +17,7 @@ from tidegraph.client.endings import explain, together
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
+from tidegraph.client.sent import sent_pickles
 from tidegraph.client.session import Session
 from tidegraph.errors import (
     CannotRetry,
@@ -30,11 +31,12 @@ from tidegraph.graph.compile.compiler import Answer, CompiledGraph
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.persisted import Persisted, PersistedKey
 from tidegraph.graph.recipes import blobs
-from tidegraph.graph.writes.claims import Claims, await_end
-from tidegraph.graph.writes.reads import writers_before_retry
+from tidegraph.graph.recipes.environment import pack_amendment
+from tidegraph.graph.writes import reads
+from tidegraph.graph.writes.claims import Claims, await_end, under_way
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress, AskSaved
+from tidegraph.protocol.wire import AskProgress, AskSaved, Preamble
 from tidegraph.values import computed_text, decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
@@ -168,7 +170,7 @@ class Job:
 
         Failed persisted collections that it reads are retried too. It does nothing unless the job
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
-        It first waits for this process's unfinished writes, which the job may read.
+        It first waits for those of this process's unfinished writes that the job names.
         """
         self._connection.refuse_forks()
         jobs: list[Job] = [self] if self._has_failed() else []
@@ -178,14 +180,20 @@ class Job:
         for job in sorted(kept, key=lambda job: job._remote.graph):
             with job._retrying:
                 if job._has_failed():
-                    if writers := writers_before_retry(job._plan.claims):
-                        job._suspension()  # so as not to wait in vain
-                        await_end(writers)
+                    job._await_writers()
                     job._go_on(job._suspension())
                     job._on_retry(job)
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
         return self
+
+    def _await_writers(self) -> None:
+        """Its error may name a path that a task worked out."""
+        if under_way():
+            self._suspension()  # so as not to wait in vain
+            error = str(self._failure()).encode(errors="replace")
+            sent = sent_pickles(self._connection, self._remote.graph, self._plan.tasks)
+            await_end(reads.writers_before_retry(self._plan.claims, itertools.chain([error], sent)))
 
     def _has_failed(self) -> bool:
         """A detached one may have without this handle's knowing yet."""
@@ -221,10 +229,12 @@ class Job:
         return found
 
     def _go_on(self, failed: GraphFailed) -> None:
-        old = self._remote
+        old, own = self._remote, [] if self._plan.claims is None else [self._plan.claims]
+        amendment = pack_amendment(reads.unfinished(besides=own))
 
         async def send(session: Session) -> None:
             remote = RemoteGraph.attached(session, old.graph) if old.detached else old
+            remote.session.send(Preamble(old.graph, amendment, retried=failed.suspension))
             remote.retry(failed.suspension)
             if self._done is old.settled:
                 self._done = remote.settled
@@ -444,7 +454,7 @@ class PersistedOutputs:
         job._keep_while_writing(self._hold)
         # At exit the client closes, which frees everything at once.
         weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
-        weakref.finalize(job, job._connection.post, job._remote.cancel).atexit = False
+        weakref.finalize(job, job._connection.post, job._remote.let_go).atexit = False
 
     @property
     def cluster(self) -> tuple[str, int]:

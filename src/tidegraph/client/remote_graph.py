@@ -256,6 +256,13 @@ class RemoteGraph:
         """Nothing more will be read from this persisted graph, but its failure still matters."""
         if (self.failure is None or self.is_kept) and self.graph:
             self.session.send(Retire(self.graph))
+            if not self.settled.is_set():
+                self.session.let_go.append(self.graph)
+
+    def let_go(self) -> None:
+        """Free a persisted graph. Unlike a cancellation, this leaves its started runs to finish."""
+        self.retire()
+        self.cancel()
 
     def abandon(self) -> None:
         """The client is closing. A detached graph carries on without it."""

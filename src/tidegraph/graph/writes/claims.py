@@ -182,6 +182,10 @@ class Claims:
     def addresses(self) -> set[str]:
         return {*self._boxes, *self._trees}
 
+    @property
+    def regions(self) -> dict[str, Box]:
+        return {address: box for address, box in self._boxes.items() if box}
+
     def covers(self, address: str) -> bool:
         """Whether it is in or below a claimed tree."""
         return any(f"{address}/".startswith(f"{tree}/") for tree in self._trees)

@@ -278,7 +278,7 @@ class Incarnation:
                 known = self._graphs.setdefault(message.graph, Graph(message))
                 known.late |= message.late
                 if message.retried > known.retried:  # its user may have mended what it reads
-                    known.retried = message.retried
+                    known.retried, known.preamble = message.retried, message.data
                     self._executors.drop_graph(message.graph)
             case wire.Synced():
                 self._dialer.mark = message.mark

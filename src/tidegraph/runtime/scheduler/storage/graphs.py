@@ -83,6 +83,9 @@ class GraphData:
                 self.key_blobs.append(message.blob)
         elif isinstance(message, Description):
             self.description, read = message, functools.partial(replace, message)
+        elif message.retried and len(message.data) + len(self.preamble.data) <= ITEM_BYTES:
+            self.preamble = replace(self.preamble, data=message.data + self.preamble.data)
+            read = functools.partial(replace, message)
         elif len(self.recipes) or self.preamble.data or len(message.data) > ITEM_BYTES:
             raise ProtocolError("a preamble is too late or too large")
         elif len(message.prefix) > LONGEST_PREFIX:
