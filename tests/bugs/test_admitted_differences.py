@@ -79,12 +79,28 @@ def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(
     expect(printed.split() == [b"True"], "the task took the global for another")
 
 
-@open_bug("N106: a loop over all partitions looks like the choice of one")
-def test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused(rig):
+def sorted_in_doubt(rig):
     rig.start(1)
     records = [{"t": t} for t in np.random.default_rng(0).random(400).tolist()]
     frame = db.from_sequence(records, npartitions=4).persist().to_dataframe().persist()
+    return frame.set_index("t")
+
+
+def test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused(rig):
+    frame = sorted_in_doubt(rig)
+    assert sum(map(len, frame.partitions)) == 400
+    assert sum(len(part) for _, part in enumerate(frame.partitions)) == 400
+    assert len([*frame.partitions]) == len(list(frame.partitions)) == 4
+    with pytest.raises(GraphError, match="other rows"):
+        next(iter(frame.partitions))
+    with pytest.raises(GraphError, match="other rows"):
+        list(map(frame.get_partition, [0]))
+
+
+@open_bug("N106: a loop that counts the partitions looks like the choice of one")
+def test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused(rig):
+    frame = sorted_in_doubt(rig)
     try:
-        assert sum(map(len, frame.set_index("t").partitions)) == 400
+        assert sum(len(frame.partitions[n]) for n in range(frame.npartitions)) == 400
     except GraphError as error:
         expect(False, str(error))

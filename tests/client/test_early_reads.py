@@ -155,3 +155,19 @@ def test_a_region_is_refused_only_the_unfinished_regions(client, tmp_path, cell,
         job.result(PATIENCE)
     client.cancel(earlier)
     assert target[::2].tolist() == [0, 0, 0, not is_refused]
+
+
+def test_a_word_in_a_column_is_a_path_only_to_code_that_may_open_it(
+    client, diary, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    write = start_writing(client, diary, "csv", "sales")
+    words = dd.from_pandas(pd.Series(["sales"]), npartitions=1)
+    tables = words.map(pd.read_csv, meta=(None, object))
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            assert pool.submit(words.nunique().compute).result(PATIENCE) == 1
+            assert not wait([read := pool.submit(tables.compute)], 2).done and not write.done()
+        finally:
+            diary.open("write")
+        assert read.result()[0].n.item() == 1

@@ -584,6 +584,26 @@ def test_a_retried_region_waits_for_another_that_it_reads_by_path(client, tmp_pa
         jobs.append(client.submit(x.to_zarr(target, region=(slice(n, n + 1),), compute=False)))
         failure_of(jobs[-1].result)
     (tmp_path / "mended").touch()
-    with pytest.raises(CannotRetry, match="written since"):
-        client.retry(jobs)
-    assert jobs[0].done() and target[0] == 1
+    client.retry(jobs)
+    assert jobs[0].done()
+    wait(jobs)
+    assert target[:].tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize(("row", "value"), [(0, 0), (0, 7), (1, 7), (2, 7), (3, 0)])
+def test_a_regions_retry_minds_only_its_own_chunks(client, source, tmp_path, version, row, value):
+    layout = {"shape": (4, 1000), "chunks": (1, 1000), "zarr_format": version}
+    target = zarr.create_array(tmp_path / "out" / "a.zarr", dtype="f8", **layout)
+    target[0] = target[3] = 5
+    source.spoil(1)
+    job = client.submit(da.store(source.array(2), target, regions=(slice(0, 2),), compute=False))
+    failure_of(job.result)
+    source.mend()
+    target[row] = value  # a zero deletes the chunk
+    if row < 2:
+        with pytest.raises(CannotRetry, match="written since"):
+            job.retry()
+    else:
+        job.retry().result()
+        assert (target[:2] == expected(2)).all() and (target[row] == value).all()

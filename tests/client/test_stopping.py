@@ -192,6 +192,19 @@ def test_dropping_persisted_data_lets_its_started_tasks_finish(client, tmp_path,
     assert client.compute(reader, sync=True) == 2
 
 
+def test_a_dropped_tasks_open_file_is_not_taken_for_whole(client, tmp_path):
+    table = dask.delayed(tabulate)(tmp_path / "table", tmp_path / "gate", "none")
+    dropped = client.persist(table, wait=False)
+    await_file(tmp_path / "table")
+    del dropped
+    gc.collect()
+    again = client.submit(table)
+    with pytest.raises(TimeoutError):
+        again.result(2)
+    (tmp_path / "gate").touch()
+    assert again.result() == "whole"
+
+
 @pytest.mark.parametrize("swallow", [False, True])
 def test_a_task_that_times_out_cleans_up_and_gives_no_result(client, tmp_path, swallow):
     with pytest.raises(TaskError, match="timed out"):

@@ -15,9 +15,11 @@ import zlib
 from collections.abc import Iterable
 from itertools import takewhile
 from pathlib import PurePath
+from types import BuiltinFunctionType, FunctionType
 from typing import Any, Final
 
 from tidegraph.graph.recipes.environment import Unfinished
+from tidegraph.graph.recipes.known_code import is_known
 from tidegraph.graph.writes import addresses, claims, durability, zarr_identity
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.referents import held_by
@@ -25,6 +27,8 @@ from tidegraph.protocol.targets import Box, meet
 
 _PATTERN: Final = re.compile(r"[*?\[]")
 _IN_NO_PATH: Final = re.compile(r"[\0\ud800-\udc7f\udd00-\udfff]")  # other surrogates are bytes
+_OF_FRAMES: Final = re.compile(r"dask\.((?!.*\.io\b)|.*_expr\.io\.io$)|pandas\.core|pyarrow\.lib")
+_OPENS: Final = re.compile("read|open|load|file|stream|memory_map", re.IGNORECASE)
 _LONGEST_PATH: Final = 4096
 _MOST_NAMES: Final = 64
 _MOST_LISTED: Final = 10_000
@@ -126,14 +130,16 @@ def earlier_writers(
     endings.update(map(posixpath.basename, ours))
     trees = {name for x in earlier for name in x.tree_names}
     read, named, texts, links = set(), set[str](), set[str](), _Links()
+    listed, may_open = set[str](), False  # a word among data is a path only to code that opens it
     for item in held_by([graph], opaque):
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
             texts.add(str.__str__(item))
         elif zarr_identity.is_zarr(item):
             read.add(_address_of_array(item))
         else:
-            texts.update(_texts_in(item))
-    for text in texts:
+            listed.update(_texts_in(item))
+            may_open = may_open or _may_open(item)
+    for text in texts | {x for x in listed if may_open or "/" in x}:
         is_path = len(text) < _LONGEST_PATH and not _IN_NO_PATH.search(text)
         if is_path and (_may_name(text, endings, trees) or links.are_on_the_way_to(text)):
             named.add(_address(text))
@@ -154,6 +160,14 @@ def _is_zarr(address: str) -> bool:
 
 def _address_of_array(array: Any) -> str:
     return addresses.of(zarr_identity.local_folder(array) or zarr_identity.address(array))
+
+
+def _may_open(item: Any) -> bool:
+    if not isinstance(item, type | FunctionType | BuiltinFunctionType):
+        return False
+    home = item.__globals__.get("__name__") if type(item) is FunctionType else item.__module__
+    is_of_frames = _OF_FRAMES.match(str(home)) and not _OPENS.search(item.__name__)
+    return not (is_of_frames or is_known(item))
 
 
 def _texts_in(item: Any) -> list[str]:

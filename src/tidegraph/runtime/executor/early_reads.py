@@ -19,9 +19,10 @@ from collections.abc import Callable, Iterable
 from typing import Any, Final
 
 from tidegraph.graph.recipes import permits
+from tidegraph.graph.recipes.chunk_keys import has_chunk
 from tidegraph.graph.recipes.environment import Unfinished
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.protocol.targets import Box, meet
+from tidegraph.protocol.targets import Box
 
 _GRACE_SECONDS: Final = 1.0  # for a client to take away the fence of a graph that has just ended
 _WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
@@ -73,7 +74,7 @@ class EarlyReads:
         deadline = time.monotonic() + _GRACE_SECONDS
         for target in candidates:
             for write, box in self._by_target.get(target, ()):
-                is_met = not (box and part) or _is_chunk_in(box, part[len(target) + 1 :])
+                is_met = not (box and part) or has_chunk(box, part[len(target) + 1 :])
                 while is_met and _may_go_on(write, target):
                     if time.monotonic() > deadline or self.refused:
                         self.refused = target
@@ -138,11 +139,6 @@ def _after(look: Callable[..., None]) -> Hook:
         return original(*args, **named)
 
     return hook
-
-
-def _is_chunk_in(box: Box, key: str) -> bool:
-    indexes = re.split("[./]", key.lstrip("c./"))
-    return all(map(str.isdecimal, indexes)) and meet(box, [(int(x), int(x)) for x in indexes])
 
 
 def _may_go_on(write: Unfinished, target: str) -> bool:

@@ -142,7 +142,9 @@ class _World:
         return g.submitted_at if (g := self._core.graphs.get(graph)) else math.inf
 
     def is_attended(self, graph: int) -> bool:
-        if (g := self._core.graphs[graph]).submit.keep_seconds or not g.client:
+        if (g := self._core.graphs[graph]).is_let_go and g.repairs.stopping:
+            return False
+        if g.submit.keep_seconds or not g.client:
             return True
         client = self._client(g.client)
         return client is not None and client.stream.link is not None
