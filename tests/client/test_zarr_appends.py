@@ -132,6 +132,30 @@ def test_another_programs_append_is_not_undone(local):
     assert zarr.open_array(f"{local.url}/time")[-1] == 99
 
 
+def test_as_many_steps_that_another_program_put_in_its_place_are_not_undone(local):
+    def append_and_fail(url=local.url):
+        code = f"""if True:
+            import zarr
+            for name in ("time", "v"):
+                (array := zarr.open_array({url!r}, path=name)).resize(4)
+                array.append([20, 21])
+        """
+        subprocess.run([sys.executable, "-c", code], check=True)
+        bad_file()
+
+    with pytest.raises(OSError, match="bad file"):
+        local.append(days(4, 6, append_and_fail))
+    assert zarr.open_array(f"{local.url}/v")[4:].tolist() == [20, 21]
+
+
+def test_a_longer_repeat_that_xarray_rejects_leaves_the_first_to_be_repeated(local):
+    local.fail_lazily()
+    with pytest.raises(ValueError, match="different dimension names"):
+        local.append((data := days(4, 10)).assign(v=data.v.expand_dims("x")))
+    local.append(days(4, 8))
+    assert local.holds(8)
+
+
 def test_a_failed_lazy_append_stops_others_until_it_is_made_again(store):
     store.fail_lazily()
     for other in (days(8, 10), days(4, 6)):
