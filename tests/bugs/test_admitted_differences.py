@@ -1,5 +1,6 @@
 """Answers that differ from a serial run's, which the documents had admitted as limits."""
 
+import os
 import subprocess
 import sys
 
@@ -45,8 +46,11 @@ def test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame(rig):
     expect((ours := lengths()) == serial, f"{ours}, and not {serial}")
 
 
-@open_bug("T56: a copy that no task made has no version to compare")
-def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig):
+@pytest.mark.parametrize(
+    "is_backdated",
+    [False, pytest.param(True, marks=open_bug("T56: a copy that no task made has only its date"))],
+)
+def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_backdated):
     def read():
         with fsspec.open(url, simplecache={"cache_storage": folder}) as file:
             return file.read()
@@ -58,6 +62,8 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig):
     )
     subprocess.run([sys.executable, "-c", fill], check=True)
     path.write_bytes(b"new")
+    if is_backdated:
+        os.utime(path, (1, 1))
     rig.start(1)
     reading = rig.client.submit(read)
     if not isinstance(reading.exception(PATIENCE), GraphError):
