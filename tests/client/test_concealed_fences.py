@@ -124,6 +124,19 @@ def test_another_clusters_writer_waits_for_a_client_and_ousts_a_job_without_one(
     assert target[:].tolist() == [2, 2] and not leftovers(out)
 
 
+@pytest.mark.slow
+def test_a_client_shows_that_it_lives_where_other_accounts_cannot_ask(client, tmp_path):
+    wait, target = waits_for(gate := tmp_path / "gate"), opened(out := tmp_path / "out")
+    out.chmod(0o1777)
+    store = da.store(array(dask.delayed(lambda: (wait(), 1)[1])()), target, compute=False)
+    job = client.submit(store)
+    (fence,) = (str(out / name) for name in permits.names_in(out))
+    eventually(lambda: int(permits.read(fence, permits.PULSE)), PATIENCE)
+    gate.touch()
+    job.result(PATIENCE)
+    assert target[:].tolist() == [1, 1] and not leftovers(out)
+
+
 def test_many_writers_share_a_fence_that_comes_and_goes(client, tmp_path):
     first = da.store(array(1), opened(tmp_path / "a"), compute=False)
     seven = da.from_delayed(dask.delayed(lambda _: np.int64(7))(first), (), int)

@@ -199,9 +199,11 @@ class Claims:
     def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
         """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.
 
-        In a sticky folder, only the owner could revoke a permit, and only its maker a folder.
+        The one that lists what has no fence stays, for its lock.
         """
-        done = [x for x in fences if not _is_sticky(x) and self._lock.conceal(x)]
+        listing = os.path.join(self._temporary, self.name)
+        free = (x for x in fences if not (self._unfenced and x == listing))
+        done = list(filter(self._lock.conceal, free))
         settling = [] if self.is_chained else [x for x in done if not _has_another_group(x)]
         briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in settling}
         beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
@@ -209,7 +211,7 @@ class Claims:
             done += [folder] * permits.grant(folder, {})
         staging.sync(*set(map(os.path.dirname, done)))
         self.concealed = {x: briefs.get(x, "") for x in done}
-        lasting = {*self.fences, os.path.join(self._temporary, self.name)}.difference(done)
+        lasting = {*self.fences, listing}.difference(done)
         self._lock.retreat(sorted(lasting))
         for folder in reversed(done):
             staging.discard(folder)
@@ -435,12 +437,6 @@ def _widen(boxes: dict[str, Box], name: str, box: Box | None) -> None:
 
 def _is_writable(folder: str) -> bool:
     return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
-
-
-def _is_sticky(fence: str) -> bool:
-    with contextlib.suppress(OSError):
-        return bool(os.stat(os.path.dirname(fence)).st_mode & stat.S_ISVTX)
-    return False
 
 
 def _has_another_group(fence: str) -> bool:

@@ -165,7 +165,7 @@ class Runner:
                 self._batch_at = clock()
                 self._unseen.doubt(message.doubts)
                 failure = self._run(message)
-                self._unseen.doubt([])
+                self._unseen.end_batch()
                 self._files.end_batch(has_raised=failure is not None)
                 cached_copies.exchange = None
                 self._handed.close()  # now, or the worker could not reuse what it frees next
@@ -463,7 +463,8 @@ class Runner:
         self._imports.check(graph.environment.own)
         self._early_reads.switch(graph.environment.unfinished)
         fences, ask = graph.environment.fences, self._files.require_current
-        fencing.switch(fences, self._await_lease, self._late, lambda: self._task, ask)
+        sign = self._files.signature
+        fencing.switch(fences, self._await_lease, self._late, lambda: self._task, ask, sign)
         return graph.opened[0]
 
     def _pull(self, graph: int, blob: int) -> bytes | bytearray | memoryview:
