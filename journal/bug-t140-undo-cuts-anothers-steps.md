@@ -9,7 +9,7 @@
 **Fix.** It compares the stored coordinates too, as a repeat does. A coordinate that is still unfilled counts as its own. With no coordinate, lengths are still all there is.
 
 **The other leads.** A repeat already compared every coordinate ([N99](bug-n99-rounded-coordinates.md)). A failed repeat is not undone on purpose, and reads of what it left unfilled raise.
-But a longer repeat that xarray rejected left a record that fitted no array, so the right repeat was then refused. It now puts the earlier record back.
+But a longer repeat that xarray rejected left a record that fitted no array, which is [N112](bug-n112-rejected-repeat-spoils-the-record.md).
 
 **Test.** `test_as_many_steps_that_another_program_put_in_its_place_are_not_undone` and the next, in `tests/client/test_zarr_appends.py`.
 

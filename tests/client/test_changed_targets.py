@@ -392,6 +392,25 @@ def test_a_program_leaves_the_fence_of_writes_that_are_yet_to_come(client, tmp_p
     assert array[:].tolist() == [1, 1, 1]
 
 
+def test_an_append_that_failed_half_way_is_computed_again_in_its_place(client, tmp_path):
+    def load(part):
+        if 3 in part.index and not (tmp_path / "mended").exists():
+            eventually((out / "part.2.parquet").exists)
+            raise OSError("a bad file")
+        return part
+
+    frame = dd.from_pandas(pd.DataFrame({"v": range(4)}), 2)
+    frame.to_parquet(out := tmp_path / "out")
+    more = frame.map_partitions(load, meta={"v": int})
+    append = more.to_parquet(out, append=True, ignore_divisions=True, compute=False)
+    with pytest.raises(OSError, match="a bad file"):
+        append.compute()
+    (tmp_path / "mended").touch()
+    for _ in range(2):
+        append.compute()
+        assert pd.read_parquet(out).v.tolist() == 2 * [0, 1, 2, 3]
+
+
 @pytest.mark.parametrize("names", [None, lambda number: f"rows-{number + 100}.parquet"])
 def test_appends_after_a_gap_in_the_numbers_replace_nothing(client, tmp_path, names):
     def append(day):

@@ -26,7 +26,6 @@ from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import (
     append_records,
     interrupts,
-    unfilled,
     zarr_cells,
     zarr_identity,
     zarr_layouts,
@@ -163,7 +162,7 @@ def _has_other_steps(store: Any, earlier: Record, coordinate: Any) -> bool:
     if name not in group or not earlier.labels:
         return False
     start = earlier.stretches[name].start
-    stored = unfilled.exempting(store.open_store_variable(name)[start:].load)
+    stored = append_records.exempting(store.open_store_variable(name)[start:].load)
     if append_records.is_blank(stored.values, group[name]):
         return False
     # As they would be stored, which may round them.
