@@ -20,6 +20,9 @@
 | Every small value should be the script's | A flag said that a library was set up, and executors shared one scratch folder | `module_memos` finds these in the source |
 | A program whose output is unread can be left out | `os.system("which cdo")` took the wrong branch | Only commands that remove or move are, and a redirection goes to a draft |
 | A module can be matched before those that import it | Their imports met values from later on, such as "already initialised" | Matching waits for the outermost import |
+| Values can be matched once the import is over | A database kept another order than its list ([V87](bug-v87-two-orders-of-a-set.md)) | An order is taken as its global is bound |
+| The present values are all that is needed | The script's changes could not be told from an edit, or from what an import repeats | Each global is noted as the import left it |
+| Any array of the same shape can be filled in place | After `h.A = other`, a view of the old array wrote into the new | Only the import's own object is |
 
 `module_memos` goes by names and shapes of code, so it is the weakest part. [V85](bug-v85-values-that-still-differ.md) and [N105](bug-n105-harmless-difference-is-refused.md) are what remains.
 

@@ -64,13 +64,23 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig):
         expect(reading.result() == b"new", "the task read the old copy")
 
 
-@open_bug("V83: nothing can intercept `is` on the stand-in for a global")
-def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig):
-    helper = "import sys\ndef is_exact(): return sys._getframe(1).f_globals['KIND'] is int"
+@pytest.mark.parametrize(
+    "kind",
+    [
+        *("int", "Mode.FAST", "AUTO", "USUAL"),
+        pytest.param("LIST", marks=open_bug("V83: nothing can intercept `is` on a stand-in")),
+    ],
+)
+def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig, kind):
+    helper = (
+        "import enum, sys\nclass Mode(enum.Enum): FAST = 1\nclass Grid: pass\n"
+        "AUTO, USUAL, LIST, int = object(), Grid(), [], int\n"
+        f"def is_exact(): return sys._getframe(1).f_globals['KIND'] is {kind}"
+    )
     (rig.folder / "helper.py").write_text(helper)
     (script := rig.folder / "script.py").write_text(
         "import sys, helper, tidegraph\n"
-        "KIND, client = int, tidegraph.Client(sys.argv[1])\n"
+        f"KIND, client = helper.{kind}, tidegraph.Client(sys.argv[1])\n"
         "future = client.submit(lambda: helper.is_exact())\n"
         "print(bool(future.exception() or future.result()))"
     )

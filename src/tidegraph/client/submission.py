@@ -10,7 +10,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.client import environment, kept_classes, notices, upload
+from tidegraph.client import environment, kept_classes, module_states, notices, upload
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.job import PersistedOutputs, Plan
@@ -21,6 +21,7 @@ from tidegraph.errors import ClusterError, GraphError, GraphLost, SchedulerUnava
 from tidegraph.graph.compile.compiler import CompiledGraph
 from tidegraph.graph.recipes.environment import (
     MODULES_BLOB,
+    VALUES_BLOB,
     Environment,
     Own,
     checked_for_this_python,
@@ -121,6 +122,9 @@ def launch(
         described = replace(described, fences=claims.for_executors())
 
     described = replace(described, libraries=" ".join(sorted(first.libraries | options.libraries)))
+    described, apart = module_states.set_apart(described)
+    if apart and (compiled.reads_kept or not first.harmless or first.tasks < compiled.tasks):
+        blobs[VALUES_BLOB] = apart
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
         yield upload.preamble_parcel(graph, described, first)

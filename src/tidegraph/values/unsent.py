@@ -10,16 +10,20 @@ import dis
 import functools
 import re
 import sys
+import traceback
 import types
 import typing
 from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from typing import Any, Final, NoReturn
+
+from cloudpickle import cloudpickle
 
 from tidegraph.values import authors
 
 _KEY: Final = "globals"
 _REACHING: Final = frozenset({"__globals__", "f_globals"})
 _REFLECTING: Final = frozenset({_KEY, "__main__", "modules", "import_module", "getmodule"})
+_BY_VALUE: Final = frozenset({"tidegraph", "cloudpickle", "dask", "dill", "numba", "joblib"})
 _QUERYING: Final = frozenset({"query", "eval"})
 _IN_A_QUERY: Final = re.compile(r"(?<!\w)@(\w+)")
 NO_FIELDS: Final = {"typing": typing, "ClassVar": typing.ClassVar, "dataclasses": dataclasses} | {
@@ -194,6 +198,8 @@ class _Script(types.ModuleType):
             return NO_FIELDS | aliases() | super().__getattribute__(name)
         if view is not None and (name == "__dict__" or name in view):
             return view if name == "__dict__" else view[name]
+        if name != "__dict__" and (defined := _definition(name, caller)) is not None:
+            return defined
         try:
             return super().__getattribute__(name)
         except AttributeError:
@@ -205,6 +211,28 @@ class _Script(types.ModuleType):
         if (view := _view_for(sys._getframe(1))) is not None:
             view[name] = value
         super().__setattr__(name, value)
+
+
+def _definition(name: str, caller: types.FrameType) -> Any:
+    """The running task's copy of a class or function of the script, as ``pickle`` looks for it.
+
+    A pool of processes pickles in a thread of its own. Those who can pickle it by value still must.
+    """
+    if str(caller.f_globals.get("__name__")).partition(".")[0] in _BY_VALUE:
+        return None
+    for top in (caller, *sys._current_frames().values()):
+        for frame, _ in traceback.walk_stack(top):
+            if frame.f_globals.get("__name__") == "__main__":
+                for held in (frame.f_globals.get(name), *frame.f_locals.values()):
+                    if found := next((x for x in (held, type(held)) if _is_named(x, name)), None):
+                        return found
+    of_graph = [x for x in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.values() if _is_named(x, name)]
+    return of_graph[0] if len(of_graph) == 1 else None
+
+
+def _is_named(value: Any, name: str) -> bool:
+    is_definition = issubclass(type(value), type | types.FunctionType)
+    return is_definition and (value.__module__, value.__qualname__) == ("__main__", name)
 
 
 def _view_for(frame: Any) -> _View | None:

@@ -18,6 +18,9 @@ from tidegraph.version import PYTHON, versions_in
 MODULES_BLOB: Final = 1
 """The id of the blob that holds shipped modules, as a zip file."""
 
+VALUES_BLOB: Final = 5
+"""And of the one that holds what each ``ModuleState`` had ``apart``."""
+
 _SEARCHED: Final = tuple(sys.path)  # in an executor, before any graph has added to it
 
 
@@ -42,7 +45,9 @@ class ModuleState(NamedTuple):
     name: str
     number: int  # rises with each reload
     source: int  # a checksum of what the script imported
-    packed: bytes  # the import's folder and ``surroundings``, and the ``module_values``
+    packed: bytes  # an ``imports.Packed``
+    apart: bytes = b""  # encoded values, until they are moved to ``VALUES_BLOB``
+    offset: int = 0  # of those, in that
 
 
 class Logs(msgspec.Struct, array_like=True, frozen=True):

@@ -108,9 +108,12 @@ class Modules:
         found = {n for names in taken for n in names if not self._is_private(n) and self._beats(n)}
         return found | {n for n in sys.modules.keys() & self._homes if not self._is_private(n)}
 
+    def is_edited(self) -> bool:
+        return any(version_of(file) != version for file, version in self._versions.items())
+
     def is_outdated(self) -> bool:
         """Whether the analyst has edited a file since it was imported, or put another ahead."""
-        if any(version_of(file) != version for file, version in self._versions.items()):
+        if self.is_edited():
             return True
         changed = [x for x in self._folders if version_of(x) != self._listings[x][0]]
         if not changed:
@@ -250,6 +253,16 @@ class ModuleSwitcher:
         self._recent: dict[Environment, Modules] = {}
         self._active: Modules | None = None
         self.unseen = ""  # the running graph's working folder, if this worker has no such folder
+
+    def has_edited(self) -> bool:
+        """Whether a new process should take over, since some modules cannot be imported twice.
+
+        Graphs that are under way would get their versions there only from an edition.
+        """
+        return any(
+            modules.is_edited() and os.access(environment.edition, os.W_OK)
+            for environment, modules in self._recent.items()
+        )
 
     def open(
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]

@@ -4,17 +4,25 @@ Such a value may differ from the script's without harm, since each process fills
 """
 
 import ast
+import builtins
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any, Final
 
+from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in, root_of
 from tidegraph.graph.recipes.module_values import is_whole
 
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
-_SAYERS: Final = frozenset({"print", "debug", "info", "warn", "warning"})
 _PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
 _SCRATCH: Final = re.compile(r"scratch|te?mp|work|part", re.IGNORECASE)
+_WRITES: Final = re.compile(r"write|save|dump|to_|tofile|copy")
+_READS: Final = re.compile(r"read|load|open|fromfile|genfromtxt|Dataset|File")
+_BUILDERS: Final = frozenset(
+    {*vars(builtins), *vars(str), *vars(dict), "safe_load", "Path", "exists", "DataFrame"}
+    | {"array", "asarray", "astype", "zeros", "ones", "arange", "linspace", "to_dict", "tolist"}
+) - {"exec", "eval", "setattr", "__import__", "getattr", "vars", "globals"}
+_RUNS: Final = frozenset({"run", "call", "check_call", "check_output", "Popen", "system", "popen"})
 
 
 class Memos:
@@ -31,26 +39,55 @@ class Memos:
         for node in ast.iter_child_nodes(tree):
             if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
                 targets = node.targets if isinstance(node, ast.Assign) else [node.target]
-                names = set(map(_name_in, ast.walk(node.value)))
+                names = set(map(name_in, ast.walk(node.value)))
                 is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
-                    self.from_pid.update(filter(None, map(_name_in, targets)))
+                    self.from_pid.update(filter(None, map(name_in, targets)))
+        imported = {x.asname or x.name for x in ast.walk(tree) if isinstance(x, ast.alias)}
         for function in (x for namesakes in functions.values() for x in namesakes):
             for test, guarded in _guards(function):
                 nodes = _reached(guarded, functions)
                 stored = frozenset(_stored(nodes)) & frozenset(
                     _stored([*nodes, *ast.walk(function)])
                 )
-                if tested := stored.intersection(map(_name_in, ast.walk(test))):
+                if tested := stored.intersection(map(name_in, ast.walk(test))):
                     self._groups.add(stored)
                     self.flagged |= tested if _sets_up(test, nodes, functions) else set()
-                    self.flagged |= _own_to_process(nodes, tested, stored)
+                    if not _only_loads(nodes, functions, imported):
+                        self.flagged |= _own_to_process(nodes, tested, stored)
             self._groups.update(frozenset([x]) for x in _buffers(function))
 
-    def unsent(self, described: dict[str, Any]) -> set[str]:
+    def __contains__(self, name: str) -> bool:
+        return any(name in group for group in self._groups)
+
+    def unsent(self, described: dict[str, Any], sent: Container[int]) -> set[str]:
         """To bring half of a group would make it look filled in."""
-        broken = (x for x in self._groups if not all(is_whole(described.get(n)) for n in x))
+        broken = (x for x in self._groups if not all(is_whole(described.get(n), sent) for n in x))
         return set[str]().union(*broken)
+
+
+def scratch_files(source: Source) -> Iterator[str]:
+    """The globals that name a file which one call writes, and then reads or gives to a program."""
+    for function in (x for x in ast.walk(source.tree) if isinstance(x, ast.FunctionDef)):
+        nodes = source.reached_from(function)
+        written, read, passed = set[str](), set[str](), set[str]()
+        for call in (x for x in nodes if isinstance(x, ast.Call)):
+            given = [*call.args, *(x.value for x in call.keywords)]
+            paths = {_path_in(x) for x in (getattr(call.func, "value", call.func), *given)}
+            modes = {x.value for x in given if isinstance(x, ast.Constant)}
+            if (called := name_in(call.func)) in _RUNS:
+                texts = (x for x in nodes if isinstance(x, ast.List | ast.JoinedStr | ast.BinOp))
+                passed.update(name_in(x) for text in texts for x in ast.walk(text))
+            elif _WRITES.match(called) or modes & {"w", "wb", "wt", "w+"}:
+                written |= paths
+            elif _READS.match(called) and not modes & {"a", "ab", "r+"}:
+                read |= paths
+        yield from (written & read) | (passed & (written | read))
+
+
+def _path_in(node: ast.AST) -> str:
+    is_cast = isinstance(node, ast.Call) and name_in(node.func) in ("str", "Path") and node.args
+    return name_in(node.args[0] if isinstance(node, ast.Call) and is_cast else node)
 
 
 def _guards(function: ast.FunctionDef) -> Iterator[tuple[ast.AST, list[Any]]]:
@@ -77,7 +114,7 @@ def _reached(code: list[Any], functions: dict[str, list[ast.FunctionDef]]) -> li
     """With the module's functions that it calls, and every ``global`` statement."""
     nodes, called = [x for part in code for x in ast.walk(part)], set[str]()
     for node in nodes:  # which grows
-        if isinstance(node, ast.Call) and (name := _name_in(node.func)) not in called:
+        if isinstance(node, ast.Call) and (name := name_in(node.func)) not in called:
             called.add(name)
             nodes += (x for function in functions.get(name, ()) for x in ast.walk(function))
     tops = (x for namesakes in functions.values() for each in namesakes for x in each.body)
@@ -90,63 +127,73 @@ def _stored(nodes: list[ast.AST]) -> Iterator[str]:
     local = {x.id for x in assigned} - shared
     for node in nodes:
         if isinstance(node, ast.Attribute) and node.attr in _FILLERS:
-            yield from {_name_in(node.value)} - local - {""}
+            yield from {name_in(node.value)} - local - {""}
         elif isinstance(getattr(node, "ctx", None), ast.Store) and (
             not isinstance(node, ast.Name) or node.id in shared
         ):
-            yield from filter(None, [_name_in(node)])
+            yield from filter(None, [name_in(node)])
+
+
+def _only_loads(nodes: list[ast.AST], functions: Container[str], imported: set[str]) -> bool:
+    """Whether all that it does is in the module's values, so that those can stand for it."""
+    packages = {name.partition(".")[0] for name in imported}
+    unused = {x.value for x in nodes if isinstance(x, ast.Expr)}
+    for node in nodes:
+        if isinstance(node, ast.Call):
+            is_known = (name := name_in(node.func)) in functions or name in SAYERS | _FILLERS
+            if not is_known and (node in unused or not (name in _BUILDERS or _READS.match(name))):
+                return False
+            if node in unused and name not in SAYERS and root_of(node.func) in packages:
+                return False
+        elif isinstance(node, ast.alias) or (
+            isinstance(getattr(node, "ctx", None), ast.Store) and root_of(node) in packages
+        ):
+            return False
+    return True
 
 
 def _own_to_process(
     nodes: list[ast.AST], tested: frozenset[str], stored: frozenset[str]
 ) -> set[str]:
     """Flags, with what would be added to twice when this process sets itself up."""
-    if _PROCESSES_OWN.intersection(map(_name_in, nodes)):
+    if _PROCESSES_OWN.intersection(map(name_in, nodes)):
         return set(stored)
-    grown = {
-        _name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS
-    }
-    grown |= {_name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
+    grown = {name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS}
+    grown |= {name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
     return grown & stored | flags if (flags := tested.intersection(_raised(nodes))) else set()
 
 
 def _sets_up(test: ast.AST, nodes: list[ast.AST], functions: dict[str, Any]) -> bool:
     """As in ``if current != wanted: library.configure(wanted)``."""
     effects = {
-        _name_in(x.value.func)
+        name_in(x.value.func)
         for x in nodes
         if isinstance(x, ast.Expr) and isinstance(x.value, ast.Call)
     }
     is_comparison = any(isinstance(x, ast.Eq | ast.NotEq) for x in ast.walk(test))
     return is_comparison and bool(
-        effects - _SAYERS - _FILLERS - {"clear", "cache_clear", *functions}
+        effects - SAYERS - _FILLERS - {"clear", "cache_clear", *functions}
     )
 
 
 def _raised(nodes: list[ast.AST]) -> Iterator[str]:
     """The flags that it sets, unless it only assigns and says so, as a setter does."""
-    called = {_name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
-    for node in nodes if called - _SAYERS - _FILLERS else ():
+    called = {name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
+    for node in nodes if called - SAYERS - _FILLERS else ():
         if isinstance(node, ast.Assign) and getattr(node.value, "value", None) is True:
-            yield from map(_name_in, node.targets)
+            yield from map(name_in, node.targets)
         elif isinstance(node, ast.Attribute) and node.attr == "add":
-            yield _name_in(node.value)
+            yield name_in(node.value)
 
 
 def _buffers(function: ast.FunctionDef) -> Iterator[str]:
     """What it writes before it reads, on its way to a result."""
     nodes = list(ast.walk(function))
-    if "cached_property" in map(_name_in, function.decorator_list):
+    if "cached_property" in map(name_in, function.decorator_list):
         yield function.name
     if any(isinstance(x, ast.Return) and x.value for x in nodes):
         for node in nodes:
             if isinstance(node, ast.keyword) and node.arg == "out":
-                yield _name_in(node.value)
+                yield name_in(node.value)
             elif isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store):
-                yield _name_in(node)
-
-
-def _name_in(node: ast.AST) -> str:
-    while isinstance(node, ast.Subscript):
-        node = node.value
-    return str(getattr(node, "id", "") or getattr(node, "attr", ""))
+                yield name_in(node)
