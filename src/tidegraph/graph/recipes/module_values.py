@@ -28,6 +28,7 @@ LARGE: Final = 1  # with its digest and its identity
 LOCAL: Final = 2  # with its class's name and its identity. It cannot be compared, as a lock cannot
 HOLDER: Final = 3  # with its class, its items, its attributes and its identity
 CODE: Final = 4  # a function or a class: with its name, how to import it, its values and identity
+ABOVE: Final = 5  # with the identity of something that holds it, as a method's class does
 
 MOST_BYTES: Final = 1 << 20  # of one global's description
 _SMALLEST_BYTES: Final = 4096
@@ -133,7 +134,7 @@ def _watch_all(value: Any, own: Container[str]) -> Watch:
 
 def is_whole(described: Any, sent: Container[int] = ()) -> bool:
     """Whether the value can be made from its description, and the parts with these identities."""
-    if type(described) is not tuple or described[0] == COPY:
+    if type(described) is not tuple or described[0] in (COPY, ABOVE):
         return True
     if described[0] == CODE:
         return is_whole(described[2], sent)
@@ -214,7 +215,7 @@ class _Walk:
         if type(value) in _ATOMS:
             return value
         if id(value) in self._above:
-            return LOCAL, name_of(type(value)), id(value)
+            return ABOVE, id(value)
         self._above.add(id(value))
         described = self._code(value) or self._holder(value) or self._leaf(value)
         self._above.remove(id(value))

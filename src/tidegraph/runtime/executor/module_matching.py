@@ -19,7 +19,7 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import module_values
 from tidegraph.graph.recipes.imports import Packed
 from tidegraph.graph.recipes.module_memos import Memos
-from tidegraph.graph.recipes.module_values import CODE, COPY, HOLDER, LOCAL, is_whole, leaf, name_of
+from tidegraph.graph.recipes.module_values import ABOVE, CODE, COPY, HOLDER, LOCAL, is_whole, leaf, name_of
 from tidegraph.runtime.executor import spared_files
 from tidegraph.values import sets
 from tidegraph.values.unsent import Refusing
@@ -131,6 +131,8 @@ class Matcher:
     def _compound(self, value: Any, wanted: Any, place: str) -> Any:
         if wanted[0] == HOLDER:
             return self._holder(value, place, *wanted[1:])
+        if wanted[0] == ABOVE:
+            return value if callable(value) else self._objects.get(wanted[1], value)
         if wanted[0] == CODE:
             return self._code(value, place, *wanted[1:])
         if wanted[2:] and wanted[2] in self._apart:
@@ -139,7 +141,7 @@ class Matcher:
             return found
         if wanted[0] == LOCAL:
             if not _could_be(value, wanted[1].partition(" ")[0]):
-                return self._objects.get(wanted[2], _ABSENT)  # if it holds itself
+                return _ABSENT
             self._counterparts[wanted[2]] = value
             return value
         if wanted[0] == COPY and wanted[2:]:
@@ -257,7 +259,7 @@ class Matcher:
             value = imported = known
         elif type(value) is not cls or id(value) in self._taken:
             value = cls() if cls.__module__ == "configparser" else base.__new__(cls)
-        if base not in (tuple, frozenset):
+        if base not in (tuple, frozenset) or (held and len(value) == len(items)):
             self._take(value, identity)
         if issubclass(cls, dict):
             self._match_entries(value, imported, items, place)
