@@ -52,6 +52,7 @@ HOLDERS = {
     "default": "def get(x=read()): return x",
     "keyword": "def get(*, x=read()): return x",
     "closure": "inner = (lambda x: lambda: x)(read())\ndef get(): return inner()",
+    "attribute": "def get(): return get.x\nget.x = read()",
     "partial": "inner = functools.partial(abs, read())\ndef get(): return inner()",
     "class": "class C: x = read()\ndef get(): return C.x",
     "super": "class B:\n def f(self): return self.x\n"
@@ -424,6 +425,14 @@ SENT = {
         "OTHER.execute('pragma user_version=2')\n"
         "def get(): return DB.execute('pragma user_version').fetchone()",
         "h.DB = h.OTHER",
+    ),
+    "mapped": (
+        "M = None\ndef get(): return M[3]",
+        "h.np.save('m', h.np.ones(5 * 10**6))\nh.M = h.np.load('m.npy', mmap_mode='r')",
+    ),
+    "closed log": (
+        "LOG = None\ndef get(): return LOG.closed",
+        "with open('a.log', 'w') as h.LOG: pass",
     ),
     "function": (
         "STEPS = {}\ndef step(f): STEPS[f.__name__] = f; return f\n"

@@ -6,6 +6,8 @@ Each graph carries them, so what an executor can do without is left out.
 import contextlib
 import fcntl
 import io
+import logging
+import mmap
 import os
 import sys
 import types
@@ -57,9 +59,7 @@ class Parts:
             elif kind == COPY or not (is_changed or (is_unsteady and kind != LOCAL)):
                 if not (is_code and _is_scripts(part.value)):
                     continue
-            elif module_values.package_of(part.value) in _ALIKE or (
-                not is_code and _is_cache(name, part, is_memo)
-            ):
+            elif _is_alike(part.value) or (not is_code and _is_cache(name, part, is_memo)):
                 continue
             if kind == LOCAL and (identity in self.new or _is_altered(before[identity], part)):
                 self.needed.add(identity)
@@ -79,7 +79,9 @@ class Parts:
 
     def _encode(self, value: Any) -> Any:
         named: set[type] = set()
-        encoded = kept_classes.copy_of(_as_log(self._name, value) or value, named)
+        encoded = kept_classes.copy_of(
+            _as_log(self._name, value) or _as_mapped(value) or value, named
+        )
         self.has_classes |= any(isinstance(x, type) for x in named)
         return encoded
 
@@ -87,6 +89,11 @@ class Parts:
 def _is_altered(before: Any, part: Part) -> bool:
     """In place, and not merely by being loaded."""
     return bool(before[0] == LOCAL and has_digest(before) and before != part.described)
+
+
+def _is_alike(value: Any) -> bool:
+    is_log = issubclass(type(value), logging.FileHandler)
+    return module_values.package_of(value) in _ALIKE and not is_log
 
 
 def _is_code(value: Any) -> bool:
@@ -116,17 +123,29 @@ class _Call:
         return self._call[0], self._call[1:]
 
 
+def _as_mapped(array: Any) -> _Call | None:
+    """All of a file that NumPy has mapped, unless changes to it are this process's own."""
+    if type(array).__name__ != "memmap" or type(array.base) is not mmap.mmap or array.mode == "c":
+        return None
+    layout = array.offset, array.shape, "C" if array.flags.c_contiguous else "F"
+    return _Call(type(array), array.filename, array.dtype, array.mode.replace("w", "r"), *layout)
+
+
 def _as_log(name: str, file: Any) -> _Call | None:
     """Tasks add to it, so the script's own lines must go to its end too, and come first."""
     for standard in ("stdout", "stderr"):
         if file is getattr(sys, standard):
             return _Call(getattr, sys, standard)
+    if issubclass(type(file), logging.FileHandler):
+        return _Call(logging.FileHandler, file.baseFilename, "a", file.encoding, True)
     if type(file) is io.TextIOWrapper:
         with contextlib.suppress(OSError, ValueError, AttributeError):
+            if file.closed:
+                return _Call(module_values.open_log, file.name, file.encoding, True)
             path = os.readlink(f"/proc/self/fd/{file.fileno()}")
             is_named = "log" in f"{name} {os.path.basename(path)}".lower()
             if file.mode == "a" or (file.mode == "w" and is_named):
                 file.flush()
                 fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(file, fcntl.F_GETFL) | os.O_APPEND)
-                return _Call(module_values.open_log, path, file.encoding)
+                return _Call(module_values.open_log, path, file.encoding, False)
     return None

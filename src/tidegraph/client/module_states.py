@@ -5,6 +5,7 @@ import functools
 import itertools
 import sys
 import threading
+import uuid
 import zlib
 from pathlib import PurePath
 from types import FunctionType, ModuleType
@@ -19,10 +20,11 @@ from tidegraph.graph.recipes import imports
 from tidegraph.graph.recipes.environment import Environment, ModuleState
 from tidegraph.graph.recipes.imports import Import, Packed, is_same
 from tidegraph.graph.recipes.module_memos import Memos, scratch_files
-from tidegraph.graph.recipes.module_sources import Chance, Source
-from tidegraph.graph.recipes.module_values import Global, is_whole, shrunk
+from tidegraph.graph.recipes.module_sources import Chance, Source, Trace
+from tidegraph.graph.recipes.module_values import LARGE, Global, is_whole, shrunk
 
 _MOST_BYTES: Final = 2 << 20  # of one module's copies
+_IDS: Final = str, int, PurePath, uuid.UUID
 _NEVER_BY_CHANCE: Final = ModuleType, FunctionType, type, float, bool, type(None)
 
 
@@ -35,19 +37,12 @@ class _Sources:
             name: earlier.of[name] if earlier and earlier.known.get(name) is x else _source(name, x)
             for name, x in known.items()
         }
-        self.chances = functools.cache(self._chances)
-        self.ordering = functools.cache(self._ordering)
-
-    def _chances(self, module: str, name: str) -> Chance:
-        return self.of[module].chances(name, self.of.values())
-
-    def _ordering(self, module: str, name: str) -> list[int]:
-        return self.of[module].ordering(name, self.of.values())
+        self.trace = Trace(self.of.values())
 
     def lends_order(self, module: str, name: str) -> bool:
         """Whether another global, other than a function, may have its order from this one."""
         return any(
-            (self.of[module], name) in source.behind(other, self.of.values(), for_order=True)
+            (self.of[module], name) in self.trace.behind((source, other), for_order=True)
             for source in self.of.values()
             for other, imported in (self.known[source.module].imported or {}).items()
             if other != name and imported.is_changeable
@@ -115,26 +110,24 @@ class _State:
     def _chances(self, name: str) -> Chance:
         if name not in self._imported or issubclass(type(self.now[name].value), _NEVER_BY_CHANCE):
             return Chance(0)
-        return self.sources.chances(self._name, name)
+        return self.sources.trace.chances((self.sources.of[self._name], name))
 
     def _described(self) -> Packed:
         known, source = self._known, self.sources.of[self._name]
         described = {name: x.described for name, x in self.now.items()}
         ordered = {
             name: (
-                self.sources.ordering(self._name, name),
+                self.sources.trace.ordering(source, name),
                 self._imported[name].described if name in self._changed else described[name],
             )
             for name in self.now
-            if Chance.ORDER in self._chances(name)
+            if hasattr(type(self.now[name].value), "__len__")
+            and Chance.ORDER in self._chances(name)
         }
         drawn = {
             name: str(x.value)
             for name, x in self.now.items()
-            if Chance.DRAW in self._chances(name)
-            and (
-                issubclass(type(x.value), str | int | PurePath) or type(x.value).__name__ == "UUID"
-            )
+            if issubclass(type(x.value), _IDS) and Chance.DRAW in self._chances(name)
         }
         scratch = {
             name
@@ -174,8 +167,10 @@ class _State:
         found = self.now[name]
         if kept and kept.found is found and not kept.has_changed():
             return kept
-        is_unsteady = bool(self._chances(name) & ~Chance.DRAW)
-        if is_unsteady and type(found.value) in (set, frozenset):
+        is_set = type(found.value) in (set, frozenset) and id(found.value) in found.parts
+        is_large = is_set or any(shrunk(x.described)[0] == LARGE for x in found.parts.values())
+        is_unsteady = is_large and bool(self._chances(name) & ~Chance.DRAW)
+        if is_unsteady and is_set:
             is_unsteady = self.sources.lends_order(self._name, name)
         return Parts(
             name,

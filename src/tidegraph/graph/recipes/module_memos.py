@@ -43,14 +43,19 @@ class Memos:
                 is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
                     self.from_pid.update(filter(None, map(name_in, targets)))
+        ever_stored = {name for x in ast.walk(tree) for name in _stored([x])}.union(
+            *(x.names for x in ast.walk(tree) if isinstance(x, ast.Global | ast.Nonlocal))
+        )
         imported = {x.asname or x.name for x in ast.walk(tree) if isinstance(x, ast.alias)}
         for function in (x for namesakes in functions.values() for x in namesakes):
             for test, guarded in _guards(function):
+                if ever_stored.isdisjoint(_asked_about(test)):
+                    continue
                 nodes = _reached(guarded, functions)
                 stored = frozenset(_stored(nodes)) & frozenset(
                     _stored([*nodes, *ast.walk(function)])
                 )
-                if tested := stored.intersection(map(name_in, ast.walk(test))):
+                if tested := stored.intersection(_asked_about(test)):
                     self._groups.add(stored)
                     self.flagged |= tested if _sets_up(test, nodes, functions) else set()
                     if not _only_loads(nodes, functions, imported):
@@ -62,8 +67,8 @@ class Memos:
 
     def unsent(self, described: dict[str, Any], sent: Container[int]) -> set[str]:
         """To bring half of a group would make it look filled in."""
-        broken = (x for x in self._groups if not all(is_whole(described.get(n), sent) for n in x))
-        return set[str]().union(*broken)
+        lacking = {name for name, x in described.items() if not is_whole(x, sent)}
+        return set[str]().union(*(x for name in lacking for x in self._groups if name in x))
 
 
 def scratch_files(source: Source) -> Iterator[str]:
@@ -108,6 +113,11 @@ def _guards(function: ast.FunctionDef) -> Iterator[tuple[ast.AST, list[Any]]]:
             )
         elif isinstance(node, ast.Attribute) and node.attr in ("get", "setdefault"):
             yield node.value, function.body
+
+
+def _asked_about(test: ast.AST) -> set[Any]:
+    """With the texts, as in ``hasattr(self, "table")``."""
+    return {x.value if isinstance(x, ast.Constant) else name_in(x) for x in ast.walk(test)}
 
 
 def _reached(code: list[Any], functions: dict[str, list[ast.FunctionDef]]) -> list[ast.AST]:

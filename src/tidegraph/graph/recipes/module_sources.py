@@ -15,6 +15,9 @@ from typing import Final
 SAYERS: Final = frozenset({"print", "debug", "info", "warn", "warning"})
 DEFINITIONS: Final = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
 
+Named = tuple["Source", str]
+"""A global."""
+
 
 class Chance(enum.Flag):
     """What differs from one process to the next."""
@@ -42,7 +45,7 @@ class Source:
         with warnings.catch_warnings(action="ignore"):
             self.tree = ast.parse(text)
         self._functions = {x.name: x for x in self.tree.body if isinstance(x, ast.FunctionDef)}
-        self._mentions = functools.cache(_mentions)
+        self.mentions = functools.cache(self._mentions)
         self._changed_by_call = functools.cache(
             lambda name: self._changed_within(self.reached_from(self._functions[name]))
         )
@@ -68,46 +71,15 @@ class Source:
         }
 
     @functools.cached_property
-    def _imports(self) -> set[str]:
-        """Each part of every name that it imports."""
+    def imports(self) -> set[str]:
+        """Each part of every name that it imports, and each alias."""
         nodes = (x for x in _statements_in(self.tree) if isinstance(x, ast.Import | ast.ImportFrom))
-        names = (f"{getattr(node, 'module', '')}.{x.name}" for node in nodes for x in node.names)
-        return {part for name in names for part in name.split(".")}
-
-    def behind(
-        self, name: str, others: Collection["Source"], for_order: bool = False
-    ) -> Iterator[tuple["Source", str]]:
-        """This global, and all those that its value may rest on."""
-        found, seen = [(self, name)], {(self, name)}
-        for source, each in found:  # which grows
-            yield source, each
-            for statement in source.statements.get(each, ()):
-                new = set(source._used_by(statement, each, others, for_order)) - seen
-                seen |= new
-                found += new
-            if each not in source.statements:  # as after ``from config import *``
-                found += (new := set(source._elsewhere({each}, others)) - seen)
-                seen |= new
-
-    def chances(self, name: str, others: Collection["Source"]) -> Chance:
-        found = Chance(0)
-        for source, each in self.behind(name, others, for_order=True):
-            for statement in source.statements.get(each, ()):
-                found |= source._mentions(statement, True)[2]
-        return found
-
-    def ordering(self, name: str, others: Collection["Source"]) -> list[int]:
-        """Which of its ``statements`` give this global the order of a set."""
-        return [
-            at
-            for at, statement in enumerate(self.statements.get(name, ()))
-            if Chance.ORDER in self._mentions(statement, True)[2]
-            or any(
-                Chance.ORDER in source.chances(used, others)
-                for source, used in self._used_by(statement, name, others, True)
-                if used != name
-            )
-        ]
+        return {
+            part
+            for node in nodes
+            for x in node.names
+            for part in f"{getattr(node, 'module', '')}.{x.name}.{x.asname}".split(".")
+        }
 
     def fillers(self, name: str) -> Iterator[str]:
         """The functions that change this global on their way to a result, as a cache's do."""
@@ -135,23 +107,26 @@ class Source:
                 nodes += ast.walk(called)
         return nodes
 
-    def _used_by(
-        self, statement: ast.stmt, name: str, others: Collection["Source"], for_order: bool
-    ) -> Iterator[tuple["Source", str]]:
-        if isinstance(statement, ast.ImportFrom):
-            imported = {x.name for x in statement.names if name == (x.asname or x.name)}
-            yield from self._elsewhere(imported, others)
-        else:
-            names, attributes, _ = self._mentions(statement, for_order)
-            yield from ((self, x) for x in names & self.statements.keys())
-            yield from self._elsewhere(attributes | (names - self.statements.keys()), others)
-
-    def _elsewhere(
-        self, names: set[str], others: Collection["Source"]
-    ) -> Iterator[tuple["Source", str]]:
-        for other in others if names else ():
-            if other is not self and not self._imports.isdisjoint(other.module.split(".")):
-                yield from ((other, x) for x in names if x in other.statements)
+    def _mentions(self, statement: ast.stmt, for_order: bool) -> tuple[set[str], set[str], Chance]:
+        """Its own names, and other modules'. ``for_order``, only those that can pass one on."""
+        names, attributes, chances = set[str](), set[str](), Chance(0)
+        nodes: list[ast.AST] = [statement]
+        for node in nodes:  # which grows
+            if isinstance(node, ast.Name | ast.Attribute) and type(node.ctx) is ast.Load:
+                if (name := name_in(node)) in _CHANCES:
+                    chances |= _CHANCES[name]
+                if isinstance(node, ast.Name):
+                    names.add(name)
+                elif root_of(node) in self.imports:
+                    attributes.add(name)
+            elif isinstance(node, ast.Set | ast.SetComp) or _combines_keys(node):
+                chances |= Chance.ORDER
+            elif isinstance(node, ast.MatMult):
+                chances |= Chance.ROUNDING
+            if not (isinstance(node, ast.Name | ast.arg) or (for_order and _is_orderless(node))):
+                nodes += ast.iter_child_nodes(node)
+        own = names & self.statements.keys()
+        return own, attributes | (names - own), chances
 
     def _changed(self, nodes: Iterable[ast.AST]) -> Iterator[str]:
         for node in nodes:
@@ -173,6 +148,72 @@ class Source:
         first = min(x.lineno for x in (statement, *getattr(statement, "decorator_list", ())))
         *lines, last = self._lines[first - 1 : statement.end_lineno]
         return b"\n".join([*lines, last[: statement.end_col_offset]])[statement.col_offset :]
+
+
+class Trace:
+    """Follows names from one module's source to another's."""
+
+    def __init__(self, sources: Iterable[Source]) -> None:
+        self._homes = defaultdict[str, list[Source]](list)
+        for source in sources:
+            for name in source.statements:
+                self._homes[name].append(source)
+        self._uses = functools.cache(self._all_used_by)
+        self.chances = functools.cache(self._chances)
+
+    def behind(self, start: Named, for_order: bool = False) -> set[Named]:
+        """This global, and all those that its value may rest on."""
+        found, seen = [start], {start}
+        for each in found:  # which grows
+            found += (new := self._uses(each, for_order) - seen)
+            seen |= new
+        return seen
+
+    def ordering(self, source: Source, name: str) -> list[int]:
+        """Which of its ``statements`` give this global the order of a set."""
+        return [
+            at
+            for at, statement in enumerate(source.statements.get(name, ()))
+            if Chance.ORDER in source.mentions(statement, True)[2]
+            or any(
+                Chance.ORDER in self.chances(used)
+                for used in self._used_by(source, statement, name, True)
+                if used[1] != name
+            )
+        ]
+
+    def _chances(self, start: Named) -> Chance:
+        found = {
+            source.mentions(statement, True)[2]
+            for source, name in self.behind(start, for_order=True)
+            for statement in source.statements.get(name, ())
+        }
+        return functools.reduce(Chance.__or__, found, Chance(0))
+
+    def _all_used_by(self, named: Named, for_order: bool) -> set[Named]:
+        source, name = named
+        if name not in source.statements:  # as after ``from config import *``
+            return self._elsewhere(source, {name})
+        used = (self._used_by(source, x, name, for_order) for x in source.statements[name])
+        return set[Named]().union(*used)
+
+    def _used_by(
+        self, source: Source, statement: ast.stmt, name: str, for_order: bool
+    ) -> set[Named]:
+        if isinstance(statement, ast.ImportFrom):
+            imported = {x.name for x in statement.names if name == (x.asname or x.name)}
+            return self._elsewhere(source, imported)
+        own, others, _ = source.mentions(statement, for_order)
+        return {(source, x) for x in own} | self._elsewhere(source, others)
+
+    def _elsewhere(self, source: Source, names: set[str]) -> set[Named]:
+        known = source.imports | names
+        return {
+            (other, name)
+            for name in names
+            for other in self._homes.get(name, ())
+            if other is not source and other.module.rpartition(".")[2] in known
+        }
 
 
 def name_in(node: ast.AST) -> str:
@@ -217,23 +258,6 @@ def _bound(nodes: Iterable[ast.AST]) -> Iterator[str]:
             yield node.asname or node.name.partition(".")[0]
         elif isinstance(node, ast.Name) and type(node.ctx) is not ast.Load:
             yield node.id
-
-
-def _mentions(statement: ast.stmt, for_order: bool) -> tuple[set[str], set[str], Chance]:
-    """Names and attributes. Those that cannot pass an order on are left out ``for_order``."""
-    names, attributes, chances = set[str](), set[str](), Chance(0)
-    nodes: list[ast.AST] = [statement]
-    for node in nodes:  # which grows
-        if isinstance(node, ast.Name | ast.Attribute) and type(node.ctx) is ast.Load:
-            (names if isinstance(node, ast.Name) else attributes).add(name := name_in(node))
-            chances = chances | _CHANCES[name] if name in _CHANCES else chances
-        elif isinstance(node, ast.Set | ast.SetComp) or _combines_keys(node):
-            chances |= Chance.ORDER
-        elif isinstance(node, ast.MatMult):
-            chances |= Chance.ROUNDING
-        if not (for_order and _is_orderless(node)):
-            nodes += ast.iter_child_nodes(node)
-    return names, attributes, chances
 
 
 def _combines_keys(node: ast.AST) -> bool:

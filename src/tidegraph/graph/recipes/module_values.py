@@ -174,9 +174,10 @@ def unwrapped(value: Any) -> Any:
 
 
 def attributes_of(value: Any) -> dict[str, Any]:
-    """What a module, a class or an object holds, or a function's defaults and closure."""
+    """What a module, a class or an object holds, or a function, with its defaults and cells."""
     if type(value) is types.FunctionType:
         found = {x: held for x in ("__defaults__", "__kwdefaults__") if (held := getattr(value, x))}
+        found |= {name: x for name, x in vars(value).items() if str(name)[:2] != "__"}
         cells = zip(value.__code__.co_freevars, value.__closure__ or (), strict=True)
         return found | {name: x for name, cell in cells for x in gc.get_referents(cell)}
     if issubclass(type(value), enum.EnumType):
@@ -259,7 +260,7 @@ class _Walk:
         return HOLDER, leaf(kind), described, self._attributes(value), id(value)
 
     def _attributes(self, value: Any) -> dict[str, Any]:
-        if type(value) not in (dict, list, tuple, types.FunctionType):
+        if type(value) not in (dict, list, tuple):
             self.watch.add((named := _dictionary_of(value)).keys(), named.values())
             self.watch.add_cells(*[value] * hasattr(type(value), "__slots__"))
         outer, found = self._attribute, {}
@@ -409,8 +410,11 @@ def load(pickled: bytes) -> Any:
     return _Unpickler(io.BytesIO(pickled)).load()
 
 
-def open_log(path: str, encoding: str) -> io.TextIOWrapper:
+def open_log(path: str, encoding: str, is_closed: bool) -> io.TextIOWrapper:
     """One that the script has open. An executor never closes it, so nothing is held back."""
-    file = io.FileIO(os.open(path, os.O_WRONLY | os.O_APPEND), "a")
+    file = io.FileIO(os.open(os.devnull if is_closed else path, os.O_WRONLY | os.O_APPEND), "a")
     file.name = path
-    return io.TextIOWrapper(file, encoding, write_through=True)
+    log = io.TextIOWrapper(file, encoding, write_through=True)
+    if is_closed:
+        log.close()
+    return log

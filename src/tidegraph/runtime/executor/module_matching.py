@@ -19,7 +19,16 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import module_values
 from tidegraph.graph.recipes.imports import Packed
 from tidegraph.graph.recipes.module_memos import Memos
-from tidegraph.graph.recipes.module_values import ABOVE, CODE, COPY, HOLDER, LOCAL, is_whole, leaf, name_of
+from tidegraph.graph.recipes.module_values import (
+    ABOVE,
+    CODE,
+    COPY,
+    HOLDER,
+    LOCAL,
+    is_whole,
+    leaf,
+    name_of,
+)
 from tidegraph.runtime.executor import spared_files
 from tidegraph.values import sets
 from tidegraph.values.unsent import Refusing

@@ -28,7 +28,7 @@ from tidegraph.graph.recipes import imports, surroundings, texts
 from tidegraph.graph.recipes.environment import ModuleState
 from tidegraph.graph.recipes.imports import Packed
 from tidegraph.graph.recipes.module_memos import Memos
-from tidegraph.graph.recipes.module_sources import Source
+from tidegraph.graph.recipes.module_sources import Source, Trace
 from tidegraph.graph.recipes.module_values import CODE, name_of, unwrapped
 from tidegraph.runtime.executor import module_orders, spared_files
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
@@ -45,6 +45,7 @@ class _Turn:
 
 
 _turn: Final = contextvars.ContextVar[_Turn | None]("turn", default=None)
+_trace: Final = functools.lru_cache(maxsize=1)(Trace)
 
 
 @dataclasses.dataclass
@@ -241,7 +242,7 @@ class Replay:
         """One that no statement names, as after ``globals().update``, may rest on any."""
         if not (edited := self._edited()):
             return False
-        behind = list(known.source.behind(name, [x.source for _, x, _ in self._present()]))
+        behind = _trace(tuple(x.source for _, x, _ in self._present())).behind((known.source, name))
         if len(behind) == 1 and name not in known.source.statements:
             return known.source.module in edited and name in vars(sys.modules[known.source.module])
         return any(
