@@ -254,7 +254,7 @@ class Job:
 
         ``TimeoutError`` leaves the graph running. Ctrl-C cancels it, unless it is detached.
         """
-        self.wait(timeout)
+        self._await_end(timeout)
         self._assemble()
         if self._error is not None:
             raise self._error
@@ -262,7 +262,20 @@ class Job:
         return self._result[0]
 
     def wait(self, timeout: float | None = None) -> None:
-        """Like ``result``, but without unpickling the answer."""
+        """Like ``result``, but without unpickling the answer.
+
+        It raises ``ClusterError`` for as long as no disk will take a detached job's results.
+        """
+        self._await_end(timeout)
+        if self._remote.was_unsaved and self._result is None:
+            view = self._connection.ask(AskProgress, self._remote.graph).result
+            if isinstance(view, GraphView) and view.unsaved:
+                raise ClusterError(
+                    f"job {self.id} has run, but is not done until its results are on disk: "
+                    f"{view.unsaved}. Make room, or collect them now with result()"
+                )
+
+    def _await_end(self, timeout: float | None) -> None:
         remote = self._remote
         if not self.done():
             self._connection.refuse_forks()
@@ -279,7 +292,7 @@ class Job:
         if (error := self._failure()) is not None:
             raise error
         if not self.done():  # another thread has retried it
-            self.wait(timeout)
+            self._await_end(timeout)
 
     def _assemble(self) -> None:
         with self._lock:

@@ -71,7 +71,7 @@ class RemoteGraph:
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.view: GraphView | None = None
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
-        self._withdrawn = self._warned = False
+        self._withdrawn = self.was_unsaved = False
         self._deciding = threading.Lock()  # between starting it and withdrawing it
         self._asking = False
         self._displaced = False  # another client has attached since we did
@@ -285,8 +285,8 @@ class RemoteGraph:
             return
         if chunk.request != self._request:
             return
-        if chunk.unsaved and not self._warned:
-            self._warned = True
+        if chunk.unsaved and not self.was_unsaved:
+            self.was_unsaved = True
             self.notices.append(unsaved(self.graph, self.id, chunk.unsaved))
         if chunk.offset == 0 or self._announcement is None:
             self._announcement = Announcement()

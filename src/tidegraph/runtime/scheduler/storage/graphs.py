@@ -63,6 +63,7 @@ class GraphData:
         self._readers: list[Callable[[], UserData] | None] = []
         self.unconfirmed = False  # it is new, and its client has not been told that it is kept
         self.broken = False  # a spool has failed, and the core has been told
+        self.is_bare = False  # a restart has lost all this, but not the graph's values
 
     @property
     def size(self) -> int:
