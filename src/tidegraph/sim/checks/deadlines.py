@@ -64,7 +64,7 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
         is_over = job.has_failed and not witness.has_runs(job.graph)
         if job.cancelled or is_over or (job.spool_failed and not job.has_failed):
             yield _AT_ONCE, "removing a graph that has failed", job.plan
-        if unread and (job.closed or job.retired):
+        if unread and (not witness.has_runs(job.graph) if job.retired else job.closed):
             yield _AT_ONCE, "removing a graph that has ended", job.plan
         g = scheduler.core.graphs.get(job.graph)
         is_assigned = any(job.graph in x.runs.values() for x in scheduler.ledgers.values())

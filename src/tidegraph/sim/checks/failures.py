@@ -15,9 +15,6 @@ _TIMES_FULL: Final = 10
 
 
 def check_failure(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
-    is_persisted = job.plan.persist and scheduler.witness.histories[job.graph].announced
-    is_whole = failure.task >= 0
-    check(not (is_persisted and is_whole), "one task fails all of a persisted graph:", job.plan)
     for one in (failure, *failure.others):
         check(_is_justified(scheduler, job, one), "an unjustified failure of", job.plan, one)
 
@@ -30,7 +27,8 @@ def check_drops(scheduler: JudgedScheduler, job: Job, failures: list[GraphFailed
         if job.dropped.keys().isdisjoint(job.plan.inputs[failure.task]):
             origin, inputs = failure.origin, job.plan.inputs[failure.task]
             is_near = origin.task in inputs or witness.has_unread_packs(job)  # or ended a trial
-            cause = origin if origin.graph == job.graph and is_near else failure
+            is_own = failure.ending is Ending.SOURCE_LOST and origin.graph == job.graph
+            cause = origin if is_own and is_near else failure
             check(_is_justified(scheduler, job, cause), "an unjustified loss in", job.plan, failure)
 
 
@@ -118,6 +116,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             full = full or (world.disk_filled and _suits_only_full_workers(scheduler, history))
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
+        case Ending.CANCELLED if job.retired and not any(x.needs_source for x in history.importers):
+            return True
         case Ending.CANCELLED:
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)

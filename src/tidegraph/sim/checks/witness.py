@@ -489,7 +489,10 @@ class Witness:
 
     def _excuse_strays(self, graph: int) -> None:
         """It goes on without some workers, which may have runs that a power cut has forgotten."""
-        if not (self._scheduler.lost_suffixes and self.histories[graph].job.plan.speculate):
+        if not (
+            self._scheduler.world.tally["restarts that lost steps"]
+            and self.histories[graph].job.plan.speculate
+        ):
             return
         for worker in self.returning - self._known_silent:
             runs, ledger = (

@@ -455,6 +455,8 @@ class Scheduler(JudgedScheduler):
             check(g.failure == told, "a suspended graph ends with another failure:", g.failure)
         elif job.justified != g.failure:
             check_failure(self, job, g.failure)
+            is_persisted = job.plan.persist and self.witness.histories[g.id].announced
+            check(not is_persisted or g.failure.task < 0, "one task fails all of", job.plan)
             job.justified = g.failure
 
     def _expel(self, client: ClientNode, reason: str) -> None:
