@@ -137,6 +137,7 @@ class Setback:
     failures: dict[int, GraphFailed] = field(default_factory=dict)  # by the task that waits
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
+    lacks_room: bool = False  # so it is to make way as it is suspended
     is_halted: bool = False  # its workers have been told
     is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told

@@ -149,8 +149,9 @@ def may_be_ended(g: Graph) -> bool:
 
 def end_for_room(s: Cluster, g: Graph, ending: Ending, amount: int) -> None:
     assert may_be_ended(g)
-    if g.setback.failures:  # those are what its user needs to hear, and it then makes way
-        g.setback.is_suspended, s.changed[g.id] = True, g
+    if g.setback.failures:  # those are what its user needs to hear
+        g.setback.is_suspended = g.setback.lacks_room = True
+        s.changed[g.id] = g
         return
     for task in _unfinished_calls(g) if g.submit.separate else [-1]:
         s.fail(g, ending, task, amount=amount)
