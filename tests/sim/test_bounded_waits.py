@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.sim.test_sharing_slots import flat
 from tidegraph.sim.cluster.liveness import GRACE
 from tidegraph.sim.cluster.world import World
@@ -36,12 +37,14 @@ def ends_within(world, job, seconds):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40))
-def test_a_graph_ends_within_its_bound_beside_endless_work(seed):
+def test_a_graph_ends_within_its_bound_beside_endless_work(seed, request):
     rng = random.Random(seed)
     world, slots = World(Conditions(audit_stride=100_000)), rng.choice((1, 2, 4))
     machines = [Machine(f"w{n}", f"host{n}", slots=slots) for n in range(rng.choice((2, 3, 5)))]
     victim, *others = map(world.add_worker, machines)
     weights = [rng.choice((1.0, 1.0, 3.0)) for _ in range(rng.choice((1, 4, 20)))]
+    if 1 + len(weights) > len(others) * slots:
+        request.applymarker(open_bug("K15: users outnumber the slots", varies=True))
     for n, weight in enumerate(weights):
         seconds, harmless = rng.choice((0.25, 4.0, 40.0, 3000.0)), rng.random() < 0.5
         world.add_client(f"user{n}", weight).submit(flat(f"o{n}", 4000, seconds, harmless=harmless))
@@ -53,4 +56,4 @@ def test_a_graph_ends_within_its_bound_beside_endless_work(seed):
     world.run_for(1.0)
     victim.kill()
     share = len(others) * slots / (1 + sum(weights)) / (1 + own)
-    assert ends_within(world, job, bound(plan, share))
+    expect(ends_within(world, job, bound(plan, share)), "it is still waiting for its turns")

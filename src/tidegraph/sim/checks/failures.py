@@ -11,6 +11,7 @@ from tidegraph.sim.model.timeline import check
 
 _CRASHES_FORGIVEN: Final = 2
 _MISMATCHES_FORGIVEN: Final = 8
+_MOST_BLIND: Final = 3
 _TIMES_FULL: Final = 10
 
 
@@ -54,6 +55,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     losses = scheduler.losses(job.graph)
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
+    failures += job.unseen[task] and job.unseen[task] * _many_lack_a_mount(scheduler)
     history = scheduler.witness.histories[job.graph]
     if failure.ending is Ending.SOURCE_LOST and plan.publishes:
         sources = [world.jobs[source.name] for source in plan.publishes]
@@ -134,6 +136,13 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             read = history.has_yet_to_read(task)
             return (lost and (read or lossy or history.changed)) or plan.trespassing
     return False
+
+
+def _many_lack_a_mount(scheduler: JudgedScheduler) -> bool:
+    witness = scheduler.witness
+    staying = [x for x in scheduler.ledgers if witness.statuses.get(x) != Status.DRAINING]
+    blind = sum(map(witness.may_be_blind, scheduler.workers))
+    return 2 * blind > len(staying) or blind > _MOST_BLIND
 
 
 def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bool:

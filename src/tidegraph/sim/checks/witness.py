@@ -36,6 +36,7 @@ _MOST_UNANSWERED: Final = 5
 _FAILED_COPIES: Final = 10  # after which a detached job no longer waits for one
 _PAUSE_PINGS: Final = 3  # unanswered in a row
 _UNSTEADY_PINGS: Final = 20
+_BLIND_PINGS: Final = 61
 _SLOW_PINGS: Final = 122
 _SLOW_DISK_SECONDS: Final = 2.0
 _FAILED_TRIES: Final = 3  # of links, to a worker or from it, before it may be isolated
@@ -76,6 +77,7 @@ class Witness:
         self._unread: set[tuple[int, int]] = set()  # those of them that did not come
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
         self._pings: Counter[int] = Counter()
+        self._blind: dict[int, int] = {}  # each worker's pings, when it last lacked a mount
         self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
         self.unheard: Counter[int] = Counter()  # unanswered pings, while nobody answered any
         self.trickling: dict[int, int] = {}  # each worker's pings, at its last slow fetch or spill
@@ -108,10 +110,15 @@ class Witness:
 
     def may_be_isolated(self, worker: int) -> bool:
         """Whether it seems sick, or has failed enough tries of its links and not passed since."""
+        if self.may_be_blind(worker):
+            return True
         return self._may_be_sick(worker) or any(
             tries.count(False) >= _FAILED_TRIES and not all(tries[-_PASSED_TRIES:])
             for tries in (self._tries[worker, "from"], self._tries[worker, "to"])
         )
+
+    def may_be_blind(self, worker: int) -> bool:
+        return self._pings[worker] <= self._blind.get(worker, -NEVER) + _BLIND_PINGS
 
     def _may_be_sick(self, worker: int) -> bool:
         is_slow = self._pings[worker] <= self.trickling.get(worker, -NEVER) + _SLOW_PINGS
@@ -209,6 +216,8 @@ class Witness:
                         if task in report.passed_on:
                             self.copies[name].discard(worker)
                             self._dropped.add(name)
+            case control.Failed(failure=control.Failure.RAISED, amount=unseen) if unseen:
+                self._blind[worker] = self._pings[worker]
             case control.Failed(graph, failure=failure) if failure != control.Failure.TOO_BIG:
                 history = self.histories[graph]
                 counts = history.raised if failure in _OWN_FAULTS else history.crashed

@@ -65,6 +65,11 @@ class Plan:
     def __repr__(self) -> str:
         return self.name
 
+    def is_load(self, task: int) -> bool:
+        """Whether it is known to do nothing but read a file."""
+        has_effects = not self.harmless or task in self.writes or task in self.at_most_once
+        return not (has_effects or self.inputs[task] or task in self.imports)
+
     def flags(self) -> bytes:
         return bytes(
             OUTPUT * (task in self.outputs)
@@ -169,6 +174,7 @@ class Job:
         # In executors.
         self.starts = [0] * len(plan.inputs)
         self.raised: Counter[int] = Counter()
+        self.unseen: Counter[int] = Counter()  # it raised for want of a mount
         self.crashed: Counter[int] = Counter()
         self.overran: Counter[int] = Counter()
         self.outgrew: Counter[int] = Counter()  # the largest worker that it rightly found too small
