@@ -40,7 +40,9 @@ def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed)
     check_failure(scheduler, job, failure)
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
-    for task, inputs in enumerate(plan.inputs) if plan.keep_going else ():
+    wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
+    goes_on = plan.keep_going and not any(_is_justified(scheduler, job, x) for x in wants)
+    for task, inputs in enumerate(plan.inputs) if goes_on else ():
         if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
             stopped.add(task)
         ran = task in history.fingerprints or task in stopped or task in plan.exchanges
