@@ -3,6 +3,9 @@
 A *mark* is left for each fence as it is removed: a time by the file system's own clock, and a
 digest of the claimed names beside it, or of a region's chunks. Only a retry looks at every file.
 The scheduler knows of its own writers too, even without a fence.
+
+One who comes late, to a folder that has changed, cannot tell whether a finished output has been
+deleted. Its mark's time is negative, and a retry must then account for each missing output.
 """
 
 import contextlib
@@ -38,14 +41,28 @@ def of_now(claims: Claims) -> Marks:
 def last_uses(claims: Claims) -> dict[str, int]:
     """For one who may have come late. A fence tells when a run last wrote through it."""
     uses = {}
-    for fence in claims.fences:
+    for fence, names in claims.fenced.items():
         with contextlib.suppress(OSError):
             permit, is_concealed = (permits.read(fence, x) for x in (permits.PERMIT, permits.CLAIM))
             used = max([int(permit or 0), *_times_in(fence)]) + _SLACK
             parent = os.stat(os.path.dirname(fence))  # whose ``ctime`` our attributes change too
             if (parent.st_mtime_ns if is_concealed else parent.st_ctime_ns) <= used:
                 uses[fence] = used
+            elif "" not in names and permits.stands(fence):
+                uses[fence] = -used
     return uses
+
+
+def backdated(marks: Marks, uses: dict[str, int]) -> Marks:
+    return {x: (max(-at, min(at, uses[x])), names) for x, (at, names) in marks.items() if x in uses}
+
+
+def in_doubt(claims: Claims, marks: Marks) -> set[str]:
+    """Real paths that may have been deleted since, or a part of which may."""
+    doubted = [x for x in claims.fences if x in marks and marks[x][0] < 0]
+    folders = {os.path.realpath(os.path.dirname(x)): claims.fenced[x] for x in doubted}
+    paths = (os.path.join(folder, name) for folder, names in folders.items() for name in names)
+    return {path for path in paths if not os.path.isfile(path)}
 
 
 def _times_in(fence: str) -> Iterator[int]:
@@ -67,7 +84,7 @@ def first_change(claims: Claims, marks: Marks) -> str | None:
             if fence not in marks or _digest(own) != marks[fence][1]:
                 return folder
             for path in _all_below(folder, own):
-                if os.stat(path).st_ctime_ns > marks[fence][0]:
+                if os.stat(path).st_ctime_ns > abs(marks[fence][0]):
                     return path
         except OSError:
             return folder
