@@ -121,6 +121,7 @@ def test_a_late_retry_minds_only_its_own_files_in_their_folder(rig, change):
     retry = run(rig, "retry", name, "--wait")
     assert ("written since" in retry.stderr, retry.returncode) == (bool(change),) * 2, retry.stderr
     assert (folder / "out-1.csv").exists() == (not change)
+    rig.client.job(name).cancel()
 
 
 @pytest.mark.parametrize("is_written", [False, True])
