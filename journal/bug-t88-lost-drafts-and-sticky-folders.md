@@ -26,6 +26,7 @@ Doing so before every task would cover compiled code, but one silent worker woul
 What it really lacks is the right to set the attribute that asks whether the client lives. After 30 s it would have taken a live graph for dead, and written beside it.
 
 **Fix.** The folder's owner conceals its fence as anywhere else. If others may write there, it changes that attribute unasked every 5 s.
+Sticky folders within two levels of the root, such as `/tmp`, are left as they were. Every machine has its own, and a worker whose own has no attributes would write there with no error.
 
 **Cost.** `tar` of such a folder can then fail with "file changed as we read it". If its client is killed with its children, other accounts wait 30 s for each write of the same names, until the owner next writes them.
 
@@ -35,6 +36,6 @@ What it really lacks is the right to set the attribute that asks whether the cli
 
 ## Still open
 
-- A folder that can have no permit: it has no attributes or no room, or is another account's and sticky. A permit in the folder above would be missed by a rival that may not write there, which is F19 again. Waiting for room would hang graphs that wait for each other.
+- A folder that can have no permit: it has no attributes or no room, or is sticky, and another account's or the system's. A permit in the folder above would be missed by a rival that may not write there, which is F19 again. Waiting for room would hang graphs that wait for each other.
 - A rerun after one of the graph's writes has been made or staged. The fence has settled, or the staging folder holds finished work. Never settling would let a folder that is emptied midway be filled again in part, with no error.
 - Compiled code after a lost write, as above. And a writer that is lost just as it makes the fence, in a folder of over 256 entries.

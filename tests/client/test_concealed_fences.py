@@ -1,5 +1,6 @@
 """Before and between a graph's writes, no program finds anything of ours in their folder."""
 
+import contextlib
 import errno
 import os
 import subprocess
@@ -23,6 +24,7 @@ from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.graph.recipes import permits
 from tidegraph.graph.writes import rivals, staging
+from tidegraph.graph.writes.claims import Claims
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:Consolidated", "ignore::tidegraph.UnsavedResultsWarning"
@@ -135,6 +137,14 @@ def test_a_client_shows_that_it_lives_where_other_accounts_cannot_ask(client, tm
     gate.touch()
     job.result(PATIENCE)
     assert target[:].tolist() == [1, 1] and not leftovers(out)
+
+
+def test_a_fence_stays_in_sight_in_a_folder_that_every_machine_has():
+    with contextlib.closing(Claims()) as claims:
+        claims.add("/tmp", f"{claims.name}.csv")
+        claims.take(None)
+        claims.conceal(claims.fences)
+        assert not claims.concealed and os.path.isdir(*claims.fences)
 
 
 def test_many_writers_share_a_fence_that_comes_and_goes(client, tmp_path):

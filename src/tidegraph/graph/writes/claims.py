@@ -199,11 +199,9 @@ class Claims:
     def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
         """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.
 
-        The one that lists what has no fence stays, for its lock.
+        A worker that cannot read permits would take its own ``/tmp`` for this one's.
         """
-        listing = os.path.join(self._temporary, self.name)
-        free = (x for x in fences if not (self._unfenced and x == listing))
-        done = list(filter(self._lock.conceal, free))
+        done = [x for x in fences if not _is_on_every_machine(x) and self._lock.conceal(x)]
         settling = [] if self.is_chained else [x for x in done if not _has_another_group(x)]
         briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in settling}
         beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
@@ -211,7 +209,7 @@ class Claims:
             done += [folder] * permits.grant(folder, {})
         staging.sync(*set(map(os.path.dirname, done)))
         self.concealed = {x: briefs.get(x, "") for x in done}
-        lasting = {*self.fences, listing}.difference(done)
+        lasting = {*self.fences, os.path.join(self._temporary, self.name)}.difference(done)
         self._lock.retreat(sorted(lasting))
         for folder in reversed(done):
             staging.discard(folder)
@@ -437,6 +435,14 @@ def _widen(boxes: dict[str, Box], name: str, box: Box | None) -> None:
 
 def _is_writable(folder: str) -> bool:
     return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
+
+
+def _is_on_every_machine(fence: str) -> bool:
+    """Whether its folder is like ``/tmp``, ``/dev/shm`` or ``/scratch``."""
+    with contextlib.suppress(OSError):
+        folder = os.path.realpath(os.path.dirname(fence))
+        return folder.count("/") <= 2 and bool(os.stat(folder).st_mode & stat.S_ISVTX)
+    return False
 
 
 def _has_another_group(fence: str) -> bool:
