@@ -73,7 +73,7 @@ class RemoteGraph:
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.view: GraphView | None = None
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
-        self._withdrawn = self._warned = False
+        self._withdrawn = self.was_unsaved = False
         self._deciding = threading.Lock()  # between starting it and withdrawing it
         self._asking = False
         self._displaced = False  # another client has attached since we did
@@ -260,6 +260,13 @@ class RemoteGraph:
         """Nothing more will be read from this persisted graph, but its failure still matters."""
         if (self.failure is None or self.is_kept) and self.graph:
             self.session.send(Retire(self.graph))
+            if not self.settled.is_set():
+                self.session.let_go.append(self.graph)
+
+    def let_go(self) -> None:
+        """Free a persisted graph. Unlike a cancellation, this leaves its started runs to finish."""
+        self.retire()
+        self.cancel()
 
     def abandon(self) -> None:
         """The client is closing. A detached graph carries on without it."""
@@ -289,8 +296,8 @@ class RemoteGraph:
             return
         if chunk.request != self._request:
             return
-        if chunk.unsaved and not self._warned:
-            self._warned = True
+        if chunk.unsaved and not self.was_unsaved:
+            self.was_unsaved = True
             self.notices.append(unsaved(self.graph, self.id, chunk.unsaved))
         if chunk.offset == 0 or self._announcement is None:
             self._announcement = Announcement()
