@@ -9,6 +9,7 @@ import io
 import logging
 import mmap
 import os
+import re
 import sys
 import types
 from collections.abc import Callable
@@ -16,10 +17,12 @@ from typing import Any, Final
 
 from tidegraph.client import kept_classes
 from tidegraph.graph.recipes import module_values
-from tidegraph.graph.recipes.imports import Imported
+from tidegraph.graph.recipes.imports import Imported, database_of
 from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest
 
 MOST_BYTES: Final = 32 << 20  # of one module's
+
+_LOG: Final = re.compile(r"(?<![a-z])log(s|f|file)?(?![a-z])")
 
 # One of these is as good as another of its class.
 _ALIKE: Final = frozenset(
@@ -47,7 +50,7 @@ class Parts:
         self.needed: set[int] = set()  # an executor's own would not do for these
         self.has_classes = False
         self._unwatched: dict[int, bytes] = {}  # the digests of those that only a copy shows
-        before = imported.parts if imported else {}
+        before = imported.living_parts() if imported else {}
         self.new = found.parts.keys() - before.keys()
         room = MOST_BYTES
         for identity, part in found.parts.items():
@@ -59,7 +62,9 @@ class Parts:
             elif kind == COPY or not (is_changed or (is_unsteady and kind != LOCAL)):
                 if not (is_code and _is_scripts(part.value)):
                     continue
-            elif _is_alike(part.value) or (not is_code and _is_cache(name, part, is_memo)):
+            elif _is_alike(part.value, imported) or (
+                not is_code and _is_cache(name, part, is_memo)
+            ):
                 continue
             if kind == LOCAL and (identity in self.new or _is_altered(before[identity], part)):
                 self.needed.add(identity)
@@ -91,7 +96,9 @@ def _is_altered(before: Any, part: Part) -> bool:
     return bool(before[0] == LOCAL and has_digest(before) and before != part.described)
 
 
-def _is_alike(value: Any) -> bool:
+def _is_alike(value: Any, imported: Imported | None) -> bool:
+    if imported and imported.databases and database_of(value) in imported.databases:
+        return True
     is_log = issubclass(type(value), logging.FileHandler)
     return module_values.package_of(value) in _ALIKE and not is_log
 
@@ -143,7 +150,7 @@ def _as_log(name: str, file: Any) -> _Call | None:
             if file.closed:
                 return _Call(module_values.open_log, file.name, file.encoding, True)
             path = os.readlink(f"/proc/self/fd/{file.fileno()}")
-            is_named = "log" in f"{name} {os.path.basename(path)}".lower()
+            is_named = _LOG.search(f"{name} {os.path.basename(path)}".lower())
             if file.mode == "a" or (file.mode == "w" and is_named):
                 file.flush()
                 fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(file, fcntl.F_GETFL) | os.O_APPEND)

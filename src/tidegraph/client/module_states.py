@@ -1,8 +1,10 @@
 """Capture the analyst's own modules as the script has them: see ``executor.module_replay``."""
 
 import contextlib
+import datetime
 import functools
 import itertools
+import pickle
 import sys
 import threading
 import uuid
@@ -20,11 +22,12 @@ from tidegraph.graph.recipes import imports
 from tidegraph.graph.recipes.environment import Environment, ModuleState
 from tidegraph.graph.recipes.imports import Import, Packed, is_same
 from tidegraph.graph.recipes.module_memos import Memos, scratch_files
-from tidegraph.graph.recipes.module_sources import Chance, Source, Trace
+from tidegraph.graph.recipes.module_sources import Chance, Named, Source, Trace
 from tidegraph.graph.recipes.module_values import LARGE, Global, is_whole, shrunk
 
 _MOST_BYTES: Final = 2 << 20  # of one module's copies
-_IDS: Final = str, int, PurePath, uuid.UUID
+_FEW_BYTES: Final = 1 << 14
+_IDS: Final = datetime.date, str, int, PurePath, uuid.UUID
 _NEVER_BY_CHANCE: Final = ModuleType, FunctionType, type, float, bool, type(None)
 
 
@@ -39,14 +42,17 @@ class _Sources:
         }
         self.trace = Trace(self.of.values())
 
-    def lends_order(self, module: str, name: str) -> bool:
-        """Whether another global, other than a function, may have its order from this one."""
-        return any(
-            (self.of[module], name) in self.trace.behind((source, other), for_order=True)
+    @functools.cached_property
+    def lenders(self) -> set[Named]:
+        """The globals that another, which is no definition or other name, may rest on."""
+        return {
+            named
             for source in self.of.values()
-            for other, imported in (self.known[source.module].imported or {}).items()
-            if other != name and imported.is_changeable
-        )
+            for name, imported in (self.known[source.module].imported or {}).items()
+            if source.is_computed(name) and type(imported.described) in (tuple, str)
+            for named in self.trace.behind((source, name), for_order=True)
+            if named[1] != name
+        }
 
     @functools.cached_property
     def memos(self) -> Memos:
@@ -103,9 +109,9 @@ class _State:
 
     def _is_changed(self, name: str) -> bool:
         before, now = self._imported.get(name), self.now[name]
-        return not (
-            before and before.identity == id(now.value) and is_same(before.described, now.described)
-        )
+        if before is None or len(before.living_parts()) < len(before.parts):
+            return True
+        return before.identity != id(now.value) or not is_same(before.described, now.described)
 
     def _chances(self, name: str) -> Chance:
         if name not in self._imported or issubclass(type(self.now[name].value), _NEVER_BY_CHANCE):
@@ -135,6 +141,7 @@ class _State:
             if issubclass(type(self.now[name].value), str | PurePath)
             and name in self.sources.scratch
         }
+        imported = [(k, x.described) for k, x in self._imported.items() if k in self._changed]
         return Packed(
             cwd=known.cwd,
             surroundings=known.surroundings,
@@ -143,12 +150,14 @@ class _State:
             checksums=source.checksums,
             changeable=set(source.changeable),
             changed=self._changed,
+            imported={name: x for name, x in imported if len(pickle.dumps(x)) < _FEW_BYTES},
             new=set(),
             apart={},
             digest=0,
             with_classes=set(),
             earlier={name: found for name in self.now if (found := self._earlier(name))},
             ordered=ordered,
+            lenders={name for name in ordered if (source, name) in self.sources.lenders},
             drawn=drawn,
             scratch=scratch,
         )
@@ -171,7 +180,7 @@ class _State:
         is_large = is_set or any(shrunk(x.described)[0] == LARGE for x in found.parts.values())
         is_unsteady = is_large and bool(self._chances(name) & ~Chance.DRAW)
         if is_unsteady and is_set:
-            is_unsteady = self.sources.lends_order(self._name, name)
+            is_unsteady = (self.sources.of[self._name], name) in self.sources.lenders
         return Parts(
             name,
             found,

@@ -8,6 +8,7 @@ If it can reach their very dictionary, as ``eval`` does, that gets a stand-in fo
 import dataclasses
 import dis
 import functools
+import os
 import re
 import sys
 import traceback
@@ -18,7 +19,7 @@ from typing import Any, Final, NoReturn
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import authors
+from tidegraph.values import authors, makers
 
 _KEY: Final = "globals"
 _REACHING: Final = frozenset({"__globals__", "f_globals"})
@@ -30,6 +31,8 @@ NO_FIELDS: Final = {"typing": typing, "ClassVar": typing.ClassVar, "dataclasses"
     name: vars(dataclasses)[name] for name in ("InitVar", "KW_ONLY")
 }
 """What ``dataclasses`` looks for in the script, to read the annotations of a task's own class."""
+
+_last_to_fork: Final[list[object]] = []  # a run
 
 aliases: Callable[[], dict[str, Any]] = dict
 """Set by an executor. Gives the running script's other names for those."""
@@ -187,6 +190,7 @@ class _View(dict[str, Any]):
 def stand_for_the_script() -> None:
     """In an executor, whose own ``__main__`` is what a task finds under that name."""
     sys.modules["__main__"].__class__ = _Script
+    os.register_at_fork(before=_note_fork)
 
 
 class _Script(types.ModuleType):
@@ -218,7 +222,8 @@ def _definition(name: str, caller: types.FrameType) -> Any:
 
     A pool of processes pickles in a thread of its own. Those who can pickle it by value still must.
     """
-    if str(caller.f_globals.get("__name__")).partition(".")[0] in _BY_VALUE:
+    package = str(caller.f_globals.get("__name__")).partition(".")[0]
+    if package in _BY_VALUE or (package == "multiprocessing" and not _children_have_copies()):
         return None
     for top in (caller, *sys._current_frames().values()):
         for frame, _ in traceback.walk_stack(top):
@@ -228,6 +233,17 @@ def _definition(name: str, caller: types.FrameType) -> Any:
                         return found
     of_graph = [x for x in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.values() if _is_named(x, name)]
     return of_graph[0] if len(of_graph) == 1 else None
+
+
+def _children_have_copies() -> bool:
+    """Only if this run has forked them. A pool would wait for ever for one that fails to look."""
+    kinds = {type(x).__name__ for x in sys.modules["multiprocessing"].process._children.copy()}
+    is_forked = makers.running is None or _last_to_fork == [makers.running()]
+    return is_forked and not kinds & {"SpawnProcess", "ForkServerProcess"}
+
+
+def _note_fork() -> None:
+    _last_to_fork[:] = [makers.running and makers.running()]
 
 
 def _is_named(value: Any, name: str) -> bool:

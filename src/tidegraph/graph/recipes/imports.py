@@ -12,15 +12,16 @@ import re
 import site
 import sys
 import threading
+import weakref
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes import surroundings
-from tidegraph.graph.recipes.module_values import Global, Watch, attributes_of, describe
+from tidegraph.graph.recipes.module_values import Global, Watch, attributes_of, describe, package_of
 
 INSTALLED: Final = (
     os.path.dirname(os.__file__),
@@ -40,12 +41,14 @@ class Packed(NamedTuple):
     checksums: dict[str, int]  # of their statements, by ``module_sources``
     changeable: set[str]
     changed: set[str]  # since the import
+    imported: dict[str, Any]  # what the import left in the smaller of those
     new: set[int]  # the identities of parts that the import did not put where they are
     apart: dict[str, dict[int, slice | None]]  # parts, and where each is if it could be sent
     digest: int  # of those
     with_classes: set[str]  # of the script, of which each graph has its own copies
     earlier: dict[str, dict[int, Any]]  # as the imports of later turns found them
     ordered: dict[str, tuple[list[int], Any]]  # by a set, in these statements, as this describes
+    lenders: set[str]  # whose sets may have given their order to another global
     drawn: dict[str, str]  # texts and paths that hold a random id or the time
     scratch: set[str]  # those of them that name scratch files
 
@@ -58,12 +61,17 @@ class Packed(NamedTuple):
 
 
 class Imported(NamedTuple):
-    """A global as the import left it. This keeps nothing alive."""
+    """A global as the import left it."""
 
     identity: int
     described: Any
     parts: dict[int, Any]  # their descriptions, by identity
     is_changeable: bool
+    alive: dict[int, Callable[[], object]]  # None once another object may have that identity
+    databases: set[str]
+
+    def living_parts(self) -> dict[int, Any]:
+        return {key: x for key, x in self.parts.items() if self.alive[key]() is not None}
 
 
 class Import:
@@ -122,7 +130,28 @@ def _as_imported(found: Global) -> Imported:
     is_changeable = kind.__hash__ in (None, object.__hash__)
     is_changeable &= not issubclass(kind, ModuleType | FunctionType)
     parts = {identity: part.described for identity, part in found.parts.items()}
-    return Imported(id(found.value), found.described, parts, is_changeable)
+    alive = {identity: _reference(part.value) for identity, part in found.parts.items()}
+    databases = {database_of(part.value) for part in found.parts.values()} - {""}
+    return Imported(id(found.value), found.described, parts, is_changeable, alive, databases)
+
+
+def _reference(value: Any) -> Callable[[], object]:
+    """A weak one if possible. A model's attributes go by their identities too."""
+    if not hasattr(type(value), "fit"):
+        with contextlib.suppress(TypeError):
+            return weakref.ref(value)
+    kept = [] if hasattr(type(value), "close") else [value, attributes_of(value)]
+    return lambda: kept
+
+
+def database_of(value: Any) -> str:
+    """Where a connection of SQLite's or an engine of SQLAlchemy's leads."""
+    with contextlib.suppress(Exception):
+        if package_of(value) == "sqlite3":
+            return "".join(row[2] for row in value.execute("PRAGMA database_list"))
+        if package_of(value) == "sqlalchemy" and vars(value)["url"].database:
+            return str(value.url)
+    return ""
 
 
 class _Thread(threading.local):
@@ -183,7 +212,7 @@ def _installed_in(folder: str) -> set[str]:
 
 def _take_turn(loader: Any, module: ModuleType) -> None:
     """Around an import that none of the analyst's other modules has asked for."""
-    del loader.exec_module
+    vars(loader).pop("exec_module", None)
     outer, _thread.turn = _thread.turn, next(_turns)
     try:
         with contextlib.suppress(Exception):  # as when another thread changes what is looked at

@@ -10,12 +10,16 @@ from collections import defaultdict
 from collections.abc import Container, Iterator
 from typing import Any, Final
 
-from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in, root_of
+from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in
 from tidegraph.graph.recipes.module_values import is_whole
 
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
 _PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
 _SCRATCH: Final = re.compile(r"scratch|te?mp|work|part", re.IGNORECASE)
+_INPUT: Final = re.compile(
+    r"namelist|nml|input|conf|cfg|param|control|scratch|te?mp", re.IGNORECASE
+)
+_OUTPUT: Final = re.compile(r"out|result|summary|report|final|model|checkpoint", re.IGNORECASE)
 _WRITES: Final = re.compile(r"write|save|dump|to_|tofile|copy")
 _READS: Final = re.compile(r"read|load|open|fromfile|genfromtxt|Dataset|File")
 _BUILDERS: Final = frozenset(
@@ -36,17 +40,19 @@ class Memos:
         for node in ast.walk(tree):
             if isinstance(node, ast.FunctionDef) and not node.name.endswith("init__"):
                 functions[node.name].append(node)
+        containers = set[str]()
         for node in ast.iter_child_nodes(tree):
             if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
                 targets = node.targets if isinstance(node, ast.Assign) else [node.target]
                 names = set(map(name_in, ast.walk(node.value)))
+                if isinstance(node.value, ast.Dict | ast.List):
+                    containers.update(x.id for x in targets if isinstance(x, ast.Name))
                 is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
                     self.from_pid.update(filter(None, map(name_in, targets)))
         ever_stored = {name for x in ast.walk(tree) for name in _stored([x])}.union(
             *(x.names for x in ast.walk(tree) if isinstance(x, ast.Global | ast.Nonlocal))
         )
-        imported = {x.asname or x.name for x in ast.walk(tree) if isinstance(x, ast.alias)}
         for function in (x for namesakes in functions.values() for x in namesakes):
             for test, guarded in _guards(function):
                 if ever_stored.isdisjoint(_asked_about(test)):
@@ -58,7 +64,7 @@ class Memos:
                 if tested := stored.intersection(_asked_about(test)):
                     self._groups.add(stored)
                     self.flagged |= tested if _sets_up(test, nodes, functions) else set()
-                    if not _only_loads(nodes, functions, imported):
+                    if not _only_loads(nodes, functions, containers):
                         self.flagged |= _own_to_process(nodes, tested, stored)
             self._groups.update(frozenset([x]) for x in _buffers(function))
 
@@ -72,10 +78,13 @@ class Memos:
 
 
 def scratch_files(source: Source) -> Iterator[str]:
-    """The globals that name a file which one call writes, and then reads or gives to a program."""
+    """The globals that name a file which one call writes, and then reads or gives to a program.
+
+    Not if it may be an output that is checked, or a cache.
+    """
     for function in (x for x in ast.walk(source.tree) if isinstance(x, ast.FunctionDef)):
         nodes = source.reached_from(function)
-        written, read, passed = set[str](), set[str](), set[str]()
+        written, read, passed, tested, removed = (set[str]() for _ in range(5))
         for call in (x for x in nodes if isinstance(x, ast.Call)):
             given = [*call.args, *(x.value for x in call.keywords)]
             paths = {_path_in(x) for x in (getattr(call.func, "value", call.func), *given)}
@@ -83,11 +92,20 @@ def scratch_files(source: Source) -> Iterator[str]:
             if (called := name_in(call.func)) in _RUNS:
                 texts = (x for x in nodes if isinstance(x, ast.List | ast.JoinedStr | ast.BinOp))
                 passed.update(name_in(x) for text in texts for x in ast.walk(text))
+            elif called in ("exists", "isfile", "is_file"):
+                tested |= paths
+            elif called in ("remove", "unlink"):
+                later = (x for x in nodes if getattr(x, "lineno", 0) > call.lineno)
+                removed |= paths.difference(map(name_in, later))
             elif _WRITES.match(called) or modes & {"w", "wb", "wt", "w+"}:
                 written |= paths
             elif _READS.match(called) and not modes & {"a", "ab", "r+"}:
                 read |= paths
-        yield from (written & read) | (passed & (written | read))
+        has_result = any(isinstance(x, ast.Return) and x.value for x in ast.walk(function))
+        for name in (written & (read | passed)) | (passed & read & removed):
+            is_kept = name in tested or _OUTPUT.search(name)
+            if name in removed or (not is_kept and (has_result or _INPUT.search(name))):
+                yield name
 
 
 def _path_in(node: ast.AST) -> str:
@@ -144,20 +162,19 @@ def _stored(nodes: list[ast.AST]) -> Iterator[str]:
             yield from filter(None, [name_in(node)])
 
 
-def _only_loads(nodes: list[ast.AST], functions: Container[str], imported: set[str]) -> bool:
-    """Whether all that it does is in the module's values, so that those can stand for it."""
-    packages = {name.partition(".")[0] for name in imported}
+def _only_loads(nodes: list[ast.AST], functions: Container[str], containers: set[str]) -> bool:
+    """Whether all that it does is in the module's globals, so that those can stand for it."""
     unused = {x.value for x in nodes if isinstance(x, ast.Expr)}
     for node in nodes:
         if isinstance(node, ast.Call):
             is_known = (name := name_in(node.func)) in functions or name in SAYERS | _FILLERS
             if not is_known and (node in unused or not (name in _BUILDERS or _READS.match(name))):
                 return False
-            if node in unused and name not in SAYERS and root_of(node.func) in packages:
+        elif isinstance(node, ast.Attribute | ast.Subscript):
+            is_change = type(node.ctx) is not ast.Load or getattr(node, "attr", "") in _FILLERS
+            if is_change and getattr(node.value, "id", "") not in containers:
                 return False
-        elif isinstance(node, ast.alias) or (
-            isinstance(getattr(node, "ctx", None), ast.Store) and root_of(node) in packages
-        ):
+        elif isinstance(node, ast.alias | ast.Nonlocal):
             return False
     return True
 

@@ -81,13 +81,15 @@ class Source:
             for part in f"{getattr(node, 'module', '')}.{x.name}.{x.asname}".split(".")
         }
 
+    def is_computed(self, name: str) -> bool:
+        plain = *DEFINITIONS, ast.Import, ast.ImportFrom
+        return not all(isinstance(x, plain) for x in self.statements.get(name, ()))
+
     def fillers(self, name: str) -> Iterator[str]:
-        """The functions that change this global on their way to a result, as a cache's do."""
-        for function in self._functions.values():
-            nodes = list(ast.walk(function))
-            has_result = any(isinstance(x, ast.Return) and x.value for x in nodes)
-            if has_result and name in self._changed_within(nodes):
-                yield function.name
+        """The functions and classes whose code changes this global."""
+        for node in self.tree.body:
+            if isinstance(node, DEFINITIONS) and name in self._changed_within([*ast.walk(node)]):
+                yield node.name
 
     def alternatives(self) -> Iterator[ast.FunctionDef]:
         """The functions that it defines under an ``if``."""

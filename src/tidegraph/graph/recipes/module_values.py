@@ -43,6 +43,7 @@ _STEADY: Final = frozenset(  # packages whose equal values have equal pickles
 )
 _BOUND: Final = "tidegraph.", "numpy.random.", "numba.", "matplotlib.figure", "h5py.", "pint."
 _DEFINED: Final = type, types.FunctionType, types.BuiltinFunctionType, enum.Enum
+_CALLS: Final = functools.partial, types.MethodType, types.BuiltinMethodType, type([].__len__)
 _WRAPPERS: Final = staticmethod, classmethod, type(functools.cache(len))
 
 
@@ -157,6 +158,31 @@ def shrunk(described: Any) -> Any:
     return HOLDER, kind, [(key, shrunk(x)) for key, x in items], held, identity
 
 
+def merged(imported: Any, scripts: Any, edited: Any) -> Any:
+    """The edited description, with the changes that the script has made to the imported one."""
+    if type(imported) is type(scripts) and imported == scripts:
+        return edited
+    three = imported, scripts, edited
+    if not all(
+        type(x) is tuple and x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three[::-1]
+    ):
+        return scripts
+    if imported[-1] != scripts[-1]:  # it is another object
+        return scripts
+    items = scripts[2]
+    if scripts[0] == HOLDER and scripts[1] in map(leaf, _DICTS):
+        with contextlib.suppress(TypeError):  # a key that is a tuple
+            items = list(_merged_entries(*(dict(x[2]) for x in three)).items())
+    return *scripts[:2], items, _merged_entries(*(x[3] for x in three)), scripts[-1]
+
+
+def _merged_entries(imported: Any, scripts: Any, edited: Any) -> dict[Any, Any]:
+    return {
+        key: merged(imported[key], x, edited[key]) if key in imported and key in edited else x
+        for key, x in scripts.items()
+    } | {key: x for key, x in edited.items() if key not in imported and key not in scripts}
+
+
 def name_of(defined: Any) -> str:
     """Lambdas differ only in their lines, or in their code once an edit has moved those."""
     name = f"{defined.__module__}.{defined.__qualname__}"
@@ -245,7 +271,7 @@ class _Walk:
         others: list[Any] = [x for x in bases if x.__module__ not in self._own]
         if not bases or not (
             name_of(kind) in _PARSERS
-            or kind in (set, frozenset)
+            or (kind in (set, frozenset) and self._has_known_members(value))
             or all(x in (*_DICTS, list, tuple) or name_of(x) in _OPEN for x in others)
         ):
             return None
@@ -258,6 +284,12 @@ class _Walk:
             items = list(enumerate(value))
         described = [(self.describe(key), self.describe(item)) for key, item in items]
         return HOLDER, leaf(kind), described, self._attributes(value), id(value)
+
+    def _has_known_members(self, members: Any) -> bool:
+        """Others may be equal only to themselves, as ``nan`` is, and have no place to go by."""
+        parts = (x for each in members for x in (each if type(each) is tuple else [each]))
+        is_plain = all(type(x) in _ATOMS and x == x for x in parts)
+        return is_plain or any(type(x).__module__ in self._own for x in members)
 
     def _attributes(self, value: Any) -> dict[str, Any]:
         if type(value) not in (dict, list, tuple):
@@ -288,6 +320,8 @@ class _Walk:
 def _is_fixed(value: Any) -> bool:
     if name_of(kind := type(value)) == "numpy.ndarray":
         return bool(value.nbytes > MOST_BYTES and not value.flags.writeable)
+    if kind in _CALLS and not isinstance(getattr(value, "__self__", 0), types.ModuleType | type):
+        return False  # for what it holds
     is_hashed = kind.__hash__ is not None and package_of(value) in {*_STEADY, "logging"}
     return is_hashed or issubclass(kind, _DEFINED)
 
@@ -340,7 +374,9 @@ def _contents_of(value: Any) -> tuple[Any, bool]:
     if not all(x._in_memory for x in variables.values()):
         raise ValueError("it has not been loaded")
     is_read = any("source" in x.encoding for x in variables.values())
-    return [(name, x.dims, x.values) for name, x in variables.items()], not is_read
+    notes = (x for holder in (value, *variables.values()) for x in holder.attrs.items())
+    steady = [(name, x) for name, x in notes if name == "units" or type(x) is int]
+    return [steady, *((name, x.dims, x.values) for name, x in variables.items())], not is_read
 
 
 class _Sink:

@@ -72,7 +72,7 @@ class Matcher:
         self._overwritten: dict[int, Any] = {}  # copies of the import's large arrays, by digest
         self._written: set[int] = set()  # the identities of those arrays
         self._packed: Any = None  # of the module that is being matched
-        self._apart: dict[int, slice | None] = {}  # of its global that is
+        self._name = ""  # of its global that is
         self._fetch: Callable[[slice], Any] = repr
 
     def match_globals(
@@ -101,10 +101,19 @@ class Matcher:
             elif is_refused(named.get(name)) and named[name]._imported is not _ABSENT:
                 named[name] = named[name]._imported
 
-    def made(self, wanted: Any, packed: Packed, name: str, fetch: Callable[[slice], Any]) -> Any:
-        """A new value for a global, which shares nothing."""
-        with (matcher := Matcher(Memos()))._about(packed, name, fetch):
-            return matcher._matched(_ABSENT, wanted, name)
+    def made(
+        self,
+        wanted: Any,
+        packed: Packed,
+        name: str,
+        fetch: Callable[[slice], Any],
+        within: Any = _ABSENT,
+    ) -> Any:
+        """A value for a global, with no regard to what it shares. ``within`` is changed to it."""
+        with (matcher := Matcher(self.memos if within is not _ABSENT else Memos()))._about(
+            packed, name, fetch
+        ):
+            return matcher._matched(within, wanted, name)
 
     def forget(self) -> None:
         """The script may have given its objects' identities to others since."""
@@ -116,12 +125,16 @@ class Matcher:
     @contextlib.contextmanager
     def _about(self, packed: Packed, name: str, fetch: Callable[[slice], Any]) -> Iterator[None]:
         """To match one global may import another module, and match that."""
-        before = self._packed, self._apart, self._fetch
-        self._packed, self._apart, self._fetch = packed, packed.apart.get(name, {}), fetch
+        before = self._packed, self._name, self._fetch
+        self._packed, self._name, self._fetch = packed, name, fetch
         try:
             yield
         finally:
-            self._packed, self._apart, self._fetch = before
+            self._packed, self._name, self._fetch = before
+
+    @property
+    def _apart(self) -> Any:
+        return self._packed.apart.get(self._name, {})
 
     def _matched(self, value: Any, wanted: Any, place: str) -> Any:
         if is_refused(value):
@@ -242,15 +255,16 @@ class Matcher:
         return name_of(defined).split(":")[telling] == name.split(":")[telling]
 
     def _set(self, value: Any, place: str, cls: type, items: Any, identity: int) -> Any:
-        """In the script's order, which that of a list or an array may have come from."""
+        """In the script's order, if that of a list or an array may have come from it."""
         value = self._objects.get(identity, _ABSENT if id(value) in self._taken else value)
         own: Any = value if issubclass(type(value), cls) else None
         have = dict(enumerate(own or ()))
         found = [self._matched(have.get(i, _ABSENT), x, f"{place}[{i}]") for i, x in items]
-        if own is not None and cls is set and not _holds(own, found):
+        is_ordered = self._name in self._packed.lenders
+        if own is not None and cls is set and (is_ordered or own != set(found)):
             type(own).__init__(own, found)
-        if own is None or not _holds(own, found):
-            own = sets.with_order(cls, found)
+        if own is None or not (_holds(own, found) if is_ordered else own == set(found)):
+            own = sets.with_order(cls, found) if is_ordered else cls(found)
         return self._take(own, identity)
 
     def _holder(

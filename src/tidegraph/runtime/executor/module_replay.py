@@ -4,8 +4,8 @@ The script's import is the real one. An executor repeats it only to get the modu
 each process must have its own of, such as locks. So it runs in the folder and with the command line
 that the script's had, it changes no file that exists, and afterwards the values are the script's.
 
-An edit reaches tasks without a reload. So a global that rests on edited statements keeps what those
-give it, unless the script has changed it.
+An edit reaches tasks without a reload. So an edited module, and any that imports it, keeps what the
+new code gives it, but for the script's changes, and for ids and orders that the edit leaves alone.
 """
 
 import ast
@@ -19,7 +19,7 @@ import sys
 import weakref
 import zipimport
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, Final
@@ -29,7 +29,14 @@ from tidegraph.graph.recipes.environment import ModuleState
 from tidegraph.graph.recipes.imports import Packed
 from tidegraph.graph.recipes.module_memos import Memos
 from tidegraph.graph.recipes.module_sources import Source, Trace
-from tidegraph.graph.recipes.module_values import CODE, name_of, unwrapped
+from tidegraph.graph.recipes.module_values import (
+    CODE,
+    describe,
+    is_whole,
+    merged,
+    name_of,
+    unwrapped,
+)
 from tidegraph.runtime.executor import module_orders, spared_files
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
 from tidegraph.values import decode
@@ -59,6 +66,7 @@ class _Copy:
     packed: bytes = b""  # the state that it was last given
     names: frozenset[str] = frozenset()  # and the globals that it took from that
     again: frozenset[str] = frozenset()  # those of them to match again
+    edited: dict[str, Any] = dataclasses.field(default_factory=dict)  # as new code left them
 
 
 class Replay:
@@ -163,11 +171,21 @@ class Replay:
                 if turn.number not in earlier or name in self._matcher.memos.flagged:
                     continue
                 if not imports.is_same(earlier[turn.number], packed.described[name]):
-                    if name in named and not self._rests_on_edit(known, name):
-                        turn.undo.callback(named.__setitem__, name, named[name])
-                        named[name] = self._made(state, name, earlier[turn.number])
+                    if name in named and name in self._wanted(known, packed):
+                        self._rewind(named, state, name, turn)
                 elif known.packed != state.packed and name in self._wanted(known, packed):
                     self._match_globals(module, known, state, [name])
+
+    def _rewind(self, named: dict[str, Any], state: ModuleState, name: str, turn: _Turn) -> None:
+        """In place if the script changed it so, since the import may keep hold of it."""
+        packed, own = self._packed(state.name), named[name]
+        then, now = packed.earlier[name][turn.number], packed.described[name]
+        if not (type(then) is type(now) is tuple and then[2:] and then[-1] == now[-1]):
+            turn.undo.callback(named.__setitem__, name, own)
+            named[name] = self._made(state, name, then)
+        elif is_whole(before := describe(own, self._states).described):
+            turn.undo.callback(self._made, state, name, before, own)
+            self._made(state, name, then, own)
 
     def _present(self) -> list[tuple[ModuleType, _Copy, ModuleState]]:
         return [
@@ -202,15 +220,21 @@ class Replay:
                 _define_as_chosen(module, known.source, packed)
 
     def _match_globals(
-        self, module: ModuleType, known: _Copy, state: ModuleState, names: Iterable[str]
+        self, module: ModuleType, known: _Copy, state: ModuleState, names: list[str]
     ) -> None:
         packed, fetch = self._packed(state.name), functools.partial(self._fetch, state)
         self._matcher.edited = self._edited()
+        if self._follows_edit(known):
+            packed = packed._replace(described=packed.described.copy())
+            for name in packed.imported.keys() & vars(module).keys() & set(names):
+                own = describe(vars(module)[name], self._states).described
+                own = known.edited.setdefault(name, own)
+                packed.described[name] = merged(packed.imported[name], packed.described[name], own)
         self._matcher.match_globals(module, packed, names, known.unfilled, fetch)
 
-    def _made(self, state: ModuleState, name: str, wanted: Any) -> Any:
+    def _made(self, state: ModuleState, name: str, wanted: Any, *within: Any) -> Any:
         fetch = functools.partial(self._fetch, state)
-        return self._matcher.made(wanted, self._packed(state.name), name, fetch)
+        return self._matcher.made(wanted, self._packed(state.name), name, fetch, *within)
 
     def _fetch(self, state: ModuleState, where: slice) -> Any:
         with spared_files.suspended():
@@ -219,23 +243,31 @@ class Replay:
     def _edited(self) -> set[str]:
         return {state.name for _, known, state in self._present() if known.checksum != state.source}
 
-    def _wanted(self, known: _Copy, packed: Packed) -> list[str]:
-        """The globals that are to be the script's. Not a cache that edited code has filled."""
-        if not self._edited():
-            return list(packed.described)
-        return [
-            name
-            for name in packed.described
-            if name in known.names
-            or not (
-                self._is_stale(known, name)
-                if name in packed.changed
-                else self._rests_on_edit(known, name)
-            )
-        ]
+    def _follows_edit(self, known: _Copy) -> bool:
+        """Whether it has been edited, or imports a module that has, however indirectly."""
+        found = list(self._edited())
+        for name in found:  # which grows
+            importers = (x.source for _, x, _ in self._present() if x.source.module not in found)
+            found += [x.module for x in importers if name.rpartition(".")[2] in x.imports]
+        return known.source.module in found
 
-    def _is_stale(self, known: _Copy, name: str) -> bool:
-        fillers = known.source.fillers(name) if name in self._matcher.memos else ()
+    def _wanted(self, known: _Copy, packed: Packed) -> list[str]:
+        """The globals that are to be the script's."""
+        if not self._follows_edit(known):
+            return list(packed.described)
+        by_chance = {
+            x for x in (*packed.drawn, *packed.ordered) if not self._rests_on_edit(known, x)
+        }
+        changed = {x for x in packed.changed if not self._is_stale(known, packed, x)}
+        return list(filter((known.names | by_chance | changed).__contains__, packed.described))
+
+    def _is_stale(self, known: _Copy, packed: Packed, name: str) -> bool:
+        """A cache that edited code has filled, perhaps in a function's closure."""
+        fillers = list(known.source.fillers(name)) if name in self._matcher.memos else []
+        match packed.described[name]:
+            case (kind, str(label), *_) if kind == CODE and ":" in label:
+                is_own = label.startswith(f"{known.source.module}.{name}:") or "<locals>" in label
+                fillers += [name] * (is_own and not known.source.is_computed(name))
         return any(self._rests_on_edit(known, x) for x in fillers)
 
     def _rests_on_edit(self, known: _Copy, name: str) -> bool:

@@ -7,6 +7,7 @@ a name of each process's own only if the module's source shows what it is: see `
 import contextlib
 import io
 import os
+import re
 from typing import Final
 
 from tidegraph.errors import GraphError
@@ -14,6 +15,7 @@ from tidegraph.graph.recipes.sources import Version, version_of
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, thread
 
 _MOST_BYTES: Final = 1 << 16  # that are compared
+_RANDOM: Final = re.compile(r"(?=\d*[a-f])[0-9a-f]{8}")
 _SHORTEST_ID: Final = 4
 _UNCHANGING: Final = Use.LOOK, Use.LIST, Use.MISS, Use.WRAP
 
@@ -27,6 +29,8 @@ class SharedNames:
     def use(self, path: str, use: Use, finish: Finish | None) -> Finish | None:
         """As ``file_uses`` wants it. ``finish`` is another watcher's."""
         if use is Use.PASS:
+            for each in self.written.keys() - self._passed:
+                self._check(each)
             self._passed.update(self.written)
         elif path in self.written and use not in _UNCHANGING:
             if use is Use.READ or (use is Use.REMOVE and path in self._passed):
@@ -57,11 +61,12 @@ class SharedNames:
         return max(found, key=lambda x: len(names[x]), default="")
 
     def _check(self, path: str) -> None:
-        """The run's program may remove or replace it, add to it, or edit one that is no text."""
+        """C code may have changed what is no text, and a program an output in a dated folder."""
         (version, head), (now, head_now) = self.written[path], _look_at(path)
-        if version[-1:] != now[-1:] or head_now.startswith(head):
+        if version[-1:] != now[-1:] or head_now.startswith(head) or b"\0" in head:
             return
-        if path not in self._passed or b"\0" not in head:
+        is_random = _RANDOM.search(os.path.basename(self.drawn[self._place_in(path)]))
+        if path not in self._passed or is_random or self._place_in(os.path.basename(path)):
             raise GraphError(
                 f"another task has written over {path} while this one was using it: all tasks have "
                 f"the script's {self._place_in(path)}. Name the file with tempfile in the function"
