@@ -78,6 +78,9 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     own: Own | None = None
     steady: bool = False  # unless an earlier release sent it: see ``executor.old_fingerprints``
     states: tuple[ModuleState, ...] = ()
+    variables: tuple[
+        bytes, ...
+    ] = ()  # from ``surroundings.listed``, since workers unpickle nothing
 
 
 def survey() -> dict[str, str]:

@@ -65,6 +65,11 @@ class Policy(msgspec.Struct, frozen=True):
         return self.mounts or self.landlock >= landlock.PATHS_FROM
 
     @property
+    def private(self) -> str:
+        """Where each mount namespace has a folder of its own, in memory."""
+        return self.cache and f"{self.cache}/private"
+
+    @property
     def can_work_apart(self) -> bool:
         return self.landlock >= landlock.PATHS_FROM or not self.mounts
 
@@ -124,6 +129,8 @@ def confine(policy: Policy, ruleset: int | None = None) -> Policy:
     policy = policy.with_storage(policy.storage)
     if policy.mounts:
         mounts.enter([*policy.data, "/proc"], _frozen(policy), policy.covers(), policy.links)
+        with contextlib.suppress(OSError):  # whoever wants it looks whether it is there
+            mounts.make_private(policy.private)
         if policy.landlock:  # before any gate, or a rule might be for that
             ruleset = landlock.rules(policy.landlock, [*policy.data, *_KERNELS], policy.read_only)
         if policy.gates:

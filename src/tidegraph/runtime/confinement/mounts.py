@@ -144,6 +144,14 @@ def is_ours(namespace: int, kind: str) -> bool:
     return os.path.samestat(os.fstat(namespace), os.stat(f"/proc/self/ns/{kind}"))
 
 
+def make_private(path: str) -> None:
+    """An empty folder that only this namespace has."""
+    with contextlib.suppress(FileExistsError):
+        os.mkdir(path)
+    if is_real(path):
+        call("mount", b"private", os.fsencode(path), b"tmpfs", _NO_DEVICES, b"mode=700")
+
+
 def pin(link: str) -> None:
     """It can then be neither removed nor replaced."""
     _attach(_copy(link), link)

@@ -29,7 +29,7 @@ from tidegraph.graph.recipes.module_values import (
     leaf,
     name_of,
 )
-from tidegraph.runtime.executor import spared_files
+from tidegraph.runtime.executor import shipped, spared_files
 from tidegraph.values import sets
 from tidegraph.values.unsent import Refusing
 
@@ -143,6 +143,13 @@ class Matcher:
             value = self._displaced.pop(place)[1]
         if _is_temporary(value):
             return value
+        if shipped.holds(value) and os.path.exists(value):  # as in ``HERE = dirname(__file__)``
+            found = self._matched(_ABSENT, wanted, place)
+            is_same = type(found) is type(value) and os.path.basename(found) == os.path.basename(
+                value
+            )
+            is_imported = is_same and self._name not in self._packed.changed
+            return value if is_imported and not os.path.exists(found) else found
         if type(wanted) is not tuple:
             return value if type(value) is type(wanted) and repr(value) == repr(wanted) else wanted
         with contextlib.suppress(Exception):  # as when this worker lacks a library

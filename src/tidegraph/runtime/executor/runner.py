@@ -30,7 +30,7 @@ from tidegraph.protocol.wire import FINGERPRINTS_BLOB, UNDER_WAY, CacheWrites, L
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
-from tidegraph.runtime.executor import heap, mounts
+from tidegraph.runtime.executor import heap, mounts, shipped
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
@@ -459,16 +459,16 @@ class Runner:
             interpreter = Interpreter(
                 preamble, lambda blob: self._pull(name, blob), lambda: self._task, self._await_lease
             )
-            if environment.fences and environment.fences.by_folder:
-                unlisted.install()
-            if environment.fences and environment.fences.has_zarr:
-                from tidegraph.graph.writes import zarr_fences  # which imports numpy
-
-                zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
         self._replay.switch(graph.environment.states, graph.opened[1], graph.id)
         self._settings.switch(graph.environment.settings, graph.opened[1])
+        if (fences := graph.environment.fences) and fences.by_folder:
+            unlisted.install()
+        if fences and fences.has_zarr:
+            from tidegraph.graph.writes import zarr_fences  # which imports numpy
+
+            zarr_fences.install()
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
         self._logs.switch(graph.environment.logs)
         if graph.environment.cleared:
@@ -503,6 +503,8 @@ class Runner:
         """As ``file_uses`` wants it."""
         if use is Use.READ and self._early_reads.unfinished:
             self._early_reads.check(path)
+        if shipped.holds(path) and use in (Use.REPLACE, Use.CREATE, Use.UPDATE, Use.FILL, Use.ROOT):
+            raise PermissionError(f"{path} is among shipped modules, where nothing would be kept")
         finish = self._files.use(path, use)
         return self._names.use(path, use, finish) if self._names.drawn else finish
 

@@ -364,7 +364,7 @@ class Incarnation:
         graph = self._graphs[execute.graph]
         slot = self._slots[execute.slot]
         self._batches[execute.slot] = execute
-        before, variant = slot.serving, Variant(graph.prefix, execute.cores)
+        before, variant = slot.serving, Variant(graph.prefix, execute.cores, graph.is_bare)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
         slot.execute(execute, self._recipes, *about)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
