@@ -426,6 +426,33 @@ SENT = {
         "def get(): return DB.execute('pragma user_version').fetchone()",
         "h.DB = h.OTHER",
     ),
+    "partial": (
+        "import functools\nD = {'k': 1}\nget = functools.partial(D.get, 'k')\nF = get\n"
+        "def get(): return F()",
+        "h.D['k'] = 2",
+    ),
+    "wrapper": (
+        "def base(): return 1\ndef get(): return base()",
+        "import functools\nold = h.base\nh.base = functools.wraps(old)(lambda: old() + 1)",
+    ),
+    "reused identity": (
+        "R = np.random.default_rng()\ndef get(): return R.bit_generator.state",
+        "for k in range(8):\n h.R = None\n h.R = h.np.random.default_rng(k)\n"
+        " assert client.submit(h.get).result() == h.get()\nh.get = int",
+    ),
+    "plain sets": (
+        "A, B = {*'abcdef', np.nan}, set('abcdef')\ndef get(): return np.nan in A, type(B) is set",
+        "",
+    ),
+    "same database": (
+        "import sqlite3\nDB = sqlite3.connect('a.db')\ndef get(): return DB.total_changes",
+        "h.DB = h.sqlite3.connect('a.db')",
+    ),
+    "flag of a function": (
+        "import csv\ndef get():\n if not hasattr(get, 'done'):\n"
+        "  csv.register_dialect('lab'); get.done = True\n return csv.list_dialects()",
+        "h.get()",
+    ),
     "mapped": (
         "M = None\ndef get(): return M[3]",
         "h.np.save('m', h.np.ones(5 * 10**6))\nh.M = h.np.load('m.npy', mmap_mode='r')",
@@ -522,6 +549,48 @@ def test_an_import_sees_what_the_script_had_assigned_by_then(run, load):
     """)
     config.MODE = 3
     assert run(helper.get) == ((2, 2), 3)
+
+
+def test_what_an_import_keeps_of_another_module_follows_the_scripts_changes(run, load):
+    config = load("D = {'k': 1}", "config")
+    helper = load("import config, types\nVIEW = types.MappingProxyType(config.D)")
+    for config.D["k"] in (2, 3):
+        assert run(lambda: helper.VIEW["k"]) == config.D["k"]
+
+
+def test_an_edit_and_the_script_may_change_different_entries(run, load):
+    helper = load(source := "D = {'path': None, 'gain': 100}\ndef get(): return D")
+    helper.D["path"] = "x"
+    pathlib.Path("helper.py").write_text(source.replace("100", "200, 'new': 3"))
+    assert run(helper.get) == {"path": "x", "gain": 200, "new": 3}
+
+
+def test_an_output_may_be_checked_or_sorted_in_a_dated_folder(run, load):
+    helper = load("""
+        import pathlib, subprocess, time, uuid
+        OUT, DAY = pathlib.Path(f"{uuid.uuid4()}.txt"), pathlib.Path(time.strftime("of%Y"))
+        def save():
+            OUT.write_text("x")
+            (table := DAY / "table").write_text("b\\na\\n")
+            subprocess.check_call(["sort", "-o", table, table])
+            return OUT.read_text(), table.read_text()
+    """)
+    helper.DAY.mkdir()
+    assert run(helper.save) == (helper.OUT.read_text(), "a\nb\n")
+
+
+def test_a_task_cannot_write_among_shipped_modules(run, load):
+    helper = load("def save(): open(__file__ + '.out', 'w')")
+    with pytest.raises(PermissionError):
+        run(helper.save, modules=[helper])
+
+
+@open_bug("V88: the files beside a lone module are not shipped")
+def test_a_shipped_module_finds_a_file_beside_it_or_raises(run, load):
+    helper = load("import os\ndef get(): return os.path.exists(__file__ + '.csv')")
+    pathlib.Path("helper.py.csv").touch()
+    with contextlib.suppress(GraphError):
+        expect(run(helper.get, modules=[helper]), "it seemed to be absent")
 
 
 def test_a_function_is_the_one_that_the_scripts_import_chose(run, load):

@@ -16,9 +16,9 @@ from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.client import kept_classes
-from tidegraph.graph.recipes import module_values
+from tidegraph.graph.recipes import library_hooks, module_values
 from tidegraph.graph.recipes.imports import Imported, database_of
-from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest
+from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest, is_scripts
 
 MOST_BYTES: Final = 32 << 20  # of one module's
 
@@ -60,7 +60,7 @@ class Parts:
             if is_unsteady and type(part.value) in (set, frozenset):
                 pass  # for its order
             elif kind == COPY or not (is_changed or (is_unsteady and kind != LOCAL)):
-                if not (is_code and _is_scripts(part.value)):
+                if not (is_code and is_scripts(part.value)):
                     continue
             elif _is_alike(part.value, imported) or (
                 not is_code and _is_cache(name, part, is_memo)
@@ -72,6 +72,8 @@ class Parts:
             room -= len(encoded)
             if len(encoded) and room >= 0:
                 self.encoded[identity] = bytes(encoded)
+            elif is_scripts(part.value):
+                self.encoded[identity] = b""  # so that it alone is refused, and not its register
             if is_code or (kind == LOCAL and identity in self.encoded):
                 self._unwatched[identity] = kept_classes.digest_of(encoded)
         self.size = sum(map(len, self.encoded.values()))
@@ -85,7 +87,7 @@ class Parts:
     def _encode(self, value: Any) -> Any:
         named: set[type] = set()
         encoded = kept_classes.copy_of(
-            _as_log(self._name, value) or _as_mapped(value) or value, named
+            _as_log(self._name, value) or _as_mapped(value) or _as_copy(value) or value, named
         )
         self.has_classes |= any(isinstance(x, type) for x in named)
         return encoded
@@ -105,13 +107,14 @@ def _is_alike(value: Any, imported: Imported | None) -> bool:
 
 def _is_code(value: Any) -> bool:
     kind = type(module_values.unwrapped(value))
-    return issubclass(kind, type | types.FunctionType | types.MethodType) or _is_scripts(value)
+    return issubclass(kind, type | types.FunctionType | types.MethodType) or is_scripts(value)
 
 
-def _is_scripts(value: Any) -> bool:
-    inner = module_values.unwrapped(value)
-    is_definition = issubclass(type(inner), type | types.FunctionType)
-    return bool((inner if is_definition else type(inner)).__module__ == "__main__")
+def _as_copy(function: Any) -> Any:
+    """Of a wrapper that has taken the place and the name of a module's function."""
+    if type(function) is not types.FunctionType or "__wrapped__" not in vars(function):
+        return None
+    return library_hooks.copy_of(function)
 
 
 def _is_cache(name: str, part: Part, is_memo: Callable[[str], bool]) -> bool:

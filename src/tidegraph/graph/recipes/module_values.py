@@ -421,10 +421,17 @@ class _Pickler(pickle.Pickler):
         return None
 
 
+def is_scripts(value: Any) -> bool:
+    """Whether the script has defined it or its class. A wrapper may claim another module."""
+    if type(inner := unwrapped(value)) is types.FunctionType:
+        return "__main__" in (inner.__module__, inner.__globals__.get("__name__"))
+    return bool((inner if issubclass(type(inner), type) else type(inner)).__module__ == "__main__")
+
+
 def _is_bound(value: Any) -> bool:
     """To its process, so that a copy would not do in its place."""
     if issubclass(kind := type(value), _DEFINED):
-        return getattr(value, "__module__", "") == "__main__"
+        return is_scripts(value)
     package, name = package_of(value), name_of(kind)
     if kind is object or package == "__main__" or name.startswith((*_BOUND, "numpy.memmap")):
         return True

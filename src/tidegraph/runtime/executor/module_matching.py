@@ -239,7 +239,9 @@ class Matcher:
         if not self._is_named(inner, name):
             is_namesake = name_of(inner).partition(":")[0] == name.partition(":")[0]
             is_edit = is_namesake and self._is_edited(inner) and "<lambda>" not in name
-            return value if is_edit else self._definition(value, whole, place)
+            found = value if is_edit else self._definition(value, whole, place)
+            is_wrapped = found is value and not is_edit and self._name in self._packed.changed
+            return _ABSENT if is_wrapped else found  # by the script, under the same name
         if whole[2:]:
             self._counterparts[whole[2]] = value
         self._match_attributes(inner, inner, held, place)
@@ -326,7 +328,9 @@ class Matcher:
         )
         for name, wanted in held.items():
             found = before = have.get(name, _ABSENT)
-            is_left = name in left and (name in have or hasattr(type(value), name))
+            is_left = name in left and (
+                value is imported or name in have or hasattr(type(value), name)
+            )
             if not (is_left or (name == "__defaults__" and _has_cache(before, wanted))):
                 found = self._matched(before, wanted, f"{place}.{name}")
             if found is not _ABSENT and (found is not before or value is not imported):

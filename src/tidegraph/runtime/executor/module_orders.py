@@ -29,7 +29,8 @@ def following(
     def reorder(name: str) -> None:
         with contextlib.suppress(Exception):  # it is matched again after the import
             own, wanted = _flat(vars(module)[name]), _flat(value := scripts(name))
-            if own != wanted and collections.Counter(own) == collections.Counter(wanted):
+            is_reordered = own != wanted and collections.Counter(own) == collections.Counter(wanted)
+            if is_reordered and "nan" not in own:  # which is not equal to its copy
                 vars(module)[name] = value
 
     def get_code(name: str) -> CodeType:
