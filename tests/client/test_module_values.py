@@ -689,6 +689,7 @@ def test_what_is_built_from_a_set_has_one_order(run, load, stored):
             def __hash__(self):  # which differs between processes, whatever their seeds
                 return hash((os.getpid(), int(self)))
         SET = set(map(Name, range(100)))
+        SIZES = list(map(len, SET))
         NAMES, DB = list(map(str, set(map(Name, range(100))))), sqlite3.connect(":memory:")
         DB.execute("create table t(name)")
         DB.executemany("insert into t values (?)", zip({stored}))

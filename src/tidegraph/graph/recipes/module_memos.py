@@ -45,8 +45,9 @@ class Memos:
             if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
                 targets = node.targets if isinstance(node, ast.Assign) else [node.target]
                 names = set(map(name_in, ast.walk(node.value)))
-                if isinstance(node.value, ast.Dict | ast.List):
-                    containers.update(x.id for x in targets if isinstance(x, ast.Name))
+                sides = (x.elts if type(x) is ast.Tuple else [x] for x in (targets[0], node.value))
+                pairs = zip(*sides, strict=False)
+                containers |= {name_in(k) for k, x in pairs if isinstance(x, ast.Dict | ast.List)}
                 is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
                     self.from_pid.update(filter(None, map(name_in, targets)))
@@ -131,6 +132,8 @@ def _guards(function: ast.FunctionDef) -> Iterator[tuple[ast.AST, list[Any]]]:
             )
         elif isinstance(node, ast.Attribute) and node.attr in ("get", "setdefault"):
             yield node.value, function.body
+        elif isinstance(node, ast.Call) and name_in(node.func) == "getattr" and node.args[2:]:
+            yield node.args[1], function.body
 
 
 def _asked_about(test: ast.AST) -> set[Any]:
