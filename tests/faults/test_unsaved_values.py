@@ -66,6 +66,7 @@ def test_a_drain_saves_values_while_the_scheduler_stands_still(rig, diary, heir)
     other = rig.client.submit(graph, "once", detach=True).id
     fail_disk(rig)
     eventually(lambda: stands_still(rig))
+    diary.open("gate")
     if heir != "storage":
         rig.launch_worker()
         eventually(lambda: "worker 3 joined" in rig.messages(), PATIENCE)
@@ -73,7 +74,6 @@ def test_a_drain_saves_values_while_the_scheduler_stands_still(rig, diary, heir)
         worker.process.terminate()
     for worker in rig.workers[:2]:
         worker.process.wait(PATIENCE)
-    diary.open("gate")
     assert stands_still(rig) and not diary.runs("once")
     mend_disk(rig)
     rig.add_worker()

@@ -68,6 +68,7 @@ class Attached(Record):
 class OpenGraph(Record):
     graph: int
     preamble: bytes
+    owner: str = ""  # as in ``Preamble``
 
 
 class CloseGraph(Record):
@@ -162,6 +163,7 @@ class WarmUp(Record):
 
     modules: list[str]
     compiled: list[Compiled]
+    owner: str = ""  # as in ``Preamble``
 
 
 _Order = OpenGraph | CloseGraph | Batch | Rest | SetAside | Look | WarmUp

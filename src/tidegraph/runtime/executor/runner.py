@@ -24,7 +24,7 @@ from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import FINGERPRINTS_BLOB, UNDER_WAY, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
-from tidegraph.runtime.confinement import refusals
+from tidegraph.runtime.confinement import caches, refusals
 from tidegraph.runtime.executor import heap, mounts
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
@@ -179,6 +179,7 @@ class Runner:
                 else:
                     channel.send(failure)
             elif type(message) is OpenGraph:
+                caches.enter(message.owner)
                 has_imported = self._assignment or warmth.is_warmed
                 if has_imported and not self._outdated and edits.outdated():
                     return  # before its batch has begun, so no task is blamed
@@ -196,6 +197,7 @@ class Runner:
                 gc.collect(1)
                 heap.trim()
             elif type(message) is WarmUp:
+                caches.enter(message.owner)
                 if not warmth.warm_up(message):
                     return
                 if news := warmth.news():

@@ -168,11 +168,11 @@ class Executor:
         packed = pack(self._encoder, batch)
         self._send_with(packed, self.handover.begin_batch(self.client, batch.spares))
 
-    def open_graph(self, graph: int, preamble: bytes) -> None:
+    def open_graph(self, graph: int, preamble: bytes, owner: str = "") -> None:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
             self._graphs.add(graph)
-            self.send(OpenGraph(graph, preamble))
+            self.send(OpenGraph(graph, preamble, owner))
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:

@@ -366,7 +366,7 @@ class Incarnation:
         self._batches[execute.slot] = execute
         before, variant = slot.serving, Variant(graph.prefix, execute.cores)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
-        slot.execute(execute, self._recipes, *about)
+        slot.execute(execute, self._recipes, *about, graph.owner)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.serving != before and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory

@@ -45,7 +45,7 @@ class Script:
 
     def warm_up(self) -> WarmUp | None:
         if self._compiled or len(self._modules) >= _WORTHWHILE_MODULES:
-            return WarmUp(list(self._modules), list(self._compiled))
+            return WarmUp(list(self._modules), list(self._compiled), self._user)
         return None
 
     def may_follow(self, earlier: "Script") -> bool:
