@@ -70,6 +70,7 @@ class Attached(Record):
 class OpenGraph(Record):
     graph: int
     preamble: bytes
+    owner: str = ""  # as in ``Preamble``
 
 
 class CloseGraph(Record):
@@ -164,6 +165,7 @@ class WarmUp(Record):
 
     modules: list[str]
     compiled: list[Compiled]
+    owner: str = ""  # as in ``Preamble``
     variables: tuple[bytes, ...] = ()  # as in ``Environment``
 
 
