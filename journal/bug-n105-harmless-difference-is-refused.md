@@ -19,3 +19,5 @@
 **Test.** `test_what_no_import_would_give_is_sent` and the tests of the long list, the log and the value on demand in `tests/client/test_module_values.py`. A huge value is expected to fail.
 
 **Cost.** Each graph with the analyst's code uploads those values, as it does a function's globals. A log that the script keeps in a module is flushed at each submission, and is switched to appending.
+
+A large model has no digest, so each submission pickles it again: an independent tester's 500 calls took 35 s with an 18 MB forest in a module. And since [V85](bug-v85-values-that-still-differ.md)'s fix, an unpicklable object that the script has made anew, such as a boto3 client, is refused unless it is known to lead to the same file or database.

@@ -565,6 +565,20 @@ def test_an_edit_and_the_script_may_change_different_entries(run, load):
     assert run(helper.get) == {"path": "x", "gain": 200, "new": 3}
 
 
+def test_what_the_script_only_read_does_not_outlast_an_edit(run, load):
+    source = textwrap.dedent("""
+        import collections, functools
+        class Grid:
+            @functools.cached_property
+            def area(self): return 100
+        GRID, D = Grid(), collections.defaultdict(lambda: 100)
+        def get(): return GRID.area, D["k"]
+    """)
+    (helper := load(source)).get()
+    pathlib.Path("helper.py").write_text(source.replace("100", "200"))
+    assert run(helper.get) == (200, 200)
+
+
 def test_an_output_may_be_checked_or_sorted_in_a_dated_folder(run, load):
     helper = load("""
         import pathlib, subprocess, time, uuid

@@ -49,7 +49,7 @@ class _Sources:
             named
             for source in self.of.values()
             for name, imported in (self.known[source.module].imported or {}).items()
-            if source.is_computed(name) and type(imported.described) in (tuple, str)
+            if source.is_computed(name) and type(imported.described) is tuple
             for named in self.trace.behind((source, name), for_order=True)
             if named[1] != name
         }
@@ -141,7 +141,9 @@ class _State:
             if issubclass(type(self.now[name].value), str | PurePath)
             and name in self.sources.scratch
         }
-        imported = [(k, x.described) for k, x in self._imported.items() if k in self._changed]
+        imported = [
+            (x, known.as_imports_left(x)) for x in self._changed.intersection(known.imported or ())
+        ]
         return Packed(
             cwd=known.cwd,
             surroundings=known.surroundings,

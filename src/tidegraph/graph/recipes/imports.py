@@ -87,6 +87,7 @@ class Import:
         self.imported: dict[str, Imported] | None = None  # at the end of its turn
         self.before: dict[int, dict[str, Any]] = {}  # its descriptions as each later turn began
         self.changed_by_imports: set[str] = set()
+        self._later: dict[str, Any] = {}  # of those, until the script changed them too
         self._seen: tuple[ModuleType | None, Watch, dict[str, Global]] = None, Watch(), {}
 
     def look(self, module: ModuleType) -> dict[str, Global]:
@@ -110,11 +111,14 @@ class Import:
         now = self.look(module)
         if self.imported is None:
             self.imported = as_imported(now)
-        self.changed_by_imports.update(
-            name
-            for name, described in self.before.get(turn, {}).items()
-            if name in now and not is_same(described, now[name].described)
-        )
+        for name, described in self.before.get(turn, {}).items():
+            if name in now and not is_same(described, now[name].described):
+                self.changed_by_imports.add(name)
+                if name in self.imported and is_same(self.as_imports_left(name), described):
+                    self._later[name] = now[name].described
+
+    def as_imports_left(self, name: str) -> Any:
+        return self._later.get(name, (self.imported or {})[name].described)
 
 
 def is_same(described: Any, other: Any) -> bool:
@@ -145,10 +149,14 @@ def _reference(value: Any) -> Callable[[], object]:
 
 
 def database_of(value: Any) -> str:
-    """Where a connection of SQLite's or an engine of SQLAlchemy's leads."""
+    """Where a database's connection or engine leads, or an open file of data."""
     with contextlib.suppress(Exception):
         if package_of(value) == "sqlite3":
             return "".join(row[2] for row in value.execute("PRAGMA database_list"))
+        if type(value).__name__ in ("File", "ZipFile") and value.mode == "r":
+            return os.path.abspath(str(value.filename))
+        if package_of(value) == "netCDF4" and value.parent is None:
+            return os.path.abspath(str(value.filepath()))
         if package_of(value) == "sqlalchemy" and vars(value)["url"].database:
             return str(value.url)
     return ""

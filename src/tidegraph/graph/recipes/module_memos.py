@@ -17,7 +17,7 @@ _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setde
 _PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
 _SCRATCH: Final = re.compile(r"scratch|te?mp|work|part", re.IGNORECASE)
 _INPUT: Final = re.compile(
-    r"namelist|nml|input|conf|cfg|param|control|scratch|te?mp", re.IGNORECASE
+    r"namelist|nml|input|conf|cfg|param|control|scratch|te?mp(?!era)", re.IGNORECASE
 )
 _OUTPUT: Final = re.compile(r"out|result|summary|report|final|model|checkpoint", re.IGNORECASE)
 _WRITES: Final = re.compile(r"write|save|dump|to_|tofile|copy")
@@ -26,6 +26,9 @@ _BUILDERS: Final = frozenset(
     {*vars(builtins), *vars(str), *vars(dict), "safe_load", "Path", "exists", "DataFrame"}
     | {"array", "asarray", "astype", "zeros", "ones", "arange", "linspace", "to_dict", "tolist"}
 ) - {"exec", "eval", "setattr", "__import__", "getattr", "vars", "globals"}
+_SUBMITS: Final = frozenset(
+    {"delayed", "submit", "gather", "persist", "map_blocks", "dask", "client"}
+)
 _RUNS: Final = frozenset({"run", "call", "check_call", "check_output", "Popen", "system", "popen"})
 
 
@@ -69,7 +72,7 @@ class Memos:
                         self.flagged |= _own_to_process(nodes, tested, stored)
             self._groups.update(frozenset([x]) for x in _buffers(function))
 
-    def __contains__(self, name: str) -> bool:
+    def __contains__(self, name: object) -> bool:
         return any(name in group for group in self._groups)
 
     def unsent(self, described: dict[str, Any], sent: Container[int]) -> set[str]:
@@ -85,6 +88,8 @@ def scratch_files(source: Source) -> Iterator[str]:
     """
     for function in (x for x in ast.walk(source.tree) if isinstance(x, ast.FunctionDef)):
         nodes = source.reached_from(function)
+        if not _SUBMITS.isdisjoint(map(name_in, nodes)):
+            continue  # the script writes it, for tasks to read
         written, read, passed, tested, removed = (set[str]() for _ in range(5))
         for call in (x for x in nodes if isinstance(x, ast.Call)):
             given = [*call.args, *(x.value for x in call.keywords)]
@@ -102,10 +107,11 @@ def scratch_files(source: Source) -> Iterator[str]:
                 written |= paths
             elif _READS.match(called) and not modes & {"a", "ab", "r+"}:
                 read |= paths
-        has_result = any(isinstance(x, ast.Return) and x.value for x in ast.walk(function))
         for name in (written & (read | passed)) | (passed & read & removed):
-            is_kept = name in tested or _OUTPUT.search(name)
-            if name in removed or (not is_kept and (has_result or _INPUT.search(name))):
+            is_kept = (
+                name in tested or "FileNotFoundError" in map(name_in, nodes) or _OUTPUT.search(name)
+            )
+            if name in removed or (not is_kept and _INPUT.search(name)):
                 yield name
 
 

@@ -158,29 +158,33 @@ def shrunk(described: Any) -> Any:
     return HOLDER, kind, [(key, shrunk(x)) for key, x in items], held, identity
 
 
-def merged(imported: Any, scripts: Any, edited: Any) -> Any:
-    """The edited description, with the changes that the script has made to the imported one."""
+def merged(imported: Any, scripts: Any, edited: Any, caches: Container[str] | None) -> Any:
+    """The edited description, with the changes that the script has made to the imported one.
+
+    ``caches`` are given if the edit bears on the value. What reading may have changed then goes.
+    """
     if type(imported) is type(scripts) and imported == scripts:
         return edited
     three = imported, scripts, edited
-    if not all(
-        type(x) is tuple and x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three[::-1]
-    ):
-        return scripts
-    if imported[-1] != scripts[-1]:  # it is another object
-        return scripts
+    if not all(type(x) is tuple for x in three) or imported[-1] != scripts[-1]:
+        return scripts  # it is another object
+    if not all(x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three):
+        return scripts if caches is None or imported[:2] == edited[:2] else edited
+    if caches is not None and "default_factory" in scripts[3]:
+        return edited
+
+    def entries(old: Any, own: Any, new: Any) -> dict[Any, Any]:
+        return {
+            key: merged(old[key], x, new[key], caches) if key in old and key in new else x
+            for key, x in own.items()
+        } | {key: x for key, x in new.items() if key not in old and key not in own}
+
     items = scripts[2]
     if scripts[0] == HOLDER and scripts[1] in map(leaf, _DICTS):
         with contextlib.suppress(TypeError):  # a key that is a tuple
-            items = list(_merged_entries(*(dict(x[2]) for x in three)).items())
-    return *scripts[:2], items, _merged_entries(*(x[3] for x in three)), scripts[-1]
-
-
-def _merged_entries(imported: Any, scripts: Any, edited: Any) -> dict[Any, Any]:
-    return {
-        key: merged(imported[key], x, edited[key]) if key in imported and key in edited else x
-        for key, x in scripts.items()
-    } | {key: x for key, x in edited.items() if key not in imported and key not in scripts}
+            items = list(entries(*(dict(x[2]) for x in three)).items())
+    old, own = ({k: x for k, x in each[3].items() if k not in (caches or ())} for each in three[:2])
+    return *scripts[:2], items, entries(old, own, edited[3]), scripts[-1]
 
 
 def name_of(defined: Any) -> str:

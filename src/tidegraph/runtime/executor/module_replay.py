@@ -229,7 +229,10 @@ class Replay:
             for name in packed.imported.keys() & vars(module).keys() & set(names):
                 own = describe(vars(module)[name], self._states).described
                 own = known.edited.setdefault(name, own)
-                packed.described[name] = merged(packed.imported[name], packed.described[name], own)
+                caches = self._matcher.memos if self._rests_on_edit(known, name) else None
+                packed.described[name] = merged(
+                    packed.imported[name], packed.described[name], own, caches
+                )
         self._matcher.match_globals(module, packed, names, known.unfilled, fetch)
 
     def _made(self, state: ModuleState, name: str, wanted: Any, *within: Any) -> Any:

@@ -16,6 +16,7 @@ from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, thread
 
 _MOST_BYTES: Final = 1 << 16  # that are compared
 _RANDOM: Final = re.compile(r"(?=\d*[a-f])[0-9a-f]{8}")
+_WRITTEN_IN_SIGHT: Final = ".npy", ".npz", ".pkl", ".pickle", ".parquet", ".nc", ".h5", ".png"
 _SHORTEST_ID: Final = 4
 _UNCHANGING: Final = Use.LOOK, Use.LIST, Use.MISS, Use.WRAP
 
@@ -63,10 +64,12 @@ class SharedNames:
     def _check(self, path: str) -> None:
         """C code may have changed what is no text, and a program an output in a dated folder."""
         (version, head), (now, head_now) = self.written[path], _look_at(path)
-        if version[-1:] != now[-1:] or head_now.startswith(head) or b"\0" in head:
+        if version[-1:] != now[-1:] or head_now.startswith(head):
+            return
+        if b"\0" in head and (path in self._passed or not path.endswith(_WRITTEN_IN_SIGHT)):
             return
         is_random = _RANDOM.search(os.path.basename(self.drawn[self._place_in(path)]))
-        if path not in self._passed or is_random or self._place_in(os.path.basename(path)):
+        if path not in self._passed or is_random:
             raise GraphError(
                 f"another task has written over {path} while this one was using it: all tasks have "
                 f"the script's {self._place_in(path)}. Name the file with tempfile in the function"
