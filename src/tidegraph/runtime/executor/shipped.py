@@ -49,7 +49,7 @@ def _unpack(archive: bytes | bytearray | memoryview, path: str) -> None:
     for place, _, files in list(os.walk(path)):
         if any(name.endswith(".py") for name in files):
             os.mkdir(f"{place}/__pycache__")
-        for name in (*files, "."):
+        for name in files + ["."] * os.path.ismount(folder):  # others must be easy to remove
             os.chmod(f"{place}/{name}", 0o500)
 
 

@@ -147,7 +147,7 @@ class Executor:
         self._inherited: int | None = None if variant == USUAL else 0
         self._idle_size = 0.0, 0  # when it was read, and the bytes
         self.journal = Journal.create()
-        name = f"{os.path.realpath(tempfile.gettempdir())}/tidegraph-shipped-{secrets.token_hex(8)}"
+        name = f"{pool.folder}/tidegraph-shipped-{secrets.token_hex(8)}"
         self._shipped = "" if pool.start.policy.protects_paths else name
         try:
             start = msgspec.structs.replace(pool.start, variant=variant, shipped=self._shipped)
@@ -393,6 +393,7 @@ class ExecutorPool:
         slots: int = 1,
     ) -> None:
         self._slots = slots
+        self.folder = os.path.realpath(spill_dir or tempfile.gettempdir())
         self.start = Start(segments.epoch, policy)
         self.segments = segments
         self.blobs = blobs
