@@ -9,17 +9,20 @@ import io
 import logging
 import mmap
 import os
+import re
 import sys
 import types
 from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.client import kept_classes
-from tidegraph.graph.recipes import module_values
-from tidegraph.graph.recipes.imports import Imported
-from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest
+from tidegraph.graph.recipes import library_hooks, module_values
+from tidegraph.graph.recipes.imports import Imported, database_of
+from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest, is_scripts
 
 MOST_BYTES: Final = 32 << 20  # of one module's
+
+_LOG: Final = re.compile(r"(?<![a-z])log(s|f|file)?(?![a-z])")
 
 # One of these is as good as another of its class.
 _ALIKE: Final = frozenset(
@@ -47,7 +50,7 @@ class Parts:
         self.needed: set[int] = set()  # an executor's own would not do for these
         self.has_classes = False
         self._unwatched: dict[int, bytes] = {}  # the digests of those that only a copy shows
-        before = imported.parts if imported else {}
+        before = imported.living_parts() if imported else {}
         self.new = found.parts.keys() - before.keys()
         room = MOST_BYTES
         for identity, part in found.parts.items():
@@ -57,9 +60,11 @@ class Parts:
             if is_unsteady and type(part.value) in (set, frozenset):
                 pass  # for its order
             elif kind == COPY or not (is_changed or (is_unsteady and kind != LOCAL)):
-                if not (is_code and _is_scripts(part.value)):
+                if not (is_code and is_scripts(part.value)):
                     continue
-            elif _is_alike(part.value) or (not is_code and _is_cache(name, part, is_memo)):
+            elif _is_alike(part.value, imported) or (
+                not is_code and _is_cache(name, part, is_memo)
+            ):
                 continue
             if kind == LOCAL and (identity in self.new or _is_altered(before[identity], part)):
                 self.needed.add(identity)
@@ -67,6 +72,8 @@ class Parts:
             room -= len(encoded)
             if len(encoded) and room >= 0:
                 self.encoded[identity] = bytes(encoded)
+            elif is_scripts(part.value):
+                self.encoded[identity] = b""  # so that it alone is refused, and not its register
             if is_code or (kind == LOCAL and identity in self.encoded):
                 self._unwatched[identity] = kept_classes.digest_of(encoded)
         self.size = sum(map(len, self.encoded.values()))
@@ -80,7 +87,7 @@ class Parts:
     def _encode(self, value: Any) -> Any:
         named: set[type] = set()
         encoded = kept_classes.copy_of(
-            _as_log(self._name, value) or _as_mapped(value) or value, named
+            _as_log(self._name, value) or _as_mapped(value) or _as_copy(value) or value, named
         )
         self.has_classes |= any(isinstance(x, type) for x in named)
         return encoded
@@ -91,20 +98,23 @@ def _is_altered(before: Any, part: Part) -> bool:
     return bool(before[0] == LOCAL and has_digest(before) and before != part.described)
 
 
-def _is_alike(value: Any) -> bool:
+def _is_alike(value: Any, imported: Imported | None) -> bool:
+    if imported and imported.databases and database_of(value) in imported.databases:
+        return True
     is_log = issubclass(type(value), logging.FileHandler)
     return module_values.package_of(value) in _ALIKE and not is_log
 
 
 def _is_code(value: Any) -> bool:
     kind = type(module_values.unwrapped(value))
-    return issubclass(kind, type | types.FunctionType | types.MethodType) or _is_scripts(value)
+    return issubclass(kind, type | types.FunctionType | types.MethodType) or is_scripts(value)
 
 
-def _is_scripts(value: Any) -> bool:
-    inner = module_values.unwrapped(value)
-    is_definition = issubclass(type(inner), type | types.FunctionType)
-    return bool((inner if is_definition else type(inner)).__module__ == "__main__")
+def _as_copy(function: Any) -> Any:
+    """Of a wrapper that has taken the place and the name of a module's function."""
+    if type(function) is not types.FunctionType or "__wrapped__" not in vars(function):
+        return None
+    return library_hooks.copy_of(function)
 
 
 def _is_cache(name: str, part: Part, is_memo: Callable[[str], bool]) -> bool:
@@ -143,7 +153,7 @@ def _as_log(name: str, file: Any) -> _Call | None:
             if file.closed:
                 return _Call(module_values.open_log, file.name, file.encoding, True)
             path = os.readlink(f"/proc/self/fd/{file.fileno()}")
-            is_named = "log" in f"{name} {os.path.basename(path)}".lower()
+            is_named = _LOG.search(f"{name} {os.path.basename(path)}".lower())
             if file.mode == "a" or (file.mode == "w" and is_named):
                 file.flush()
                 fcntl.fcntl(file, fcntl.F_SETFL, fcntl.fcntl(file, fcntl.F_GETFL) | os.O_APPEND)

@@ -43,6 +43,7 @@ _STEADY: Final = frozenset(  # packages whose equal values have equal pickles
 )
 _BOUND: Final = "tidegraph.", "numpy.random.", "numba.", "matplotlib.figure", "h5py.", "pint."
 _DEFINED: Final = type, types.FunctionType, types.BuiltinFunctionType, enum.Enum
+_CALLS: Final = functools.partial, types.MethodType, types.BuiltinMethodType, type([].__len__)
 _WRAPPERS: Final = staticmethod, classmethod, type(functools.cache(len))
 
 
@@ -157,6 +158,35 @@ def shrunk(described: Any) -> Any:
     return HOLDER, kind, [(key, shrunk(x)) for key, x in items], held, identity
 
 
+def merged(imported: Any, scripts: Any, edited: Any, caches: Container[str] | None) -> Any:
+    """The edited description, with the changes that the script has made to the imported one.
+
+    ``caches`` are given if the edit bears on the value. What reading may have changed then goes.
+    """
+    if type(imported) is type(scripts) and imported == scripts:
+        return edited
+    three = imported, scripts, edited
+    if not all(type(x) is tuple for x in three) or imported[-1] != scripts[-1]:
+        return scripts  # it is another object
+    if not all(x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three):
+        return scripts if caches is None or imported[:2] == edited[:2] else edited
+    if caches is not None and "default_factory" in scripts[3]:
+        return edited
+
+    def entries(old: Any, own: Any, new: Any) -> dict[Any, Any]:
+        return {
+            key: merged(old[key], x, new[key], caches) if key in old and key in new else x
+            for key, x in own.items()
+        } | {key: x for key, x in new.items() if key not in old and key not in own}
+
+    items = scripts[2]
+    if scripts[0] == HOLDER and scripts[1] in map(leaf, _DICTS):
+        with contextlib.suppress(TypeError):  # a key that is a tuple
+            items = list(entries(*(dict(x[2]) for x in three)).items())
+    old, own = ({k: x for k, x in each[3].items() if k not in (caches or ())} for each in three[:2])
+    return *scripts[:2], items, entries(old, own, edited[3]), scripts[-1]
+
+
 def name_of(defined: Any) -> str:
     """Lambdas differ only in their lines, or in their code once an edit has moved those."""
     name = f"{defined.__module__}.{defined.__qualname__}"
@@ -245,7 +275,7 @@ class _Walk:
         others: list[Any] = [x for x in bases if x.__module__ not in self._own]
         if not bases or not (
             name_of(kind) in _PARSERS
-            or kind in (set, frozenset)
+            or (kind in (set, frozenset) and self._has_known_members(value))
             or all(x in (*_DICTS, list, tuple) or name_of(x) in _OPEN for x in others)
         ):
             return None
@@ -258,6 +288,12 @@ class _Walk:
             items = list(enumerate(value))
         described = [(self.describe(key), self.describe(item)) for key, item in items]
         return HOLDER, leaf(kind), described, self._attributes(value), id(value)
+
+    def _has_known_members(self, members: Any) -> bool:
+        """Others may be equal only to themselves, as ``nan`` is, and have no place to go by."""
+        parts = (x for each in members for x in (each if type(each) is tuple else [each]))
+        is_plain = all(type(x) in _ATOMS and x == x for x in parts)
+        return is_plain or any(type(x).__module__ in self._own for x in members)
 
     def _attributes(self, value: Any) -> dict[str, Any]:
         if type(value) not in (dict, list, tuple):
@@ -288,6 +324,8 @@ class _Walk:
 def _is_fixed(value: Any) -> bool:
     if name_of(kind := type(value)) == "numpy.ndarray":
         return bool(value.nbytes > MOST_BYTES and not value.flags.writeable)
+    if kind in _CALLS and not isinstance(getattr(value, "__self__", 0), types.ModuleType | type):
+        return False  # for what it holds
     is_hashed = kind.__hash__ is not None and package_of(value) in {*_STEADY, "logging"}
     return is_hashed or issubclass(kind, _DEFINED)
 
@@ -340,7 +378,9 @@ def _contents_of(value: Any) -> tuple[Any, bool]:
     if not all(x._in_memory for x in variables.values()):
         raise ValueError("it has not been loaded")
     is_read = any("source" in x.encoding for x in variables.values())
-    return [(name, x.dims, x.values) for name, x in variables.items()], not is_read
+    notes = (x for holder in (value, *variables.values()) for x in holder.attrs.items())
+    steady = [(name, x) for name, x in notes if name == "units" or type(x) is int]
+    return [steady, *((name, x.dims, x.values) for name, x in variables.items())], not is_read
 
 
 class _Sink:
@@ -385,10 +425,17 @@ class _Pickler(pickle.Pickler):
         return None
 
 
+def is_scripts(value: Any) -> bool:
+    """Whether the script has defined it or its class. A wrapper may claim another module."""
+    if type(inner := unwrapped(value)) is types.FunctionType:
+        return "__main__" in (inner.__module__, inner.__globals__.get("__name__"))
+    return bool((inner if issubclass(type(inner), type) else type(inner)).__module__ == "__main__")
+
+
 def _is_bound(value: Any) -> bool:
     """To its process, so that a copy would not do in its place."""
     if issubclass(kind := type(value), _DEFINED):
-        return getattr(value, "__module__", "") == "__main__"
+        return is_scripts(value)
     package, name = package_of(value), name_of(kind)
     if kind is object or package == "__main__" or name.startswith((*_BOUND, "numpy.memmap")):
         return True

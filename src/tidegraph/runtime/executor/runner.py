@@ -29,8 +29,8 @@ from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import FINGERPRINTS_BLOB, UNDER_WAY, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
-from tidegraph.runtime.confinement import refusals
-from tidegraph.runtime.executor import heap, mounts
+from tidegraph.runtime.confinement import caches, refusals
+from tidegraph.runtime.executor import heap, mounts, shipped
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
@@ -187,6 +187,7 @@ class Runner:
                 else:
                     channel.send(failure)
             elif type(message) is OpenGraph:
+                caches.enter(message.owner)
                 has_imported = self._assignment or warmth.is_warmed
                 if (
                     has_imported
@@ -208,6 +209,7 @@ class Runner:
                 gc.collect(1)
                 heap.trim()
             elif type(message) is WarmUp:
+                caches.enter(message.owner)
                 if not warmth.warm_up(message):
                     return
                 if news := warmth.news():
@@ -459,16 +461,16 @@ class Runner:
             interpreter = Interpreter(
                 preamble, lambda blob: self._pull(name, blob), lambda: self._task, self._await_lease
             )
-            if environment.fences and environment.fences.by_folder:
-                unlisted.install()
-            if environment.fences and environment.fences.has_zarr:
-                from tidegraph.graph.writes import zarr_fences  # which imports numpy
-
-                zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
         self._replay.switch(graph.environment.states, graph.opened[1], graph.id)
         self._settings.switch(graph.environment.settings, graph.opened[1])
+        if (fences := graph.environment.fences) and fences.by_folder:
+            unlisted.install()
+        if fences and fences.has_zarr:
+            from tidegraph.graph.writes import zarr_fences  # which imports numpy
+
+            zarr_fences.install()
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
         self._logs.switch(graph.environment.logs)
         if graph.environment.cleared:
@@ -504,6 +506,8 @@ class Runner:
         """As ``file_uses`` wants it."""
         if use is Use.READ and self._early_reads.unfinished:
             self._early_reads.check(path)
+        if shipped.holds(path) and use in (Use.REPLACE, Use.CREATE, Use.UPDATE, Use.FILL, Use.ROOT):
+            raise PermissionError(f"{path} is among shipped modules, where nothing would be kept")
         finish = self._files.use(path, use)
         return self._names.use(path, use, finish) if self._names.drawn else finish
 
