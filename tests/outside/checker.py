@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from tests.outside.excuses import REFUSAL_SECONDS, excuse
-from tests.outside.timeline import Operation, Timeline
+from tests.outside.timeline import SILENCES, Operation, Timeline
 
 PROMISE_SECONDS = 60.0
 SLACK_SECONDS = 2.0  # on the short deadlines, for a busy machine. Promise 4 gets none
@@ -111,6 +111,15 @@ def _runs(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
             grows = first["token"] < second["token"]
             is_new = first["token"] != second["token"]
             verdict.require("the fencing token grows", grows or (is_stale and is_new), how)
+    for x in op["options"]:
+        # Links that return, drains and the scheduler's own stalls are to repeat nothing.
+        since, end = op.start - timeline.lease, min(op.when("return"), timeline.end)
+        verbs = {y.verb for y in timeline.faults if y.machine[0] != "c" and y.touches(since, end)}
+        deaths = [timeline.cause_of_death(y) for y, t in timeline.gone.items() if since < t < end]
+        harmless = {"drain"} if x["speculate"] else {"drain", *SILENCES}
+        if verbs <= harmless and all(y and verbs == {y.verb} == {"drain"} for y in deaths):
+            again = [task for task, runs in starts.items() if len(runs) > 1]
+            verdict.require("no work is repeated without cause", not again, str(again))
     for x in op["finish"]:
         if x["kind"] == "write" and not op.has_tasks("random"):
             is_repeated = any(y["t"] > x["t"] for y in starts[x["task"]])
@@ -120,6 +129,10 @@ def _runs(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
 
 
 def _stops(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
+    for x in op["cancelled"]:
+        if x["is_detached"]:  # so the scheduler took note, and must not forget
+            late = [y for y in op["start"] if y["t"] > x["t"] + timeline.lease]
+            verdict.require("a cancellation lasts", not late, op.name)
     for start in op["start"]:
         if start["kind"] == "limited":
             promise, due = "a timeout stops its task", start["t"] + 2.5
@@ -153,6 +166,8 @@ def _registers(timeline: Timeline, verdict: Verdict) -> None:
     writes = defaultdict(lambda: {0: (-math.inf, -math.inf, True)})
     for x in timeline.events["write"]:
         op = timeline.ops[x["op"]]
+        if any("SchedulerUnavailable" in error["types"] for error in op["raised"]):
+            continue  # nothing was submitted, so nobody may see it
         writes[x["register"]][x["value"]] = x["t"], op.when("return"), bool(op["written"])
     for x in timeline.events["read"]:
         began, own = timeline.ops[x["op"]].start, writes[x["register"]]

@@ -2,7 +2,7 @@
 
 import re
 
-from tests.outside.timeline import SILENCES, Operation, Timeline
+from tests.outside.timeline import ENDINGS, SILENCES, Operation, Timeline
 
 REFUSAL_SECONDS = 5.0  # for which a submission waits for a scheduler
 COPY_SECONDS = 3.0  # to replace a copy, once its loss can be known
@@ -36,13 +36,16 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
         faults += timeline.on(["s"], op.start, t, ["cut"])
         faults = [x for x in faults if x.over - x.start >= timeline.lease * 13 / 15]
         return f"its client was silent for a lease: {timeline.tell(*faults)}" if faults else None
+    if "been freed" in text and op["opens"]:
+        own = [x for x in timeline.events["write"] if x["register"] == op["opens"][0]["register"]]
+        own = [x for x in own if x["t"] < t and timeline.ops[x["op"]].when("return") > op.start]
+        return f"the dataset was replaced as it was opened: by {own[0]['op']}" if own else None
     if _LOST.search(text) and (source.has_tasks("random") or source.has_tasks("once")):
         return _every_copy_went(timeline, source, source["story"], t)
     if "TaskError" not in types:
         return None
     if "UnfinishedFile" in types:
-        runs = [x for x in op.unfinished_runs("file", t) if x["task"] in text]
-        return f"it names a half-written file: {runs[0]['task']}" if runs else None
+        return _writer_was_hit(timeline, op, error)
     if _ONCE in text and source["commits"]:
         deaths = [x for x, gone in timeline.gone.items() if op.when("commits") <= gone <= t + 1]
         faults = list(filter(None, map(timeline.cause_of_death, deaths)))
@@ -65,6 +68,18 @@ def _cannot_retry(op: Operation, t: float) -> str | None:
         return f"an at_most_once task had begun and not finished: {runs[0]['task']}"
     if op.when("overwritten") < t:
         return "the target had been written since: by this operation"
+    return None
+
+
+def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | None:
+    ends = {x["token"]: x["t"] for x in op["finish"]}
+    for run in [x for x in op["start"] if f"/{x['task']}" in error["text"]]:
+        end, verbs = ends.get(run["token"], error["t"]), (*ENDINGS, *SILENCES, "crash")
+        faults = timeline.on([run["machine"]], run["t"], end, verbs)
+        faults += timeline.on(["s"], run["t"], end, ["cut"])
+        if faults or op.when("cancels") < end:
+            why = timeline.tell(*faults) or "a cancellation"
+            return f"it names a lost run's file: {run['task']}, after {why}"
     return None
 
 

@@ -55,7 +55,8 @@ ANSWER = {"promise": "the serial answer", "wanted": 1}
 DRAW, OTHER = [["x", "1"]], [["x", "2"]]
 SEEN = at(3, "draws", of="a", draws=DRAW)
 OUTAGE = fault("kill", "s", 1, 30) + at(2, "submit")
-CANCELLED = run(2, "beat", 1) + at(3, "cancelled")
+CANCELLED = run(2, "beat", 1) + at(3, "cancelled", is_detached=True)
+TWICE = at(1, "options", speculate=False) + run(2, "", 1) + run(9, "", 2)
 WRITTEN = run(2, "write", 1) + run(3, "write", 1, "finish") + run(11, "write", 2)
 TWINS = {
     "the serial answer": (at(2, "answer", got=1, **ANSWER), at(2, "answer", got=2, **ANSWER)),
@@ -78,6 +79,14 @@ TWINS = {
     "a refusal takes 5 s": (OUTAGE + at(7, "refused"), OUTAGE + at(12, "refused")),
     "what is refused never starts": (at(7, "refused"), at(7, "refused") + run(35, "", 1)),
     "a cancelled run is stopped": (CANCELLED, CANCELLED + run(8, "beat", 1, "beat")),
+    "a cancellation lasts": (
+        CANCELLED + fault("kill", "s", 4, 20),
+        CANCELLED + fault("kill", "s", 4, 20) + run(22, "beat", 2),
+    ),
+    "no work is repeated without cause": (
+        TWICE + fault("kill", "w1", 3),
+        TWICE + fault("cut", "w1", 3, 10),
+    ),
     "a timeout stops its task": (
         run(2, "limited", 1) + run(4, "limited", 1, "beat"),
         run(2, "limited", 1) + run(9, "limited", 1, "beat"),
@@ -167,6 +176,13 @@ def test_a_refused_retry_needs_its_reason_in_the_record():
     assert broken(refused, run(2, "once", 1), run(3, "once", 1, "finish")) == [ERROR]
     assert broken(refused, run(2, "once", 1)) == []
     assert broken(refused, at(5, "overwritten")) == []
+
+
+def test_a_file_may_be_called_unfinished_only_if_its_writer_was_hit():
+    named = at(8, "raised", types=["TaskError", "UnfinishedFile"], text="/data/x may be half")
+    named += operation(1, 9) + run(2, "file", 1) + run(4, "file", 1, "finish")
+    assert broken(named, fault("cut", "w1", 3, 20)) == []
+    assert broken(named, fault("cut", "w1", 5, 20)) == [ERROR]
 
 
 def test_a_refusal_needs_a_scheduler_out_of_reach():

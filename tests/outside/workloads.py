@@ -139,6 +139,7 @@ def _fails(op, call, words: str, key=None) -> tidegraph.TaskError:
 def compute(op):
     graph = Graph(op, [8, 30, 80, 200], random=op.random.choice([0, 0.05, 0.3]), write=0.05)
     options = {"retries": op.random.randrange(2), "speculate": op.random.random() < 0.8}
+    op.note("options", **options)
     with op.submitting():
         values = op.client.get(graph.plain(), graph.outputs, **options)
     op.values(values, graph.wanted)
@@ -237,6 +238,15 @@ def futures(op):
     op.values(op.client.gather(op.client.map(tasks.slowly, kept, seconds=0)), graph.wanted)
 
 
+@workload(2)
+def one_call(op):
+    graph = Graph(op, [1], once=0.5)
+    op.note("keeps", keys=graph.outputs)
+    with op.submitting():
+        values = op.client.gather(graph.futures(op.client))
+    op.values(values, graph.wanted)
+
+
 @workload(0.5)
 def scatter(op):
     data = np.random.default_rng(op.random.getrandbits(32)).random(op.random.choice([9, 99_999]))
@@ -258,12 +268,12 @@ def publish(op):
 def read_dataset(op, post=None):
     if post := post or op.pick("dataset"):
         op.note("reads", of=post["op"])
-        if op.user in (post["owner"], *post["readers"]):
+        if post["wanted"] and op.user in (post["owner"], *post["readers"]):
             kept = op.client.get_dataset(post["op"], owner=post["owner"])
             op.values(op.client.compute(*kept), post["wanted"], post["op"])
         else:
             found = op.client.get_dataset(post["op"], None, owner=post["owner"])
-            op.answer("a dataset is private", found, None)
+            op.answer("no private or unpublished dataset is found", found, None)
 
 
 @workload(1)
@@ -273,6 +283,14 @@ def override_name(op):
     op.note("write", register=f"{op.user}'s {name}", value=value)
     op.client.publish_dataset(kept, name=name, override=True)
     op.note("written")
+
+
+@workload(0.5)
+def unpublish(op):
+    op.client.publish_dataset(op.client.persist(da.ones(9)), name=op.name)
+    op.rest(2)
+    op.client.unpublish_dataset(op.name)
+    op.post("dataset", owner=op.user, readers=[], wanted=None)
 
 
 @workload(1)
@@ -328,7 +346,7 @@ def cancel(op):
         job = op.client.submit(tasks.beat, step)
     op.rest(1.5)
     if op.insist(job.cancel):
-        op.note("cancelled")
+        op.note("cancelled", is_detached=how == 2)
         try:
             got = job.result()
         except tidegraph.JobCancelled:
@@ -479,6 +497,7 @@ def skip_existing(op):
     if how == "cancelled":
         job = submit()
         op.rest(1)
+        op.note("cancels")
         job.cancel()
     if how == "futures":
         written = op.client.map(tasks.write_unless_there, steps, paths)
