@@ -182,6 +182,10 @@ class Claims:
     def addresses(self) -> set[str]:
         return {*self._boxes, *self._trees}
 
+    @property
+    def regions(self) -> dict[str, Box]:
+        return {address: box for address, box in self._boxes.items() if box}
+
     def covers(self, address: str) -> bool:
         """Whether it is in or below a claimed tree."""
         return any(f"{address}/".startswith(f"{tree}/") for tree in self._trees)
@@ -199,9 +203,11 @@ class Claims:
     def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
         """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.
 
-        In a sticky folder, only the owner could revoke a permit, and only its maker a folder.
+        The one that lists what has no fence stays, for its lock.
         """
-        done = [x for x in fences if not _is_sticky(x) and self._lock.conceal(x)]
+        listing = os.path.join(self._temporary, self.name)
+        free = (x for x in fences if not (self._unfenced and x == listing))
+        done = list(filter(self._lock.conceal, free))
         settling = [] if self.is_chained else [x for x in done if not _has_another_group(x)]
         briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in settling}
         beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
@@ -209,7 +215,7 @@ class Claims:
             done += [folder] * permits.grant(folder, {})
         staging.sync(*set(map(os.path.dirname, done)))
         self.concealed = {x: briefs.get(x, "") for x in done}
-        lasting = {*self.fences, os.path.join(self._temporary, self.name)}.difference(done)
+        lasting = {*self.fences, listing}.difference(done)
         self._lock.retreat(sorted(lasting))
         for folder in reversed(done):
             staging.discard(folder)
@@ -435,12 +441,6 @@ def _widen(boxes: dict[str, Box], name: str, box: Box | None) -> None:
 
 def _is_writable(folder: str) -> bool:
     return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
-
-
-def _is_sticky(fence: str) -> bool:
-    with contextlib.suppress(OSError):
-        return bool(os.stat(os.path.dirname(fence)).st_mode & stat.S_ISVTX)
-    return False
 
 
 def _has_another_group(fence: str) -> bool:
