@@ -75,6 +75,8 @@ def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | Non
     ends = {x["token"]: x["t"] for x in op["finish"]}
     for run in [x for x in op["start"] if f"/{x['task']}" in error["text"]]:
         end, verbs = ends.get(run["token"], error["t"]), (*ENDINGS, *SILENCES, "crash")
+        for away in timeline.on(["s"], end, end):  # so nobody heard that it had finished
+            end = away.listening or away.over
         faults = timeline.on([run["machine"]], run["t"], end, verbs)
         faults += timeline.on(["s"], run["t"], end, ["cut"])
         if faults or op.when("cancels") < end:

@@ -183,6 +183,7 @@ def test_a_file_may_be_called_unfinished_only_if_its_writer_was_hit():
     named += operation(1, 9) + run(2, "file", 1) + run(4, "file", 1, "finish")
     assert broken(named, fault("cut", "w1", 3, 20)) == []
     assert broken(named, fault("cut", "w1", 5, 20)) == [ERROR]
+    assert broken(named, fault("cut", "w1", 5, 20), fault("kill", "s", 3, 6)) == []
 
 
 def test_a_refusal_needs_a_scheduler_out_of_reach():
