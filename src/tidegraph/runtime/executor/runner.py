@@ -29,7 +29,7 @@ from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import FINGERPRINTS_BLOB, UNDER_WAY, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
-from tidegraph.runtime.confinement import refusals
+from tidegraph.runtime.confinement import caches, refusals
 from tidegraph.runtime.executor import heap, mounts
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
@@ -187,6 +187,7 @@ class Runner:
                 else:
                     channel.send(failure)
             elif type(message) is OpenGraph:
+                caches.enter(message.owner)
                 has_imported = self._assignment or warmth.is_warmed
                 if (
                     has_imported
@@ -208,6 +209,7 @@ class Runner:
                 gc.collect(1)
                 heap.trim()
             elif type(message) is WarmUp:
+                caches.enter(message.owner)
                 if not warmth.warm_up(message):
                     return
                 if news := warmth.news():
