@@ -1,4 +1,4 @@
-"""Some tasks each write one unseeded draw to a file of their own, and return its path. The paths are
+"""Tasks each write one unseeded draw to a file of their own, and return its path. The paths are
 persisted. Then three of four workers are killed, so that some paths lose both their copies.
 
 The draw comes out differently, and only the lost paths' files are rewritten at first. A job that
@@ -51,7 +51,8 @@ def check():
     with Cluster() as cluster:
         workers = [cluster.worker("--slots", "2", memory="1GB") for _ in range(4)]
         cluster.await_workers(4)
-        client, root = cluster.client("ada", default=True), cluster.root
+        cluster.client("ada", default=True)
+        root = cluster.root
         value = dask.delayed(draw)(CONTROL)
         paths = [dask.delayed(write)(root / f"{n}.txt", value) for n in range(FILES)]
         labels = [dask.delayed(label)(value, n) for n in range(FILES * SIBLING)]
