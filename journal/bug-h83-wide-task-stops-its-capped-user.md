@@ -6,6 +6,6 @@
 
 **Cause.** `blocks.fill` assigns nothing of a user's while `share.collector` is set, and `cores._choose_collectors` sets it at every tick, however long the running tasks last. By reading, that also stops the remaking of that user's datasets for other readers. Collecting needs a time limit.
 
-**Fix.** None yet.
+**Fix.** A graph with no runs does not stand back until the slots have all been collected.
 
 **Test.** `tests/bugs/core/wide_task_stops_its_capped_user.py`.

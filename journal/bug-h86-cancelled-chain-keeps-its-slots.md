@@ -9,3 +9,5 @@
 **Still open.** No fix has been tried.
 
 **Test.** `tests/bugs/writers/cancelled_chain_keeps_its_slots.py`.
+
+**Fix.** Cancelling the last reader of dropped data cancels that too.

@@ -6,6 +6,6 @@
 
 **Cause.** `replication.top_up` leaves out J92's third copies while any worker has yet to return, which for a dead machine is a whole lease.
 
-**Open.** Nothing has been tried yet.
+**Fix.** Third copies are also ordered while some workers have yet to return.
 
 **Test.** `tests/bugs/core/restart_leaves_a_silent_holder_unreplaced.py`, expected to fail.

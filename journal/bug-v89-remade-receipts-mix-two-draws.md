@@ -6,6 +6,6 @@
 
 **Cause.** `imports.importable` does not look at `lending.changed`, so readers go on between the change and `rollback.on_remade`. And `on_remade` skips the rollback if anything was dropped, though receipts were remade from the new value.
 
-**Fix.** None yet.
+**Fix.** Nothing is lent between the change and the end of the remaking. The rollback then follows if any output that was remade from the changed value has been kept.
 
 **Test.** `tests/bugs/core/remade_receipts_mix_two_draws.py`.

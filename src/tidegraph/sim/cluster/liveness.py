@@ -274,7 +274,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     def exists(task: int) -> bool:
         if task in g.lending.links:
             source, output = g.lending.imports[task]
-            held_up = source.lending.doubted or output in source.copies.awaited
+            held_up = source.is_in_doubt or output in source.copies.awaited
             held_up = held_up or (source.lending.withheld and not source.reported)
             return source.running and source.state[output] == DONE and not held_up
         return g.state[task] == DONE

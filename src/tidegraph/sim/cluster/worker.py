@@ -47,7 +47,6 @@ class Worker(JudgedWorker):
         self._uploads: list[tuple[float, Uploaded]] = []  # to send again after a restart
 
         self.store.capacity = machine.disk
-        self.unseen = 0  # the ``Unseen`` with which its loads fail, while it lacks a mount
         if machine.disk >= 0:
             self.sample_soon()
         scheduler.workers[self.id] = self

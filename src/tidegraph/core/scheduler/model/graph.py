@@ -178,7 +178,7 @@ class Lending:
     dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
     # Shared values that have changed in the remaking that is under way. See ``safety.rollback``.
     changed: list[int] = field(default_factory=list)
-    drops_before: int = 0  # how many tasks had been dropped when the first of those did
+    remade: list[int] = field(default_factory=list)  # outputs that have been made since
     # Of separate calls. See ``safety.calls``.
     withdrawn: set[int] = field(default_factory=set)  # to be cancelled, unless they have started
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
@@ -335,6 +335,11 @@ class Graph:
         """Its user has all its outputs, and each is sealed. So each can be lost by itself."""
         is_sealed = self.reported and len(self.lending.sealed) == len(self.outputs)
         return is_sealed and self.submit.persist and not self.submit.separate
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether it is yet to be known which of its outputs, and of their files, will stand."""
+        return bool(self.lending.doubted or (self.lending.changed and self.has_effects))
 
     @property
     def has_work(self) -> bool:

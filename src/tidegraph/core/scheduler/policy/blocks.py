@@ -373,7 +373,7 @@ def fill(
 ) -> bool:
     """Give a worker a block, if the graph has anything for it."""
     block, queues = Block(s, w, g, seeds, most, prompt), g.queues
-    if collector := g.user.share.collector:
+    if (collector := g.user.share.collector) and cores.must_stand_back(s, g):
         s.pool.held_back = True
         if collector == g.id:
             _take_needy(block)

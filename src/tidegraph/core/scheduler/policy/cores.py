@@ -120,6 +120,14 @@ def _choose_collectors(s: Cluster) -> None:
         user.share.collector = chosen.get(user, 0)
 
 
+def must_stand_back(s: Cluster, g: Graph) -> bool:
+    """For its user's collector. One with no runs does not wait for others' to end."""
+    collector, user = s.graphs.get(g.user.share.collector), g.user
+    wanted = [of(collector, x) for x in suiting.particular(collector)] if collector else []
+    is_collected = user.slots + rest_of(s, user) + max(wanted, default=0) <= user.slot_cap
+    return bool(wanted) and (is_collected or any(load.runs for load in g.loads.values()))
+
+
 def tick(s: Cluster) -> None:
     """Forget the workers that have no such task now, and fail tasks that are over a cap."""
     s.pool.widened = {x for x in s.pool.widened if x in s.workers and rest_on(s, s.workers[x])}

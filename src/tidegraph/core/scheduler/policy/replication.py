@@ -192,7 +192,7 @@ def top_up(s: Cluster, g: Graph) -> None:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
     if s.settings.storage and (stranded := _on_leaving_workers(s, g)) is not None:
         _save_stranded(s, g, stranded)
-    if g.copies.backed_up and (s.silent or g.cuts.tripled) and not s.returning:
+    if g.copies.backed_up and (s.silent or g.cuts.tripled):
         _outlast_silences(s, g)
     if g.copies.backed_up and g.cuts.spread != _layout(s, g):
         _spread_over_machines(s, g)

@@ -147,6 +147,8 @@ def _see_to_unusual(
 def on_output(s: Cluster, g: Graph, task: int) -> None:
     lending = g.lending
     g.tally.outputs_left -= 1
+    if lending.changed:
+        lending.remade.append(task)
     if not g.tally.outputs_left:
         s.changed[g.id] = g
     if task in lending.doubted:

@@ -40,7 +40,7 @@ def importable(source: Graph, task: int) -> bool:
             or task in source.lending.sealed
             or source.setback.is_suspended
         )
-        and not (source.repairs.fenced or source.lending.doubted or source.failure)
+        and not (source.repairs.fenced or source.is_in_doubt or source.failure)
         and not source.trial.failure
     )
 

@@ -433,6 +433,8 @@ def _is_at_risk(s: Cluster, g: Graph) -> bool:
 
 def _remove(s: Cluster, g: Graph) -> None:
     stopping.interrupt(s, g)
+    has_failed = g.failure is not None and g.failure.ending is not Ending.CANCELLED
+    is_cancelled = g.setback.is_cancelled and not (g.reported or has_failed)
     for table in (s.graphs, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
         table.pop(g.id, None)
     for table in (s.runnable, s.cutting):  # policy's
@@ -451,6 +453,8 @@ def _remove(s: Cluster, g: Graph) -> None:
     for source in g.lending.sources.values():
         del source.lending.importers[g.id]
         s.changed[source.id] = source
+        if is_cancelled and source.lending.retired and not source.lending.importers:
+            source.setback.is_cancelled = True
         if source.lending.watchers:
             source.lending.watchers = {
                 output: others

@@ -34,12 +34,10 @@ def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
         # Undoing its readers may call for other released values, which may differ in turn. That
         # ends because each is pinned the first time, and so is never recomputed without a fault.
         copies.pin(g, task)
-        if not g.is_persisted:
+        if g.is_persisted:
+            g.lending.changed.append(task)
+        else:
             _begin(s, g, task)
-            return
-        if not g.lending.changed:
-            g.lending.drops_before = len(g.lending.dropped)
-        g.lending.changed.append(task)
 
 
 def _begin(s: Cluster, g: Graph, task: int) -> None:
@@ -51,9 +49,15 @@ def _begin(s: Cluster, g: Graph, task: int) -> None:
 def on_remade(s: Cluster, g: Graph) -> None:
     """Outputs that came out as before may be mere receipts, for files that now differ."""
     changed, g.lending.changed = g.lending.changed, []
-    if g.has_effects and len(g.lending.dropped) == g.lending.drops_before:
-        for task in reversed(changed):
-            _begin(s, g, task)
+    pending = [x for x in g.lending.remade if g.has_effects and x not in g.lending.dropped]
+    behind, g.lending.remade = set(pending), []
+    while pending:
+        inputs = [x for x in g.inputs_of(pending.pop()) if x not in behind]
+        behind.update(inputs)
+        pending += inputs
+    for task in filter(behind.__contains__, reversed(changed)):
+        _begin(s, g, task)
+    imports.wake_watchers(s, g, list(g.lending.watchers))
 
 
 def unrepeatable(g: Graph) -> int:

@@ -35,7 +35,7 @@ def _undo(s: Cluster, g: Graph, cause: GraphFailed) -> None:
     trial, state = g.trial, view(g.state)
     unmade = [*trial.changed, *(state < DONE).nonzero()[0].tolist()]
     unread, changed, trial.unread, trial.changed = trial.unread, trial.changed, {}, []
-    trial.failure, g.lending.changed = None, []
+    trial.failure, g.lending.changed, g.lending.remade = None, [], []
     for task in unmade:
         if g.flags[task] & OUTPUT and task not in unread:  # it has no pack to go back to
             s.drop(g, GraphFailed(g.id, Ending.SOURCE_LOST, task, cause=cause.origin))
