@@ -6,7 +6,7 @@
 
 **Cause.** `module_parts` refuses any unpicklable object that is not the import's very own. That also hits h5py's and zip files, a boto3 client, a Jinja template, a Rich console and a pint registry.
 
-**Fix.** A file that is opened again counts as the import's. Other unpicklable objects are still refused, as in N105.
+**Fix.** A file or database that was opened again at the same place is taken for the import's. Other unpicklable objects are still refused, as N105 says.
 
 **Test.** `tests/bugs/analyst/setting_a_module_up_again_is_refused.py`.
 

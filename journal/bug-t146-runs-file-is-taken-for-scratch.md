@@ -6,7 +6,7 @@
 
 **Cause.** `module_memos.scratch_files` takes a path for scratch if one function reaches both a write and a read of it. A module's `main` that writes an input and names the task's function counts too, so its tasks find no such file.
 
-**Fix.** Only a path that is named like an input or scratch, or is removed again, is each process's own.
+**Fix.** A file is scratch only if the call removes it, or its global is named like an input, and never in a function that submits tasks. Others keep the script's name, and are checked as in V86.
 
 **Test.** `tests/bugs/analyst/a_runs_file_is_taken_for_scratch.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A global counts as the script's change if its description differs from the import's. Reading does that to a `cached_property`, an object's cache, a `DataArray`, a sparse matrix or a `defaultdict`, so the old object replaces the edited one.
 
-**Fix.** After an edit that bears on a value, what reading may have changed in it is left out.
+**Fix.** Where an edit bears on an object that the script has not replaced, its caches, and its parts that cannot be compared entry by entry, are the edit's (`module_values.merged`).
 
 **Test.** `tests/bugs/analyst/edit_keeps_what_the_script_only_read.py`.
 

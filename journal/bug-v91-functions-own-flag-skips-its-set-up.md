@@ -6,7 +6,7 @@
 
 **Cause.** Functions' attributes are now matched, and `module_memos._raised` sees no flag in guarded code that only assigns or calls `update`.
 
-**Fix.** Open.
+**Fix.** A flag also stays each process's own if the code behind it changes an entry or attribute of another object.
 
 **Test.** `tests/bugs/analyst/a_functions_own_flag_skips_its_set_up.py`.
 

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterator
 from typing import Any, Final
 
-from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in
+from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in, root_of
 from tidegraph.graph.recipes.module_values import is_whole
 
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
@@ -215,11 +215,22 @@ def _sets_up(test: ast.AST, nodes: list[ast.AST], functions: dict[str, Any]) -> 
 def _raised(nodes: list[ast.AST]) -> Iterator[str]:
     """The flags that it sets, unless it only assigns and says so, as a setter does."""
     called = {name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
-    for node in nodes if called - SAYERS - _FILLERS else ():
-        if isinstance(node, ast.Assign) and getattr(node.value, "value", None) is True:
+    flags = {x.targets[0] for x in nodes if isinstance(x, ast.Assign) and _is_true(x.value)}
+    changed = {
+        root_of(x)
+        for x in nodes
+        if isinstance(x, ast.Attribute | ast.Subscript) and x not in flags
+        if type(x.ctx) is ast.Store or getattr(x, "attr", "") in _FILLERS - {"add"}
+    }
+    for node in nodes if called - SAYERS - _FILLERS or changed - {"self", "cls"} else ():
+        if isinstance(node, ast.Assign) and _is_true(node.value):
             yield from map(name_in, node.targets)
         elif isinstance(node, ast.Attribute) and node.attr == "add":
             yield name_in(node.value)
+
+
+def _is_true(node: ast.AST) -> bool:
+    return getattr(node, "value", None) is True
 
 
 def _buffers(function: ast.FunctionDef) -> Iterator[str]:
