@@ -6,7 +6,7 @@
 
 **Cause.** `Matcher._set` gives a subclass that keeps the script's order to every set in a global that another global rests on.
 
-**Fix.** A set keeps the script's order only if a container or an object was made from its global, and not just a text. Such a set is still of a subclass, as an argument may be.
+**Fix.** A set keeps the script's order only if a container or an object was made from its global, and not just a text. **Still open** for such a set, since no plain one can be given that order.
 
 **Test.** `tests/bugs/analyst/a_modules_set_cannot_be_saved_as_yaml.py`.
 

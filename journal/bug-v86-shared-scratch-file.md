@@ -14,7 +14,7 @@
 | Lock the path until the task ends | A paused worker would hold up the rest, and on NFS it collides with HDF5's lock |
 | Refuse the second task to write a path | Refuses tasks that take turns, and harmless status files |
 
-**Still open** where the path is made inside a function and a program writes the file: nothing shows what it should hold. The check also misses another task's write that lands between this one's and the look just after it.
+**Still open** where the path is made inside a function and a program writes the file: nothing shows what it should hold. So it is for a binary file of an unknown kind, which the task's own C code may have changed. The check also misses another task's write that lands between this one's and the look just after it.
 
 **Test.** `test_a_scratch_file_with_a_random_name_is_each_processs_own` and `test_a_task_raises_if_another_process_wrote_over_its_scratch_file`, whose case with a program as the writer is expected to fail.
 

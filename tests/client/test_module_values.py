@@ -579,6 +579,18 @@ def test_what_the_script_only_read_does_not_outlast_an_edit(run, load):
     assert run(helper.get) == (200, 200)
 
 
+@open_bug("N117: a set that has lent its order is of a subclass", varies=True)
+def test_a_set_that_a_list_was_made_from_is_plain(run, load):
+    helper = load("""
+        import os
+        class Name(str):
+            def __hash__(self): return hash((os.getpid(), int(self)))
+        SET = set(map(Name, range(100)))
+        NAMES = list(SET)
+    """)
+    expect(run(lambda: type(helper.SET) is set), "YAML would refuse it")
+
+
 def test_an_output_may_be_checked_or_sorted_in_a_dated_folder(run, load):
     helper = load("""
         import pathlib, subprocess, time, uuid

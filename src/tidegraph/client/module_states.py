@@ -4,7 +4,6 @@ import contextlib
 import datetime
 import functools
 import itertools
-import pickle
 import sys
 import threading
 import uuid
@@ -26,7 +25,6 @@ from tidegraph.graph.recipes.module_sources import Chance, Named, Source, Trace
 from tidegraph.graph.recipes.module_values import LARGE, Global, is_whole, shrunk
 
 _MOST_BYTES: Final = 2 << 20  # of one module's copies
-_FEW_BYTES: Final = 1 << 14
 _IDS: Final = datetime.date, str, int, PurePath, uuid.UUID
 _NEVER_BY_CHANCE: Final = ModuleType, FunctionType, type, float, bool, type(None)
 
@@ -152,7 +150,7 @@ class _State:
             checksums=source.checksums,
             changeable=set(source.changeable),
             changed=self._changed,
-            imported={name: x for name, x in imported if len(pickle.dumps(x)) < _FEW_BYTES},
+            imported={name: shrunk(x) for name, x in imported},
             new=set(),
             apart={},
             digest=0,

@@ -163,13 +163,13 @@ def merged(imported: Any, scripts: Any, edited: Any, caches: Container[str] | No
 
     ``caches`` are given if the edit bears on the value. What reading may have changed then goes.
     """
-    if type(imported) is type(scripts) and imported == scripts:
+    if type(imported) is type(scripts) and shrunk(imported) == shrunk(scripts):
         return edited
     three = imported, scripts, edited
     if not all(type(x) is tuple for x in three) or imported[-1] != scripts[-1]:
         return scripts  # it is another object
     if not all(x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three):
-        return scripts if caches is None or imported[:2] == edited[:2] else edited
+        return scripts if caches is None or shrunk(imported)[:2] == shrunk(edited)[:2] else edited
     if caches is not None and "default_factory" in scripts[3]:
         return edited
 
