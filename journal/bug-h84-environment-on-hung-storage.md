@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `allowance._analysts_pythons` adds paths inside the data mount to `read_only`, and `mounts.enter` looks each up (`is_real`) as every executor starts. The shelter and its gates cover only checkpoint and state storage.
 
-**Fix.** None yet.
+**Fix.** That search is undone, and I17 is open as it was.
 
 **Test.** `tests/bugs/operating/environment_on_hung_storage_stops_workers.py`.

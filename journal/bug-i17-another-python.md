@@ -14,9 +14,9 @@
 
 **Closed since,** by [allowing folders](confine-by-what-is-allowed.md). Another Python is not writable unless it lies in a data folder. There, those in the working folder and beside the worker's own are read-only if they exist as it starts. The tests above must now pass.
 
-**Narrowed again.** A worker with mount namespaces also looks two levels into each folder for data, other than the temporary ones, which finds `/data/ada/venv`. That delays its joining by up to 2 s if storage hangs, and it then warns.
+**Tried and undone.** Workers looked two levels into each folder for data, and made the environments there read-only. Every executor then had to look those up, so a hung data mount stopped all of them (H84).
 
-**Still open** for an environment that is deeper or installed later, and for plain modules, which nothing tells from data. `test_a_task_cannot_change_a_colleagues_environment[after]` is expected to fail.
+**Still open** for such environments, and for plain modules, which nothing tells from data. `test_a_task_cannot_change_a_colleagues_environment` is expected to fail.
 
 | Weighed | Why not |
 |---|---|

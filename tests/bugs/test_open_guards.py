@@ -61,16 +61,10 @@ def test_an_analyst_reads_no_credentials_in_the_working_folder(rig, added):
     assert call(rig.connect(rig.folder / "eve.json"), reach, secrets) == []
 
 
-@pytest.mark.parametrize(
-    "installed", ["before", pytest.param("after", marks=open_bug("I17: it is taken for data"))]
-)
-def test_a_task_cannot_change_a_colleagues_environment(tmp_path, installed):
+@open_bug("I17: it is taken for data")
+def test_a_task_cannot_change_a_colleagues_environment(tmp_path):
     (settings := tmp_path / "ada" / "venv" / "pyvenv.cfg").parent.mkdir(parents=True)
-    if installed == "before":  # the worker's start
-        settings.touch()
-    with started(tmp_path) as lab, lab.client("eve") as eve:
-        settings.touch()
-        call(eve, (tmp_path / "ada" / "result").touch)
-        with contextlib.suppress(OSError):
-            call(eve, Path.write_text, settings, "changed")
+    settings.touch()
+    with started(tmp_path) as lab, lab.client("eve") as eve, contextlib.suppress(OSError):
+        call(eve, Path.write_text, settings, "changed")
     expect(not settings.read_text(), "it was changed")

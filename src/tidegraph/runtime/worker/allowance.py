@@ -3,15 +3,12 @@
 Where one lies inside another, the innermost prevails. Whatever is in neither is refused.
 """
 
-import concurrent.futures
 import contextlib
-import itertools
 import logging
 import os
 import sys
 import sysconfig
 import tempfile
-import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -19,7 +16,6 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from tidegraph.net.spawn import working_folder
-from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement import TEMPORARY, Policy
 from tidegraph.runtime.confinement.paths import all_but, is_within, links_in, mount_table, real_path
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -37,8 +33,6 @@ _SYSTEM: Final = (
     *("/proc/sys", "/proc/sysrq-trigger", "~/.config/dask", "~/.config/fsspec", "~/.config/zarr"),
 )
 _OTHERS: Final = "tidegraph-cache-", "tidegraph-sources-"  # of which there can be thousands
-_SEARCH_SECONDS: Final = 2.0
-_MOST_ENTRIES: Final = 1000  # a folder with more is somebody's data
 _SEARCH_PATHS: Final = "PATH", "LD_LIBRARY_PATH", "CONDA_PREFIX", "DASK_CONFIG"
 
 
@@ -60,9 +54,7 @@ def allow(means: Policy, config: WorkerConfig) -> Allowance:
     # A link in a data folder may be a task's, which wants to see where it leads.
     searched = [x for x in searched if os.path.isabs(x) and not links_among([x], data)]
     software = {*map(real_path, names), *set(map(real_path, searched)) - data}
-    # Landlock alone could protect those only by keeping new files out of the folders above them.
-    found = [*_other_pythons(), *(_analysts_pythons(data - set(TEMPORARY)) if means.mounts else ())]
-    found += [*map(real_path, filter(os.path.islink, _dot_files(home)))]
+    found = [*_other_pythons(), *map(real_path, filter(os.path.islink, _dot_files(home)))]
     software |= {path for path in found if is_within(path, data) and path not in data}
     data -= software - declared - set(busiest())
 
@@ -131,31 +123,8 @@ def _other_pythons() -> list[str]:
     """Environments in the working folder, and beside this one."""
     near = _folders_in(working_folder(), "") | _folders_in(real_path(f"{sys.prefix}/.."), "")
     near -= {mount.point for mount in mount_table()}  # which may hang
-    return list(filter(_is_python, near))
-
-
-def _analysts_pythons(data: set[str]) -> list[str]:
-    """Environments such as ``/data/ada/venv``, as far as their storage answers in time."""
-    found: list[str] = []
-    until = time.monotonic() + _SEARCH_SECONDS
-
-    def search(top: str) -> None:
-        for outer in _folders_in(top, "") - points:
-            inner = () if _is_python(outer) else _folders_in(outer, "", _MOST_ENTRIES) - points
-            found.extend(filter(_is_python, (outer, *inner)))
-            if time.monotonic() > until:
-                return
-
-    points = {mount.point for mount in mount_table()}
-    tops = sorted(data - {busiest()[1]})
-    searches = [DaemonPool(1, "tidegraph-search").submit(search, top) for top in tops]
-    if concurrent.futures.wait(searches, _SEARCH_SECONDS).not_done:
-        logger.warning("Tasks may be able to change environments in their data: see --read-only")
-    return list(found)
-
-
-def _is_python(folder: str) -> bool:
-    return any(os.path.lexists(f"{folder}/{mark}") for mark in ("pyvenv.cfg", "conda-meta"))
+    marks = "pyvenv.cfg", "conda-meta"
+    return [x for x in near if any(os.path.lexists(f"{x}/{mark}") for mark in marks)]
 
 
 def _above_python() -> set[str]:
@@ -178,9 +147,8 @@ def _dot_files(folder: str) -> list[str]:
     return list(map(str, Path(folder).glob(".*")))
 
 
-def _folders_in(folder: str, unless: str = ".", most: int | None = None) -> set[str]:
-    """Among its first entries. Without links, or names that begin with ``unless``."""
-    with contextlib.suppress(OSError), os.scandir(folder) as listing:
-        entries = itertools.islice(listing, most)
+def _folders_in(folder: str, unless: str = ".") -> set[str]:
+    """Without links, or names that begin with ``unless``."""
+    with contextlib.suppress(OSError), os.scandir(folder) as entries:
         return {x.path for x in entries if x.name[0] != unless and x.is_dir(follow_symlinks=False)}
     return set()
