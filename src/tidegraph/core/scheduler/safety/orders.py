@@ -107,7 +107,7 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
     else:
         s.blank_orders.setdefault(g.id, []).append((w, message))
     s.outbox(w.id).append(message)
-    if not w.load.runs:
+    if not (w.load.runs or w.id in s.pool.unreported):  # or has one that is left to finish
         w.progress_at = s.now
     s.charge(w, g, len(block), ahead, sum(block.values()))
 
