@@ -16,6 +16,9 @@ While a sync is overdue, a ping gives only the lease of the last durable tick. S
 
 **What still waits.** Every order waits for the one sync after a worker joins, goes or ends a silence, and after a changed value or a repeated write, since any order may rest on those. Syncs of over 0.4 leases (6 s) let leases run out, so the scheduler then stops, as for a hung disk.
 
+**Chaos beside a stalling disk does not pass yet.** One run of CI's command had its whole folder on a loop device that stalled for 3 s in every 6, on five busy cores. Every answer was right, and orders flowed through the stalls. But two slots idled for 2.4 and 3.0 s, each held for an `at_most_once` run that awaited its grant, and two large graphs took 64 and 65 s, for reasons not looked into. So CI still runs that stage last.
+To lend such a slot was weighed. A granted run might then wait behind a long task, and a death meanwhile would fail its graph.
+
 **Cost.** One more step for each graph. The scheduler's log has one more kind of stimulus, and its settings one more field. Logs from before replay as they did.
 
 **Test.** `tests/faults/test_slow_state_disk.py`. It replaces an expected failure which wanted a graph to be announced while its sync was held. The simulator's disk is instant, so it could not see this.
