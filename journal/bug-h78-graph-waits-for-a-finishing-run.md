@@ -6,7 +6,7 @@
 
 **Cause.** A graph is fenced until its cancelled runs have stopped. That took 0.25 s while they were killed. The fix is kept, since a kill could destroy a file.
 
-**Fix.** The worker answers such a cancellation twice: at once with the tasks that its executors still have, and again when those have ended. Only those tasks wait, and a root among them is cut out of its stretch. The simulator now excuses only them.
+**Fix.** The worker answers such a cancellation twice: at once with the tasks that its executors still have, and again when those have ended. Only those tasks wait, with any behind them that must run again, and a root among them is cut out of its stretch. The simulator now excuses only them.
 
 **Cost.** Tasks in one batch with the run wait for it too.
 

@@ -27,8 +27,7 @@ def store(archive: bytes | bytearray | memoryview) -> tuple[str, Callable[[], No
     was_ours, thread.is_ours = thread.is_ours, True
     try:
         if folder:
-            with contextlib.suppress(FileExistsError):
-                os.mkdir(folder, 0o700)
+            os.makedirs(folder, 0o700, exist_ok=True)
             _unpack(archive, path := tempfile.mkdtemp(dir=folder))
             return path, lambda: remove(path)
     finally:

@@ -269,6 +269,8 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     if g.is_failing or g.follows_unwinding():  # ``deadlines`` sees that neither lasts needlessly
         return []
     finishing = {task for w in _working(world) for task in w.conduct.tasks_finishing(g.id)}
+    for task in reversed(range(max(finishing, default=-1) + 1)):
+        finishing.update(plan.inputs[task] * (task in finishing))
     roots_held = _may_hold_roots(world, g)
 
     def exists(task: int) -> bool:

@@ -85,7 +85,7 @@ class Repairs:
     # The changed values that those come from, each with the height at which its part begins.
     changed: list[tuple[int, int]] = field(default_factory=list)
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
-    finishing: dict[int, list[int]] = field(default_factory=dict)  # by ticket: all that it awaits
+    finishing: dict[int, set[int]] = field(default_factory=dict)  # by ticket: all that it awaits
 
     @property
     def pending(self) -> bool:

@@ -142,7 +142,7 @@ def walk(s: Cluster, g: Graph, budget: int) -> int:
 def reconsider_fence(s: Cluster, g: Graph) -> None:
     """If a rollback has just ended, resume everything that it held up."""
     for ticket in sorted(g.repairs.finishing.keys() - g.repairs.stopping.keys()):
-        for task in g.repairs.finishing.pop(ticket):
+        for task in sorted(g.repairs.finishing.pop(ticket)):
             s.schedule_review(g, task)
     if g.failure is not None:
         s.changed[g.id] = g

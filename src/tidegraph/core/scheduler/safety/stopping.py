@@ -73,11 +73,18 @@ def cancel_runs(s: Cluster, g: Graph, manner: Manner) -> None:
 
 
 def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
-    """Have only these tasks wait for this ticket's answer, and not their whole graph."""
-    if g.failure is not None or not all(0 <= task < g.spooled for task in tasks):
+    """Have only these tasks wait for this ticket's answer, and not their whole graph.
+
+    So do those behind them that must run again, since they may prepare what those runs write to.
+    """
+    if g.failure or g.repairs.rollback or not all(0 <= task < g.spooled for task in tasks):
         return
-    g.repairs.finishing[ticket] = tasks
-    for task in tasks:
+    held = g.repairs.finishing[ticket] = set(pending := list(tasks))
+    while pending:
+        behind = [x for x in g.inputs_of(pending.pop()) if g.state[x] != DONE and x not in held]
+        held.update(behind)
+        pending += behind
+    for task in sorted(held):
         if g.state[task] == ROOT:
             g.queues.take_out(bisect_left(g.roots, task))
         if g.state[task] in (ROOT, READY):
