@@ -6,6 +6,8 @@
 
 **Cause.** `repeats.Family._mark` falls back on marks that every call has. Arrays have no literal, small numbers also occur in the function's pickled code, and all lambdas are one family.
 
-**Still open.** No fix has been tried.
+**Fix.** If no literal sets a call apart, only equal arguments make a repeat. A function's literals are kept apart from its arguments', and a lambda is known by the names that it uses.
+
+**Cost.** A repeat is missed if an array alone set it apart and another positional argument was mended. Calls that share a rare literal by chance, or differ only in the futures that they read, still wait.
 
 **Test.** `tests/bugs/writers/new_call_waits_for_another_after_an_error.py`.

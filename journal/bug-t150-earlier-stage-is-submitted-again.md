@@ -6,6 +6,8 @@
 
 **Cause.** `repeats.note_error` marks only the functions of the failed and the gathered calls, not those of their inputs.
 
-**Still open.** No fix has been tried.
+**Fix.** The error is noted for their inputs' functions too, back through every pending call.
+
+**Cost.** One walk of those calls for each error that is read.
 
 **Test.** `tests/bugs/writers/earlier_stage_is_submitted_again.py`.

@@ -22,7 +22,6 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import Any, Final, NamedTuple
 
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
-from dask.utils import funcname
 from msgspec.structs import replace
 
 from tidegraph.client import environment, kept_classes, notices, submission
@@ -205,7 +204,7 @@ class Dispatcher:
                 item.terms = item.terms._replace(refusable=False)
         self._keep_for_retries(unsent)
         if options.side_effects and function is not frozen.same:
-            unsent = self._hold_repeats(funcname(function), unsent, frozenset(writers))
+            unsent = self._hold_repeats(repeats.family_name(function), unsent, frozenset(writers))
         self._news.put(Postponed(frozenset(writers), unsent) if writers else unsent)
         with self._starting:
             if self._thread is None:

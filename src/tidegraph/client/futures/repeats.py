@@ -13,13 +13,16 @@ import pickletools
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
-from typing import Final
+from typing import Any, Final
+
+from dask.utils import funcname
 
 from tidegraph.client.call_state import Call
 
 _LITERALS: Final = ("UNICODE", "BININT", "LONG1", "FLOAT", "SHORT_BINBYTES")
-_MOST_STEPS: Final = 20_000  # of one pickle. A longer one is like any other
+_MOST_STEPS: Final = 20_000  # of one pickle. A longer one counts only whole
 
+_Mark = tuple[str, Hashable]
 Pickles = tuple[bytes, ...]
 """Of a call, with its inputs' names. There are none if there was no room to keep them."""
 
@@ -64,11 +67,11 @@ class Family:
     def _mark(self, failed: Pickles) -> None:
         fresh, self._fresh = self._fresh.copy(), {}
         marks = {call: _marks(own) for call, own in fresh.items() if not self._has_failed(own)}
-        counts = Counter(itertools.chain(_marks(failed), *marks.values()))
+        siblings = [*marks.values(), *[_marks(failed)] * bool(failed)]
+        counts = Counter(itertools.chain(*siblings))
         groups = defaultdict[Hashable, list[Call]](list)
         for call, own in marks.items():
-            least = min(map(counts.__getitem__, own))
-            for mark in (x for x in own if counts[x] == least):
+            for mark in _telling(own, counts, len(siblings)):
                 groups[mark].append(call)
             self._pending.add(call)
             call.watch(self._pending.discard)
@@ -90,8 +93,19 @@ def pickles_of(call: Call) -> Pickles:
 
 def note_error(failed: Call, beside: Iterable[Call] = ()) -> None:
     """The user is being told, and may have submitted more since it came."""
-    for family in {call.family for call in (failed, *beside)} - {None}:
-        family.note_error(pickles_of(failed))
+    calls, met = [failed, *beside], set[Call]()
+    for call in calls:  # which grows
+        if call not in met and (again := call.again) and (call is failed or call.outcome is None):
+            calls += (key.call for key in again.frozen.inputs)
+        met.add(call)
+    for family in {call.family for call in met} - {None}:
+        family.note_error(pickles_of(failed) if family is failed.family else ())
+
+
+def family_name(function: Callable[..., Any]) -> str:
+    """A lambda is known by the names that it uses."""
+    name, code = funcname(function), getattr(function, "__code__", None)
+    return " ".join([name, *code.co_names]) if name == "lambda" and code else name
 
 
 def after(groups: list[list[Call]], go_on: Callable[[], object]) -> None:
@@ -112,10 +126,21 @@ def _last_pending(group: list[Call]) -> Call | None:
     return None
 
 
-def _marks(pickles: Pickles) -> set[Hashable]:
-    """Every call has the mark ``None``."""
-    found = ((_literals if len(x) > _MOST_STEPS else _recent_literals)(x) for x in pickles[:3])
-    return set[Hashable]([None]).union(*found)
+def _marks(pickles: Pickles) -> set[_Mark]:
+    marks: set[_Mark] = {("any", None)}
+    for kind, own in zip(("function", "given", "given"), pickles, strict=False):
+        marks.update((kind, x) for x in (_literals if len(own) > _MOST_STEPS else _recent)(own))
+    return marks | {("whole", hash(arguments)) for arguments in pickles[2:3]}
+
+
+def _telling(marks: set[_Mark], counts: Counter[_Mark], siblings: int) -> set[_Mark]:
+    """Its rarest literals. If none sets it apart, only equal arguments make a repeat."""
+    given, whole = ({x for x in marks if x[0] == kind} for kind in ("given", "whole"))
+    if siblings == 1 or not whole:
+        return given | whole or marks
+    rare = {x: counts[x] for x in marks - whole if counts[x] < siblings}
+    least = min(rare.values(), default=0)
+    return {x for x in rare if rare[x] == least} or whole
 
 
 def _literals(encoded: bytes) -> set[Hashable]:
@@ -132,4 +157,4 @@ def _is_literal(name: str) -> bool:
     return any(kind in name for kind in _LITERALS)
 
 
-_recent_literals: Final = functools.lru_cache(maxsize=8)(_literals)
+_recent: Final = functools.lru_cache(maxsize=8)(_literals)
