@@ -7,6 +7,8 @@
 **Fix.** A graph's appends to one data set are numbered together, in the order of their calls. With `_metadata`, each would leave out the other's files, so they are refused.
 A failed append notes which of its names exist, and is refused if it is computed again after another of them has been written. Numbering it afresh would double its rows if that write was its own retry.
 
-**Cost.** A listing when an append fails. It comes just after the turn has ended, so another process's file that lands in that moment passes for its own.
+**Cost.** A listing when an append fails.
+
+**Still open.** Another script of the cluster waits until that listing is over. But a program without Tidegraph takes no turn, so a file that it adds at any time during the append passes for the append's own. `tests/client/test_changed_targets.py` has the expected failure.
 
 **Test.** `tests/bugs/writers/lazy_parquet_append_replaces_files.py`.

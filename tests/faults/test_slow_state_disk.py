@@ -1,11 +1,13 @@
 """While a sync is slow, work goes on, and whatever cannot be undone waits for it."""
 
+import contextlib
 import os
 import sys
 import time
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import at_most_once
@@ -74,6 +76,25 @@ def test_work_goes_on_while_a_sync_is_overdue(rig, diary, waiting):
     (rig.folder / "hold").unlink()
     diary.open("open")
     assert (job.result(PATIENCE), other.result(PATIENCE)) == (5, 7)
+
+
+@open_bug("H73: every order waits for a slow sync after a worker joins or goes")
+def test_work_goes_on_while_a_workers_joining_is_synced(rig, diary):
+    start(rig)
+    job = submit_chain(rig, 5)
+    try:
+        hold_syncs(rig)
+        rig.launch_worker()
+        eventually(lambda: rig.messages().count(" joined") > 2, PATIENCE)
+        diary.open("go")
+        with contextlib.suppress(AssertionError):
+            eventually(lambda: len(diary.runs("link")) == 5, OVERDUE)
+        links = len(diary.runs("link"))
+    finally:
+        (rig.folder / "hold").unlink(missing_ok=True)
+    assert job.result(PATIENCE) == 5
+    rig.await_state(rig.workers[-1], "active")
+    expect(links == 5, f"{links} of 5 links ran while the sync was held")
 
 
 def test_a_power_cut_after_a_long_sync_loses_no_unrepeatable_value(rig, diary):
