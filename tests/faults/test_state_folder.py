@@ -193,6 +193,8 @@ def test_damaged_recipes_fail_only_their_own_graph(rig, state):
     (file,) = state.glob(f"epoch-*/user-data-{parse_job_id(harmed.job.id)[1]}-*")
     file.write_bytes(file.read_bytes().replace(b"a7/3", b"a7/4"))
     rig.start_scheduler()
+    eventually(lambda: harmed.job.progress().state in ("failing", "failed"))
+    sound.allow(3)  # the error waits for any of its tasks that has started
     with pytest.raises(ClusterError, match="disk"):
         harmed.job.result(PATIENCE)
     sound.finish()
