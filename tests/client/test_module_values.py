@@ -52,6 +52,8 @@ HOLDERS = {
     "closure": "inner = (lambda x: lambda: x)(read())\ndef get(): return inner()",
     "partial": "inner = functools.partial(abs, read())\ndef get(): return inner()",
     "class": "class C: x = read()\ndef get(): return C.x",
+    "super": "class B:\n def f(self): return self.x\n"
+    "class C(B):\n x = read()\n def f(self): return super().f()\ndef get(): return C().f()",
     "frozen": "@dataclasses.dataclass(frozen=True, slots=True)\nclass C: x: int\n"
     "X = C(read())\ndef get(): return X.x",
     "named tuple": "C = collections.namedtuple('C', 'x')\nX = C(read())\ndef get(): return X.x",

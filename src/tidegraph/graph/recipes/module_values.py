@@ -165,7 +165,7 @@ class _Walk:
         if type(value) in _ATOMS:
             return value
         if id(value) in self._above:
-            return LOCAL, name_of(type(value))
+            return LOCAL, "" if issubclass(type(value), type) else name_of(type(value))
         self._above.add(id(value))
         described = self._code(value) or self._holder(value) or self._leaf(value)
         self._above.remove(id(value))

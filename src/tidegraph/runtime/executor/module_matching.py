@@ -210,6 +210,8 @@ def _could_be(value: Any, kind: str) -> bool:
     """Whether it is this process's own counterpart of an object of that class."""
     if value is _ABSENT or type(value) in _PLAIN:
         return False
+    if not kind:  # a class, as its own methods refer to it
+        return issubclass(type(value), type)
     is_defined = issubclass(type(value), type | types.FunctionType)
     return (name_of(type(value)) == kind and not is_defined) or leaf(value)[0] == LOCAL
 

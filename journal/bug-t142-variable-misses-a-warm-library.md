@@ -1,0 +1,11 @@
+# T142: a script's variables miss libraries that executors imported beforehand
+
+**Found by:** An independent tester.
+
+**How it showed.** A script set `FSSPEC_S3_ENDPOINT_URL` to a trial store before its imports. As the first script on a cluster, its task used that store. After a colleague's script, or on its own second run (`--again`), the task read the store that the worker's variable names and overwrote a table there, with no error.
+
+**Cause.** The fork server (`runtime/worker/forking.py`, once it has seen two clients) and warmed executors (`runtime/worker/warming.py`, `Script.may_follow`) import libraries under the worker's variables. `graph/recipes/surroundings.py` applies the script's only later, so whatever a library reads on import is missed. Warming covers any installed library, so by reading, the same goes for `JAX_ENABLE_X64`, `NUMBAGG_FASTMATH`, `SKLEARN_*` and `CARTOPY_DATA_DIR`.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/isolation/variable_misses_a_library_that_is_warm.py`.

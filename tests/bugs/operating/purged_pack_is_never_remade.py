@@ -1,0 +1,53 @@
+"""A repeatable dataset can never be read again once its checkpoint has been purged (R11, B9).
+
+Its chunks are cut from one loaded record, which also notes when it was loaded. They come out the
+same every time. But the trial that makes them again is undone once that shared record differs,
+before any chunk is compared. So every reader raises ``GraphLost``. af1c33f2 made them again.
+
+The dataset should be read unchanged. In the control the record has no time in it.
+"""
+
+import time
+
+import dask
+import dask.array as da
+import numpy as np
+from kit import CONTROL, PROMISE, HarnessError, main, within
+from kit.operating import Cluster
+
+from tidegraph import Client
+
+SIZE = 100_000
+
+
+def load():
+    return {"data": np.arange(SIZE), "loaded": 0 if CONTROL else time.time()}
+
+
+def part(record, number):
+    return record["data"] + number
+
+
+def check():
+    with Cluster() as cluster:
+        storage = cluster.folder / "shared" / "checkpoints"
+        cluster.start_scheduler("--checkpoint-dir", storage, "--lease", "6")
+        (old,) = cluster.start_workers(1, "--drain-grace", "8")
+        with Client(cluster.file, progress=False) as client:
+            record = dask.delayed(load)()
+            parts = [da.from_delayed(dask.delayed(part)(record, n), (SIZE,), int) for n in range(4)]
+            client.publish_dataset(field=da.concatenate(parts).persist())
+            right = client.get_dataset("field").sum().compute()
+            old.terminate()
+            old.wait(60)
+            if not (packs := [x for x in storage.glob("tidegraph-*/[0-9]*/*") if x.is_file()]):
+                raise HarnessError("the drain saved nothing")
+            for pack in packs:
+                pack.unlink()
+            cluster.start_workers(1)
+            found = within(PROMISE, lambda: client.get_dataset("field").sum().compute())
+        if isinstance(found, Exception) or found != right:
+            return f"the dataset gave {found!r}, and not {right}"
+
+
+main(check)
