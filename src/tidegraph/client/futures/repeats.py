@@ -75,8 +75,8 @@ class Family:
                 groups[mark].append(call)
             self._pending.add(call)
             call.watch(self._pending.discard)
-        for mark, group in groups.items():
-            self._earlier[mark] = [*filter(_last_pending, self._earlier[mark]), group]
+        for name, group in groups.items():
+            self._earlier[name] = [*filter(_last_pending, self._earlier[name]), group]
 
     def _ended(self, call: Call) -> None:
         pickles = self._fresh.pop(call, ())
