@@ -88,3 +88,7 @@ In the last, `publish_dataset` returned 0.2 s after the second kill began, so it
 ## Not covered
 
 Stale messages (promise 3) show only through their effects. There are no disk faults, standbys, upgrades, shortages of memory, netCDF or remote storage, and sharing is not judged.
+
+## On d82a7ff1
+
+Seed 21, for 90 s: 259 operations under 23 faults, and no breach. The longest wait with no fault acting was 7.4 s. It excused 12 refusals while no scheduler was in reach, three errors that named a cancelled run's file, and one `CannotRetry` whose target had been written since.
