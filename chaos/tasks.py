@@ -1,6 +1,5 @@
 """What the graphs' tasks do. Clients ship this to the workers; the serial run calls it directly."""
 
-import contextlib
 import ctypes
 import fcntl
 import importlib
@@ -163,12 +162,7 @@ def use_gpu(history: str, job: str, pause: float, value: object) -> object:
     worker = os.getppid()
     with open(f"/proc/{worker}/cmdline", "rb") as command:
         present = b"GPU=1" in command.read()
-    # A folder, since a file that a stopped run had open would count as half written.
-    os.makedirs(
-        lock := os.path.join(os.path.dirname(history), "tmp", f"gpu-{worker}"), exist_ok=True
-    )
-    with contextlib.ExitStack() as stack:
-        stack.callback(os.close, gpu := os.open(lock, os.O_RDONLY))
+    with open(os.path.join(os.path.dirname(history), "tmp", f"gpu-{worker}"), "wb") as gpu:
         try:
             fcntl.flock(gpu, fcntl.LOCK_EX | fcntl.LOCK_NB)
             free = True

@@ -23,3 +23,18 @@ python benchmarks/parts/safety_costs.py  # the later commit's, for both
 
 Only the appends' ranges do not overlap. The nights show no cost, and [no gain](cost-of-the-rules.md) either: they vary by more than that.
 None of this uses a module of the analyst's own, or meets an error, so it does not time what those now cost.
+
+## bde75636
+
+The same script and method. A limit of 50 s ended one run of af1c33f2 before its last row. The nights were not run again.
+
+| Milliseconds | af1c33f2 | bde75636 |
+|---|---|---|
+| 8 calls write 200 small files each | 1,359, 1,697, 1,656 | 1,803, 1,686, 1,836 |
+| 8 calls append 200 lines each | 37, 33, 34 | 51, 51, 51 |
+| One task | 10.5, 10.0, 9.2 | 11.1, 11.0, 14.4 |
+| One call | 7.9, 8.8, 6.9 | 9.5, 8.7, 11.9 |
+| Persist 800 MB and sum it | 426, 360, 360 | 376, 412, 440 |
+| A detached job of 80 MB | 452, 425, 449 | 451, 437, 453 |
+| Zarr, 200 chunks of 4 MB | 1,255, 810, 1,275 | 833, 919, 1,304 |
+| Zarr, 4,000 chunks of 8 kB | 5,402, 5,057 | 4,979, 5,999, 5,724 |

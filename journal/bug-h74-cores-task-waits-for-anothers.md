@@ -6,6 +6,8 @@
 
 **Cause.** By reading: `policy/blocks.py` treats slots as a hard resource, and no extra slot is lent for one.
 
-**Open.** Nothing has been tried yet.
+**Fix.** A graph that has waited 10 s with no such task running may count on a worker's last free slot, and a user with no slot is lent an extra one, as behind plain tasks. The worker no longer treats slots as a hard resource.
 
-**Test.** `tests/bugs/core/task_with_cores_waits_for_anothers.py`, expected to fail.
+**Cost.** A worker can then run more threads than it has slots.
+
+**Test.** `tests/bugs/core/task_with_cores_waits_for_anothers.py`.

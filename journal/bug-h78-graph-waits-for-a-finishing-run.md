@@ -6,6 +6,8 @@
 
 **Cause.** A graph is fenced until its cancelled runs have stopped. That took 0.25 s while they were killed. The fix is kept, since a kill could destroy a file.
 
-**Open.** Only those runs' tasks should wait. But an inventory names a stray run only by its assignment, and a root cannot be taken out of its stretch. The simulator excuses idle slots for just as long as such a run executes.
+**Fix.** The worker answers such a cancellation twice: at once with the tasks that its executors still have, and again when those have ended. Only those tasks wait, with any behind them that must run again, and a root among them is cut out of its stretch. The simulator now excuses only them.
 
-**Test.** `test_its_other_tasks_go_on_meanwhile` in `tests/sim/test_finishing.py`, expected to fail.
+**Cost.** Tasks in one batch with the run wait for it too.
+
+**Test.** `test_its_other_tasks_go_on_meanwhile` in `tests/sim/test_finishing.py`.

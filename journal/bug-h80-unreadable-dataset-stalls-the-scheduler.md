@@ -6,6 +6,6 @@
 
 **Cause.** `storage._is_only_kept` calls `outputs[g.id].count(task)` for each chunk that was not restored, and every chunk is tried at every tick. So each tick is quadratic in the dataset's chunks.
 
-**Fix.** None yet.
+**Fix.** Standing claims are found by bisection in the dataset's sorted outputs.
 
 **Test.** `tests/bugs/operating/unreadable_dataset_stalls_the_scheduler.py`.

@@ -4,8 +4,8 @@
 
 **Cause.** Landlock can leave a path out of a folder only by forbidding new files there.
 
-**Fix.** **Open.** [A refusal](bug-i34-hide-fails-open.md) would stop a plain `tidegraph up` on such machines.
+**Fix.** Once the cluster has an analyst, workers hide cluster files and their private folders wherever they are. If that closes the temporary folder, tasks get another inside it. Until then every task is an administrator's, who holds those credentials already, so a plain `tidegraph up` works as before. [A refusal](bug-i34-hide-fails-open.md) would have stopped it.
 
-**Cost.** None.
+**Cost.** On such machines, tasks of a cluster with analysts cannot add files directly to a folder that holds credentials. The worker and the task's error say so. Its existing subfolders are as before.
 
-**Test.** `tests/bugs/test_open_guards.py` has its expected failure.
+**Test.** `test_an_analyst_reads_no_credentials_in_the_working_folder`, in `tests/bugs/test_open_guards.py`.

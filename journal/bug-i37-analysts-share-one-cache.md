@@ -6,6 +6,8 @@
 
 **Cause.** `runtime/worker/protection.py` makes one `LibraryCache` for the worker, and `confinement._name_cache` gives it to every executor as `XDG_CACHE_HOME`, whoever it serves. No page says that it is shared.
 
-**Fix.** None yet.
+**Fix.** An executor moves to its analyst's own folder inside that one, before it is warmed or opens a graph (`confinement/caches.py`). Like all of the temporary folder, it is still open to a task that goes looking.
+
+**Cost.** Each analyst fills a cache of their own.
 
 **Test.** `tests/bugs/isolation/analysts_share_one_cache_folder.py`.

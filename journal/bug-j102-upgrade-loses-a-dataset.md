@@ -6,6 +6,8 @@
 
 **Cause.** Old workers cannot join a scheduler of a new protocol, and save nothing without one. Neither the changelog nor `operating.md` says to drain them first, or that this needs a `--checkpoint-dir`.
 
-**Fix.** None yet.
+**Fix.** In part: the upgrade step now says to drain the workers first, with a `--checkpoint-dir`. In that order the tester kept 46 datasets of 46.
+
+**Still open.** A worker that drains with no scheduler saves nothing, since only the scheduler knows what is irreplaceable, and must record the pack. Nothing has been tried.
 
 **Test.** `tests/bugs/operating/upgrade_as_documented_loses_a_dataset.py`.

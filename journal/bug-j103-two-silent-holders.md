@@ -6,6 +6,8 @@
 
 **Cause.** J92's fix copies only values with exactly one backup. A value has two backup columns, so once two of its three holders are silent it gets no other copy until the first lease ends.
 
-**Fix.** None yet.
+**Fix.** A silent worker's backup is listed as a cache, so it stays an heir, and another is ordered in its place.
+
+**Cost.** A worker that comes back keeps that fourth copy.
 
 **Test.** `tests/bugs/core/two_silent_holders_leave_one_copy.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** In a trial, `finishing._see_to_unusual` fails as soon as any shared value differs (`is_tried`), before the sealed outputs are compared. Outside a trial that is only a rollback.
 
-**Fix.** None yet.
+**Fix.** A persisted graph is [judged by its outputs alone](bug-j91-one-output-fails-its-siblings.md), in a trial too.
 
 **Test.** `tests/bugs/operating/purged_pack_is_never_remade.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `keeping.may_lose_second_copies` asks only whether the owner or a reader has any work, not whether that work is what needs the room.
 
-**Fix.** None yet.
+**Fix.** A dataset's second copies stay while any stranger's unfinished job holds real room, or while its owner's and readers' work is executing and holds next to nothing.
+
+**Cost.** The owner's own job may then fail for room.
 
 **Test.** `tests/bugs/core/owners_idle_call_costs_a_dataset_its_copies.py`.

@@ -1,4 +1,4 @@
-# J98: a full state disk made a drain lose a dataset (partly open)
+# J98: a full state disk made a drain lose a dataset
 
 **Found by:** An independent tester.
 
@@ -8,8 +8,11 @@
 
 **Fix.** With only datasets at stake, the state moves to its `--state-mirror`, and work and drains go on.
 
-**Still open** without a `--state-mirror`, or beside a real detached job. A drain needs steps, and a scheduler that cannot log them must either stand still or disown its state, which would lose every dataset at the next restart. Workers would have to save their values unasked. That was not built.
+Without a `--state-mirror`, or beside a detached job, the scheduler still stands still. But while a worker drains it takes steps in memory, and sends only pings and the orders that make copies (`Overtaking.rescue`). Everything else waits for the disk, so the state there stays sound, and the next snapshot records where the values went.
+Having workers save their values unasked was weighed. They know neither which are kept nor who could take them.
 
-**Test.** `tests/bugs/operating/full_state_disk_makes_a_drain_lose_a_dataset.py`. With `--no-mirror` it is expected to fail.
+A scheduler that also ends before its disk is mended does not know of those copies, as if it had been down during the drain. The values are then made again or fail loudly.
 
-**Cost.** While the mirror stands in, a dataset's record has one copy.
+**Test.** `tests/bugs/operating/full_state_disk_makes_a_drain_lose_a_dataset.py`, also with `--no-mirror`, and `test_a_drain_saves_values_while_the_scheduler_stands_still`.
+
+**Cost.** While the mirror stands in, a dataset's record has one copy. A drain during a standstill lasts its whole grace.

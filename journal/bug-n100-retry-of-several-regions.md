@@ -4,8 +4,8 @@
 
 **Cause.** With T105's fix, a retry waited for writes of its own targets too.
 
-**Fix.** It does so only if the job also reads them. An older part stays **open**: a change anywhere in the array counts, so the second is still refused if the first has written a chunk by then. Only the job's own cells should be looked at, which has not been tried.
+**Fix.** It does so only if the job also reads them. And a change anywhere in the array counted. Now a region's mark is of the array's metadata and of its own chunks (`graph/writes/marks.py`). A mark that af1c33f2 left is judged as before.
 
-**Cost.** None.
+**Cost.** A region's chunks are listed when its job fails.
 
-**Test.** `test_regions_of_one_array_are_retried_together`.
+**Tests.** `test_regions_of_one_array_are_retried_together`, and `test_a_regions_retry_minds_only_its_own_chunks`.

@@ -6,6 +6,8 @@
 
 **Cause.** The latest part of [V4's fix](bug-v4-divisions.md) refuses the choice of a partition, and a loop chooses them one at a time.
 
-**No fix has been tried.** Iteration could be told apart by replacing Dask's indexer, but not a loop over `range(npartitions)`. The refusal stays, since the silent wrong answer was worse. `to_delayed()` and `divisions=` avoid it.
+**Fix, in part.** Dask's indexer has no `__iter__`, so the caller's bytecode tells iteration from a choice (`call_sites.is_iterating`). A `for`, `list` or `map` over `partitions` is no longer refused. Like `to_delayed()`, it shows where partitions end.
 
-**Test.** `test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused` is expected to fail.
+**Still open** for a loop that subscripts with each of `range(npartitions)`. Its first step cannot be told from `partitions[0]` without following the index back through the caller's code. `to_delayed()` and `divisions=` avoid it.
+
+**Tests.** `test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused`. `test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Tasks whose readers all wait for a failed task are still run, and their values kept. `Cluster.fail` then keeps `setback.summary()` only for a graph that is suspended already, so `NO_SPACE` or `OVER_CAP` replaces the errors so far. `keeping.end_for_room` could suspend a graph that has failures, which would then make way.
 
-**Fix.** None yet.
+**Fix.** A graph that has failures is suspended with them when it would be ended for room. It then makes way, as any suspended graph does.
 
 **Test.** `tests/bugs/core/keep_going_fills_the_cluster_and_loses_its_errors.py`.

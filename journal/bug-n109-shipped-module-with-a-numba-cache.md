@@ -6,6 +6,8 @@
 
 **Cause.** `runtime/executor/modules.py` imports shipped files from a zip archive in memory, and numba wants a source file that exists.
 
-**Fix.** None yet.
+**Fix.** Shipped modules are real files now, except on the workers that [V88](bug-v88-shipped-package-finds-no-files.md) names.
 
 **Test.** `tests/bugs/analyst/shipped_module_with_a_numba_cache.py`.
+
+**Cost.** As for V88.

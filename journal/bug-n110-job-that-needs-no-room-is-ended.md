@@ -6,6 +6,6 @@
 
 **Cause.** `policy/limits.py`, `_relieve_full_cluster`, ends one of the graphs that may be ended every ten ticks, even one that holds nothing and has no task waiting for room. That frees nothing, so every running job goes in turn.
 
-**Fix.** None yet.
+**Fix.** A graph that is executing, and holds under 1% of a worker's memory, is not ended for room.
 
 **Test.** `tests/bugs/core/colleagues_results_end_a_job_that_needs_no_room.py`.

@@ -4,4 +4,8 @@
 
 **Cause.** `zarr_appends._prepare` saves the repeat's length over the earlier record before xarray has checked or resized anything, and `watching` does not put the earlier one back. The arrays' growth then matches no record.
 
+**Fix.** A repeat that fails without having lengthened anything puts the earlier record back.
+
+**Cost.** None.
+
 **Test.** `tests/bugs/writers/rejected_repeat_spoils_an_appends_record.py`.

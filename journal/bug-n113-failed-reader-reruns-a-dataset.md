@@ -6,6 +6,6 @@
 
 **Cause.** The failed reader is kept for a retry, and keeps its claims. `storage._is_only_kept` takes those for a waiting reader, so each trial that is undone is followed by another.
 
-**Fix.** None yet.
+**Fix.** Only an importer that has not failed counts as a reader.
 
 **Test.** `tests/bugs/operating/failed_reader_reruns_a_dataset_without_end.py`.

@@ -1,4 +1,4 @@
-# N86: an edit makes another module's tasks fail (partly open)
+# N86: an edit makes another module's tasks fail
 
 **Found by:** An independent tester.
 
@@ -6,8 +6,8 @@
 
 **Cause.** After an edit, an executor imports all the analyst's modules afresh in the same process. [V60](bug-v60-reload-and-a-look-keep-an-old-cache.md)'s fix extended that to some reloads.
 
-**Fix.** A reload now runs only that module again ([V68](bug-v68-reload-is-ignored.md)). An edit still imports them all: each set of modules would need an executor of its own, which was not built.
+**Fix.** A reload runs only that module again ([V68](bug-v68-reload-is-ignored.md)). After an edit, an executor makes way for a new one before it takes up the next graph, as it does after a library's upgrade. Keeping the unedited modules was rejected: an edited one would add itself to their registers a second time.
 
-**Test.** `tests/bugs/client/reload_imports_other_modules_again.py` passes. The edit is expected to fail in `tests/client/test_module_values.py`.
+**Test.** `tests/bugs/client/reload_imports_other_modules_again.py` and `test_an_edit_imports_no_other_module_again`.
 
-**Cost.** None that we know of.
+**Cost.** After an edit, executors import their libraries again too.

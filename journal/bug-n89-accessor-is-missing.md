@@ -1,4 +1,4 @@
-# N89: an accessor that the script imported is missing in tasks (open)
+# N89: an accessor that the script imported is missing in tasks
 
 **Found by:** An independent tester.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Executors import only the modules that a function names.
 
-**Fix.** Open, and not tried for lack of time. xarray's settings could carry each accessor's module, to be imported on first use.
+**Fix.** xarray's and pandas' settings carry the accessors that others have registered, the script's own among them (`recipes/accessors.py`). An executor loads one when a task first uses it. Importing them all at once would cost seconds for a plotting library that no task needs.
 
-**Test.** `tests/bugs/analyst/accessor_is_missing_in_preprocess.py`, expected to fail.
+**Test.** `tests/bugs/analyst/accessor_is_missing_in_preprocess.py`, and `accessor` in `tests/client/test_module_values.py`.
 
-**Cost.** None.
+**Cost.** Each submission looks through six classes, and pickles what it finds.

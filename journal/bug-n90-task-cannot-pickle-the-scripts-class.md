@@ -1,4 +1,4 @@
-# N90: a task cannot pickle the script's class (open)
+# N90: a task cannot pickle the script's class
 
 **Found by:** An independent tester.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Classes that were sent are not attributes of the executor's `__main__`.
 
-**Fix.** Open, and not tried for lack of time.
+**Fix.** An executor's `__main__` finds a class or function by its name among the running task's frames, or else the graph's classes (`values/unsent.py`). Setting them as attributes would not do, since graphs and even tasks have different copies, and `pickle` demands the very object. All threads are searched, because a pool of processes pickles in one of its own.
 
-**Test.** `tests/bugs/analyst/task_cannot_pickle_the_scripts_class.py`, expected to fail.
+**Test.** `tests/bugs/analyst/task_cannot_pickle_the_scripts_class.py`, and `pickle` in `tests/client/test_module_values.py`.
 
-**Cost.** None.
+**Cost.** None that we know of.

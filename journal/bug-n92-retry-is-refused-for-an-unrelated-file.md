@@ -4,8 +4,8 @@
 
 **Cause.** A client that comes late has no list of the outputs as they were at the failure, so it goes by the whole folder's time.
 
-**Fix.** **Open.** Judging only the outputs' own times was weighed, and not built: a finished output that had been deleted would then go unnoticed, and the retry would succeed without it. That needs a record of which outputs were written.
+**Fix.** If the folder has changed, the outputs are judged by their own times. That alone would miss a finished output that had been deleted. So each missing one must be named in the recipe of a write that the scheduler has yet to finish (`client/sent.py`). A folder that is claimed whole, such as a Zarr array's, is judged as before.
 
-**Cost.** None.
+**Cost.** Such a retry asks for the state of each task.
 
-**Test.** `tests/bugs/operating/retry_is_refused_for_an_unrelated_file.py` is expected to fail.
+**Tests.** `test_a_late_retry_minds_only_its_own_files_in_their_folder`, and `tests/bugs/operating/retry_is_refused_for_an_unrelated_file.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** `cancel` returned before the run had unwound, and only graphs of unknown code waited for it.
 
-**Fix.** Every later graph with effects waits, and so do `Job.cancel` and Ctrl-C. `Future.cancel` does not: a loop of them would wait once for each call that starts meanwhile.
+**Fix.** Every later graph with effects waits, and so do `Job.cancel` and Ctrl-C. For `Future.cancel`, see [T135](bug-t135-futures-clean-up-deletes-a-later-write.md).
 
 **Test.** `tests/bugs/client/clean_up_deletes_a_later_write.py`.
 

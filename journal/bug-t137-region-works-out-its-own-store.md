@@ -4,8 +4,10 @@
 
 **Cause.** The search of a graph does not see a path that a task builds. The executor's guard would, but `reads.unfinished` leaves out the arrays that the graph writes, since its stores read their own chunks.
 
-**Fix.** **Open.** No fix has been tried. The guard could be given each earlier write's box of cells, and refuse only reads inside that.
+**Fix.** For such an array the guard is given each earlier write's box of cells, and refuses only the chunks inside it. The graph's own cells are outside, or it would have waited for its turn.
+
+**The same mistake elsewhere.** The guard kept one write for each target, so of two unfinished regions it minded only one. It now keeps all.
 
 **Cost.** None.
 
-**Test.** `tests/bugs/writers/region_writer_works_out_an_unfinished_path.py` is expected to fail.
+**Tests.** `test_a_region_is_refused_only_the_unfinished_regions`, and `tests/bugs/writers/region_writer_works_out_an_unfinished_path.py`.

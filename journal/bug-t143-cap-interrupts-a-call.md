@@ -6,6 +6,8 @@
 
 **Cause.** `keeping.end_for_room` fails every unfinished call, the running ones too, and `repair._skip` cancels any dropped call with `Manner.UNWIND`, as if its user had cancelled it. By reading, a full cluster (`NO_SPACE`, which a colleague can cause) and a lost input (`imports.on_source_removed`) take the same path.
 
-**Fix.** None yet.
+**Fix.** A call that may be having effects is not failed for room, or for a source that has gone. It finishes, or fails when it comes back. Any other failed call's run is left to finish.
+
+**Cost.** Calls that are already assigned run before the cap stops them.
 
 **Test.** `tests/bugs/core/cap_interrupts_a_call_in_mid_write.py`.

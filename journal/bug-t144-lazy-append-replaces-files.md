@@ -4,4 +4,11 @@
 
 **Cause.** `files._ParquetNames._first_number` counts the folder for each `Names` without the numbers that it has just given to another. It also keeps `Names.first` from the launch on, even if that graph wrote nothing and those names are now another's.
 
+**Fix.** A graph's appends to one data set are numbered together, in the order of their calls. With `_metadata`, each would leave out the other's files, so they are refused.
+A failed append notes which of its names exist, and is refused if it is computed again after another of them has been written. Numbering it afresh would double its rows if that write was its own retry.
+
+**Cost.** A listing when an append fails.
+
+**Still open.** Another script of the cluster waits until that listing is over. But a program without Tidegraph takes no turn, so a file that it adds at any time during the append passes for the append's own. `tests/client/test_changed_targets.py` has the expected failure.
+
 **Test.** `tests/bugs/writers/lazy_parquet_append_replaces_files.py`.

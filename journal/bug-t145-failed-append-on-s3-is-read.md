@@ -4,4 +4,8 @@
 
 **Cause.** `unfilled._whole_until` remembers that an address and shape had no record, across graphs. A lazy append has its shape before its record. Nothing clears that memory when an executor enters another graph.
 
+**Fix.** An executor forgets that with each other graph, and any process when it makes a record. Another script may still miss the record for 10 s, as it would have just before the append began.
+
+**Cost.** A listing for each remote array, executor and change of graph.
+
 **Test.** `tests/bugs/writers/failed_append_on_s3_reads_as_fill.py`.

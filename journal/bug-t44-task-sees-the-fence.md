@@ -174,9 +174,6 @@ Nor would a permit in a sticky folder that the client owns, since another accoun
 
 On ext4, runs of one version differed twofold, and the worst pair was 2.4 s and 5.7 s for the last row.
 
-### After a writer is lost: open
+### After a writer is lost, and in sticky folders
 
-[The closing check](closing-check.md#on-9924baf3) found that a lost run's draft keeps the fence in sight, in any folder. A listing that is recomputed for the same loss runs before the write that would clear it.
-Sealing every value that precedes a write would end that case, and was not built. It is listed under T88.
-Clearing dead runs' drafts before a task starts a program was weighed too, and not built. A lock cannot tell a frozen writer from a live one, and on NFS a folder's lock is seen only on its own machine, so live writes would fail.
-`tests/bugs/test_hidden_folders.py` has its expected failure, and the two cases for which the last fix was withdrawn (F19 and F20), which must pass.
+Both are [partly fixed](bug-t88-lost-drafts-and-sticky-folders.md).

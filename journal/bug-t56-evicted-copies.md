@@ -50,3 +50,6 @@ After two million entries a client's tasks raise at each fetch, which bounds the
 
 **Reopened.** An independent audit held the copy with no note to be a fault, and `test_an_old_copy_that_another_program_left_on_a_worker_is_not_read` shows it, as an expected failure. No further fix was built.
 Refusing such copies would refuse every cache on a disk without extended attributes. Comparing their contents would have each executor fetch them all again, and would raise where a serial run reads the old copy from shared storage.
+
+**By its date.** A copy with no note is now refused if its file was modified after the copy was made, allowing 2 s for a server's clock. That test now passes, and its twin with a backdated file is expected to fail.
+It costs a request at each executor's first use, and refuses a file that was written again unchanged. A folder without attributes, or a read-only one, is still trusted: no client could have marked it as the one that a serial run reads.

@@ -11,3 +11,6 @@
 **Test.** `tests/faults/test_foreseen_mounts.py`. Its lone worker is expected to fail.
 
 **Cost.** On such a worker `stat` costs a Python call, and a use of that folder asks the others up to once a second, or each time if they differ.
+
+**With no witness.** An executor now also reads `/etc/fstab` (`executor/due_mounts.py`). A run fails if it uses an empty folder where that lists shared storage which is not mounted, even on a lone worker: `test_a_lone_worker_knows_what_it_was_to_mount`.
+The worker is not set aside for that, since the others may be no better. Mounts that are made in other ways, as in containers, still need a witness. The client cannot be one: a laptop has folders of the same names that tasks rightly lack.

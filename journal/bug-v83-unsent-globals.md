@@ -6,10 +6,10 @@
 
 **Cause.** Executors knew only the usual names of `ClassVar` and its like. A stand-in for a global raises on any use, but `is` cannot be intercepted.
 
-**Fix.** The roll call of a script's globals now names those aliases (`values/scripts.py`).
+**Fix.** The roll call of a script's globals now names those aliases (`values/scripts.py`). It also says where a module has the same object, for a class, a function, an enumeration's member, a sentinel, or an object beside its class. A helper then finds the real one.
 
-**Still open** for `is`, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
+**Still open** for `is` with any other object, such as a module's list, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
 
-**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail.
+**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for the list.
 
-**Cost.** Five comparisons for each global at each submission.
+**Cost.** A few look-ups for each global at each submission.

@@ -1,4 +1,4 @@
-# V85: some of a module's values still differ silently (open)
+# V85: some of a module's values still differ silently (partly open)
 
 **Found by:** An independent tester.
 
@@ -6,8 +6,16 @@
 
 **Cause.** These are what [the design](modules-as-the-script-has-them.md) cannot compare.
 
-**Fix.** Open. Matching an edited module would give new code the old code's constants, and the script's assignments cannot be told from those. Comparing file-backed objects would refuse right programs, since each process loads as much as it needs.
+**Fix.** All of it rests on a note of each global as the import left it (`recipes/imports.py`), and on tracing a global to its statements (`recipes/module_sources.py`).
 
-**Test.** `tests/client/test_module_values.py` has the first, expected to fail.
+- An edited module, and any that imports it, keeps what the new code gives it, but for the script's changes, entry by entry. Random ids and sets' orders stay the script's unless they rest on the edit. A cache that edited code filled is not sent.
+- A large file-backed or unpicklable object that the script has replaced is sent, or else raises.
+- A flag is the script's if all that it guards is loading values.
+- An import sees what the script had assigned in other modules by then. Changes that imports made are left out of that: a task may import only the second of two modules, and would be told that the first had set a library up.
+- A function that the script's import chose under an `if` is defined from that branch.
 
-**Cost.** None.
+**Still open** for a change within an object that cannot be pickled or is large and of an unknown kind, as a sparse matrix is, or to what is loaded while a library is set up, and for an import's effects through a shell script, its own C code or mode `r+`. Nothing shows those, and refusing every such object would refuse most modules that have a database or a pool.
+
+**Test.** In `tests/client/test_module_values.py`, from `test_what_the_script_assigns_outlasts_an_edit_without_a_reload` on, with IPython's own `%autoreload`. A changed queue is expected to fail.
+
+**Cost.** The script's modules are described after each of its own imports, and parsed at the next submission. A loaded xarray object is digested at each submission, like an array.

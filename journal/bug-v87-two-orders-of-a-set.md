@@ -1,4 +1,4 @@
-# V87: a list from a set and a database built from it differ in order (open)
+# V87: a list from a set and a database built from it differ in order
 
 **Found by:** An independent tester, in the fix for V69.
 
@@ -6,8 +6,10 @@
 
 **Cause.** [The list is given the script's order](modules-as-the-script-has-them.md), but the database cannot be sent, and keeps the executor's.
 
-**Fix.** Open. Keeping the executor's order would make the list disagree with indices that the script sends, as it did before, and would undo a script's `sort`.
+**Fix.** The source shows which statements may pass a set's order to a global. Just after each, the executor's import takes the value that the script's import left, if that has the same items (`executor/module_orders.py`). Whatever is built next follows it. A set from which another global was made also keeps the script's order, since a task may pair the two. Other sets stay plain, since YAML refuses the subclass.
 
-**Test.** `tests/client/test_module_values.py`, expected to fail.
+Giving executors the script's hash seed would cure this at the root, but a random seed has 24 bytes and `PYTHONHASHSEED` sets only four. Keeping the executor's order would disagree with indices that the script sends.
 
-**Cost.** None.
+**Test.** `test_what_is_built_from_a_set_has_one_order`.
+
+**Cost.** Such a module is compiled again in each executor. Its sets may be of a subclass, as arguments are.

@@ -1,4 +1,4 @@
-# V88: a shipped package's own folder looks empty in tasks
+# V88: a shipped package's own folder looks empty in tasks (partly open)
 
 **Found by:** An independent tester.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `runtime/executor/modules.py` imports shipped files from a zip archive in memory, so `__file__` is `/proc/PID/fd/N/...`. The data files are in the archive, but no path leads to them, and listings and tests swallow the error. By reading, `open` raises.
 
-**Fix.** None yet.
+**Fix.** Each executor unpacks the archive (`executor/shipped.py`). A confined one has a folder in memory that only its own mount namespace shows. An unconfined one uses a temporary folder, which its worker removes. Writing there raises, since the file would be lost.
 
-**Test.** `tests/bugs/analyst/shipped_package_finds_no_files_beside_it.py`.
+**Still open** for the files beside a lone module, which are not shipped, and on a confined worker without user namespaces. There the archive stays in memory, because other users' tasks could read or change anything in the temporary folder.
+
+**Test.** `tests/bugs/analyst/shipped_package_finds_no_files_beside_it.py`. `test_a_shipped_module_finds_a_file_beside_it_or_raises` is expected to fail.
+
+**Cost.** One more mount for each confined executor, and the unpacked size of what is shipped.

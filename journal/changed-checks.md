@@ -1577,15 +1577,35 @@ Independent testers, models that wrote none of these changes, judged them from t
 | `test_kept_marks.py` asks of `applying` what it asked of `optimizing` | That hook went with J89 | As strict |
 | `half_writers.py`: the h5py writer's mode | A file made in mode `a` is no longer set aside (T134) | As strict. Mode `a` has its own test, and must now fail by name, where it used to recover |
 | `test_history.py` cancels its endless job before it closes | Closing beside a failure now waits for started tasks (T92) | As strict. No assertion changed |
-| `test_environments.py`: a graph uses two equal workers, and not a third that lacks a library | It demanded V75's mixing | Not yet judged |
+| `test_environments.py`: a graph uses two equal workers, and not a third that lacks a library | It demanded V75's mixing | As strict |
 | A simulated drain may kill an `at_most_once` run's executor | No old check | An added fault |
 
 **The simulator was judged weaker in three places.** The tester planted four bugs, and two survived 876 seeds.
 
 | Place | What is weaker | State |
 |---|---|---|
-| `liveness.is_finishing` | A graph's ready tasks may idle while a run is left to finish | It excuses H78, and must go with it |
-| `witness._judge_stopping` | Nothing demands that a graph without effects stops its runs and fails at once | To be tightened |
-| `witness.has_unread_packs` | It excuses a released last copy for the whole graph, even after a good restore | To be tightened |
+| `liveness.is_finishing` | A graph's ready tasks may idle while a run is left to finish | Narrowed to that run's batch |
+| `witness._judge_stopping` | Nothing demands that a graph without effects stops its runs and fails at once | Tightened |
+| `witness.has_unread_packs` | It excuses a released last copy for the whole graph, even after a good restore | It now ends with a good restore, but covers the whole graph |
 
-No simulated client sends `Pause` or `Withdraw` yet.
+No simulated client sends `Pause` or `Withdraw` yet, and no simulated order overtakes a sync.
+
+Other independent testers judged the next changes.
+
+| Change | Why | Verdict |
+|---|---|---|
+| The pods' credentials have a folder of their own | The test hid its own working folder | As strict |
+| `test_unruly_tasks.py` cancels its endless job, and `test_state_folder.py` opens a gate once its job is failing | Errors and closing wait for started tasks | As strict |
+| A trial is undone in a scripted run | The soak does not reach it | As strict |
+| Two scenarios, `test_keeping.py`, and the simulator's rules for `Stopped`, dropped outputs and retired graphs | J91, H78 and T131 | As strict |
+| The witness's excuses for trickles, strays and silence, and the deadline for reporting a failure | They were too wide | Stricter |
+| Chaos has its GPU lock back; `test_saved_results.py`; `test_retries.py` | Fixed bugs | Stricter |
+| T143's script waits 25 s, and not for the call to fail | That call is no longer failed while it runs | It still fails on af1c33f2, but **no longer asserts that the cap is enforced** |
+| An unsendable value has 80 MB; V83's and V87's tests | 8 MB is now sent | As strict |
+| V86's test of a scratch name | A bare name may be an output | **Weaker:** it passes only for its kind of name |
+| `oracle.check_remains` | J91 | **Weaker:** it does not check the writes behind the outputs that are left, so it missed V89 |
+| `check_suspension` | N108 | **Weaker:** any possible want of room excuses an early stop of `keep_going` |
+| `witness._may_be_cut_off` | J105 | **Wider than the rule:** it does not ask whether anything is held |
+| `test_bounded_waits.py` | New | Only 15 of its 40 seeds are enforced. Its backlogs are finite, and it has no caps, `cores=` or large values |
+
+Those in bold are yet to be tightened.

@@ -207,7 +207,7 @@ A worker with 600 folders and 300 descriptors wrote in all of them, and in none 
 | F22 | If every other worker that suits a task is doubted, even for another mount and client, it starts where its mount is missing. `exists` was true 6 times of 12 | Mended afterwards |
 | F23 | A graph that keeps off the only GPU worker warns that none has a GPU, and took 19 s for 12 | The warning is mended, but not the time |
 | F24 | A history stays unreadable, loudly, if a bit has changed its format's number or a column's name. That was the other 7 of 600 | Open |
-| F25 | On a worker with doubts, a module of the analyst's whose import raises is imported twice | Open |
+| F25 | On a worker with doubts, a module of the analyst's whose import raises is imported twice | [Fixed](bug-f25-failed-import-runs-twice.md) |
 
 ## On 9924baf3
 

@@ -13,4 +13,4 @@ A plain write is repeated only after 429 or 503, since one that timed out may st
 A refused connection counts only once that server has answered this executor. Otherwise a misspelt address would take five minutes to fail.
 Reading ahead never waits.
 
-A waiting task keeps its slot. The fence used to take any 403 for a lack of conditions, even with the code `SlowDown`. It still does so for a 403 to `HEAD`, which has no code.
+A waiting task keeps its slot. The fence used to take any 403 for a lack of conditions, even with the code `SlowDown`. A 403 to `HEAD` has no code: see [T141](bug-t141-refused-head-drops-conditions.md).

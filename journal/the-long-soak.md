@@ -14,3 +14,7 @@ CI's soak of 30 million had long passed. We swept about 43,000 seeds, going on p
 No real run had shown any of these.
 
 With those fixes, cec01945 passed 300 million transitions from seed 0, in 49,628 runs. Since then the count of unreported runs has moved into policy's own state. Seed -919531, beyond those, [still fails](closing-check.md), by what a tester judged to be a gap in a check.
+
+## Missing mounts and small disks
+
+The soak now has workers that lack a mount for a while. Spill disks of 0.2 to 3 times a worker's memory were tried as well, and are not in it yet. Five runs failed. In four a full worker idled, which the check of idle slots does not allow for. In one, workers went to and fro between full and active, and an exchange had not ended 68 s after the last fault. That is a lead, and has not been shown on real processes.

@@ -22,6 +22,7 @@ from tests.client.test_serial_partitions import scrambled_widely
 from tests.faults.rig import PATIENCE
 from tests.faults.test_environments import surroundings
 from tests.rewrites.comparing import exchanging
+from tests.support import folders
 from tests.support.tasks import count_run, runs
 from tidegraph import ClusterError, GraphError, TaskError, wait
 from tidegraph.graph.compile.compiler import compile_graph
@@ -359,15 +360,16 @@ def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp
 
 
 @pytest.mark.parametrize(
-    ("counts_itself", "mode"),
+    ("counts_itself", "make"),
     [
-        (False, 0o700),
-        (True, 0o700),
-        pytest.param(True, 0o1700, marks=open_bug("T88: it is sticky")),
+        (False, str),
+        (True, str),
+        (True, folders.sticky),
+        pytest.param(True, folders.crowded, marks=open_bug("T88: it can have no permit")),
     ],
 )
 def test_a_program_between_two_writes_to_one_folder_sees_no_fence(
-    client, tmp_path, counts_itself, mode
+    client, tmp_path, counts_itself, make
 ):
     def count_hidden(_):
         if counts_itself:
@@ -375,7 +377,7 @@ def test_a_program_between_two_writes_to_one_folder_sees_no_fence(
             return np.array([int(subprocess.check_output(program, shell=True, cwd=tmp_path))])
         return np.array([subprocess.check_output(["ls", "-A", tmp_path]).count(b".tidegraph-")])
 
-    tmp_path.chmod(mode)
+    make(tmp_path)
     array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
     first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
     hidden = da.from_delayed(dask.delayed(count_hidden)(first), (1,), int)

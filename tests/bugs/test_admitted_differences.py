@@ -1,5 +1,6 @@
 """Answers that differ from a serial run's, which the documents had admitted as limits."""
 
+import os
 import subprocess
 import sys
 
@@ -45,8 +46,11 @@ def test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame(rig):
     expect((ours := lengths()) == serial, f"{ours}, and not {serial}")
 
 
-@open_bug("T56: a copy that no task made has no version to compare")
-def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig):
+@pytest.mark.parametrize(
+    "is_backdated",
+    [False, pytest.param(True, marks=open_bug("T56: a copy that no task made has only its date"))],
+)
+def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_backdated):
     def read():
         with fsspec.open(url, simplecache={"cache_storage": folder}) as file:
             return file.read()
@@ -58,19 +62,31 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig):
     )
     subprocess.run([sys.executable, "-c", fill], check=True)
     path.write_bytes(b"new")
+    if is_backdated:
+        os.utime(path, (1, 1))
     rig.start(1)
     reading = rig.client.submit(read)
     if not isinstance(reading.exception(PATIENCE), GraphError):
         expect(reading.result() == b"new", "the task read the old copy")
 
 
-@open_bug("V83: nothing can intercept `is` on the stand-in for a global")
-def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig):
-    helper = "import sys\ndef is_exact(): return sys._getframe(1).f_globals['KIND'] is int"
+@pytest.mark.parametrize(
+    "kind",
+    [
+        *("int", "Mode.FAST", "AUTO", "USUAL"),
+        pytest.param("LIST", marks=open_bug("V83: nothing can intercept `is` on a stand-in")),
+    ],
+)
+def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig, kind):
+    helper = (
+        "import enum, sys\nclass Mode(enum.Enum): FAST = 1\nclass Grid: pass\n"
+        "AUTO, USUAL, LIST, int = object(), Grid(), [], int\n"
+        f"def is_exact(): return sys._getframe(1).f_globals['KIND'] is {kind}"
+    )
     (rig.folder / "helper.py").write_text(helper)
     (script := rig.folder / "script.py").write_text(
         "import sys, helper, tidegraph\n"
-        "KIND, client = int, tidegraph.Client(sys.argv[1])\n"
+        f"KIND, client = helper.{kind}, tidegraph.Client(sys.argv[1])\n"
         "future = client.submit(lambda: helper.is_exact())\n"
         "print(bool(future.exception() or future.result()))"
     )
@@ -79,12 +95,28 @@ def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(
     expect(printed.split() == [b"True"], "the task took the global for another")
 
 
-@open_bug("N106: a loop over all partitions looks like the choice of one")
-def test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused(rig):
+def sorted_in_doubt(rig):
     rig.start(1)
     records = [{"t": t} for t in np.random.default_rng(0).random(400).tolist()]
     frame = db.from_sequence(records, npartitions=4).persist().to_dataframe().persist()
+    return frame.set_index("t")
+
+
+def test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused(rig):
+    frame = sorted_in_doubt(rig)
+    assert sum(map(len, frame.partitions)) == 400
+    assert sum(len(part) for _, part in enumerate(frame.partitions)) == 400
+    assert len([*frame.partitions]) == len(list(frame.partitions)) == 4
+    with pytest.raises(GraphError, match="other rows"):
+        next(iter(frame.partitions))
+    with pytest.raises(GraphError, match="other rows"):
+        list(map(frame.get_partition, [0]))
+
+
+@open_bug("N106: a loop that counts the partitions looks like the choice of one")
+def test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused(rig):
+    frame = sorted_in_doubt(rig)
     try:
-        assert sum(map(len, frame.set_index("t").partitions)) == 400
+        assert sum(len(frame.partitions[n]) for n in range(frame.npartitions)) == 400
     except GraphError as error:
         expect(False, str(error))

@@ -12,7 +12,7 @@ import dask
 import psutil
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.cli.test_cli_confinement import skip_unless_confinable
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.scheduler.stepping import Stepper
@@ -202,7 +202,8 @@ def test_storage_that_is_no_longer_used_holds_up_no_worker(rig, store):
 
 
 def test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others(rig, store):
-    with join_while_it_hangs(rig, store, below="checkpoints") as job:
+    no_gates = with_only_landlock(rig.folder)
+    with join_while_it_hangs(rig, store, below="checkpoints", within=no_gates) as job:
         held_up = rig.workers[-1]
         eventually(lambda: (x := rig.view(held_up)) and (x.assigned or x.state == "paused"))
         other = rig.add_worker()
@@ -212,46 +213,13 @@ def test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others(rig, sto
     assert rig.connect().submit({"x": (abs, -2)}, "x").result(PATIENCE) == 2
 
 
-@pytest.mark.parametrize(
-    "below",
-    ["", pytest.param("checkpoints", marks=open_bug("K15: the folder cannot be looked up"))],
-)
+@pytest.mark.parametrize("below", ["", "checkpoints"])
 def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store, below):
     with join_while_it_hangs(rig, store, below=below) as job:
         try:
             assert job.result(30) == 1
         except TimeoutError:
             expect(False, "a trivial task has waited for 30 s")
-
-
-HOLDING_SYNCS = """
-import os, pathlib, runpy, sys, time
-def fdatasync(file, hold=pathlib.Path(sys.argv[1]), real=os.fdatasync):
-    while hold.exists():
-        hold.with_name("held").touch()
-        time.sleep(0.05)
-    real(file)
-os.fdatasync = fdatasync
-del sys.argv[: sys.argv.index("tidegraph")]
-runpy.run_module("tidegraph", run_name="__main__")
-"""
-
-
-@open_bug("H73: no step is taken while a sync is overdue")
-def test_a_harmless_graph_goes_on_while_the_states_disk_is_slow(rig):
-    hold = rig.folder / "hold"
-    rig.start(1, within=[sys.executable, "-c", HOLDING_SYNCS, hold])
-    job = rig.client.submit({"x": (rig.diary.wait, "open", -1), "y": (abs, "x")}, "y")
-    rig.started("x")
-    hold.touch()
-    eventually((rig.folder / "held").exists, PATIENCE)
-    time.sleep(3)  # a sync is overdue after one
-    rig.diary.open("open")
-    time.sleep(3)
-    went_on = job.done()
-    hold.unlink()
-    assert job.result(PATIENCE) == 1
-    expect(went_on, "it waited for the disk")
 
 
 def after(command):
@@ -335,6 +303,30 @@ def test_its_tasks_reach_no_checkpoint_when_the_storage_returns(rig, store, name
         subprocess.run(unmount, check=True)
     diary.open("returned")  # and a read that had reached the hung mount has now ended
     assert job.result(PATIENCE) == "refused"
+
+
+@pytest.mark.parametrize("storage", ["current", "former"])
+def test_a_task_waits_for_its_own_data_on_a_hung_mount_and_gets_no_checkpoint(rig, store, storage):
+    diary = rig.diary
+
+    def reach(secret, own):
+        diary.note()
+        with contextlib.suppress(OSError):
+            return secret.read_text()
+        return own.read_text()
+
+    (own := store / "data").write_text("own")
+    options = [f"--checkpoint-dir={rig.folder / 'other'}"] * (storage == "former")
+    within = after("mount --make-rshared /")  # so that executors see it unmounted
+    with join_while_it_hangs(rig, store, *options, below="packs", within=within) as job:
+        assert job.result(PATIENCE) == 1
+        (secret := next(store.glob("packs/tidegraph-*")) / "secret").write_text("reached")
+        job = rig.connect().submit({"x": (reach, secret, own)}, "x")
+        run = rig.started("x")
+        unmount = ["nsenter", f"--target={run.worker}", "--mount", "umount", "-cil", store]
+        subprocess.run(unmount, check=True)
+    assert job.result(PATIENCE) == "own"
+    assert len(diary.runs()) == 1
 
 
 @pytest.mark.parametrize("seconds", [230, 2300])

@@ -1,5 +1,6 @@
 """What is left of T88, and what a fix of it must not break: its last one corrupted data."""
 
+import itertools
 import os
 import signal
 import subprocess
@@ -7,13 +8,16 @@ import sys
 import time
 from contextlib import suppress
 
+import dask
 import dask.array as da
 import numpy as np
 import pytest
 import zarr
 
 from tests.bugs.marks import expect, open_bug
-from tests.faults.rig import PATIENCE
+from tests.client.test_concealed_fences import WRITERS
+from tests.faults.rig import BRIEF, NO_SPARES, PATIENCE
+from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 
@@ -35,14 +39,15 @@ def client():
 
 
 @pytest.mark.parametrize(("held", "later"), [([1], 2), ([0, 1], 0)], ids=["F19", "F20"])
-def test_another_clusters_later_write_prevails_in_a_sticky_folder(client, tmp_path, held, later):
+@pytest.mark.parametrize("make", [folders.sticky, folders.crowded])
+def test_another_clusters_later_write_prevails(client, tmp_path, make, held, later):
     def load(block, block_id):
         while block_id[0] in held and not (tmp_path / "go").exists():
             time.sleep(0.01)
         return block
 
     target = zarr.create_array(out := tmp_path / "out", shape=2, chunks=1, dtype=int)
-    out.chmod(0o1700)
+    make(out)
     ones = da.ones(2, chunks=1, dtype=int).map_blocks(load, meta=np.empty(0, int))
     job = client.submit(da.store(ones, target, compute=False))
     eventually(lambda: 0 in held or list(out.glob("c/0")), PATIENCE)
@@ -56,7 +61,6 @@ def test_another_clusters_later_write_prevails_in_a_sticky_folder(client, tmp_pa
     assert second.returncode == 0 and target[:].tolist() == [later, later]
 
 
-@open_bug("T88: a lost writer's draft keeps the fence in sight (F27)")
 def test_a_program_that_runs_again_after_a_lost_write_sees_no_fence(client, tmp_path):
     def count_hidden(block):
         with suppress(FileExistsError):
@@ -71,3 +75,57 @@ def test_a_program_that_runs_again_after_a_lost_write_sees_no_fence(client, tmp_
     target = zarr.create_array(out := tmp_path / "out", shape=1, dtype=int)
     da.store(da.ones(1, dtype=int).map_blocks(count_hidden, meta=np.empty(0, int)), target)
     expect(target[0] == 1, f"it counted {target[0]} entries")
+
+
+def recount(rig, kind, harm, *, is_chained=False, spared=0):
+    """Harm a worker as it syncs a draft. Gives what a program before that write then counts."""
+
+    def count_hidden(*_):
+        def stall(descriptor, sync=os.fsync):
+            path = os.readlink(f"/proc/self/fd/{descriptor}")
+            is_draft = ".tidegraph-" in path and os.path.isfile(path) and "claim" not in path
+            if is_draft and next(drafts) >= spared:
+                (signs / "stalled").mkdir(exist_ok=True)
+                time.sleep(PATIENCE)
+            sync(descriptor)
+
+        with suppress(FileExistsError):
+            (signs / "counted").mkdir()
+            os.fsync, drafts = stall, itertools.count()
+            return 7
+        count = subprocess.check_output("find | grep .tidegraph- | wc -l", shell=True, cwd=out)
+        (signs / "count").write_bytes(count)
+        return 7
+
+    rig.start(1, BRIEF, NO_SPARES)
+    (out := (signs := rig.folder) / "out").mkdir()
+    first = WRITERS["csv"](out / "a", 1, compute=False) if is_chained else ()
+    write = WRITERS[kind](out / "b", dask.delayed(count_hidden)(first), compute=False)
+    job = rig.client.submit(dask.delayed(list)([write]))
+    eventually((signs / "stalled").exists, PATIENCE)
+    getattr(rig.workers[0], harm)()
+    rig.add_worker()
+    job.result(PATIENCE)
+    return int((signs / "count").read_text())
+
+
+@pytest.mark.parametrize("kind", ["store", "csv", "one csv"])
+@pytest.mark.parametrize(("harm", "is_chained"), [("kill", False), ("freeze", True)])
+def test_a_program_sees_no_draft_of_a_lost_worker(rig, kind, harm, is_chained):
+    assert recount(rig, kind, harm, is_chained=is_chained) == 0
+
+
+@open_bug("T88: the fence stays once a write has been made")
+def test_a_program_that_runs_again_after_a_finished_write_sees_no_fence(rig):
+    expect(recount(rig, "csv", "kill", spared=1) == 0, "it is listed")
+
+
+def test_programs_beside_live_writers_take_none_of_their_drafts(client, tmp_path):
+    def run_program(block, _):
+        return block + subprocess.call("true")
+
+    first = WRITERS["store"](tmp_path / "a", 1, compute=False)
+    after = da.from_delayed(dask.delayed(lambda _: np.int64(0))(first), (), int)
+    target = zarr.create_array(tmp_path / "b", shape=600, chunks=1, dtype=int)
+    da.store(da.arange(600, chunks=2).map_blocks(run_program, after, dtype=int), target)
+    assert target[:].tolist() == list(range(600))

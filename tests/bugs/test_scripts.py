@@ -181,7 +181,7 @@ def run(script, arguments, logs, seconds):
             cwd=folder,
             env=os.environ
             | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1", "BUG_LOGS": str(logs)}
-            | {"TIDEGRAPH_READ_ONLY": str(HERE), "TIDEGRAPH_SLOTS": "1"},
+            | {"TIDEGRAPH_READ_ONLY": str(HERE), "TIDEGRAPH_SLOTS": os.getenv("BUG_SLOTS", "1")},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,

@@ -96,13 +96,12 @@ def test_a_link_on_the_way_to_a_hidden_path_cannot_be_moved(tmp_path):
         assert not lab.attack(can_open, secret)
 
 
-def test_without_namespaces_status_names_an_issued_file_that_is_open(confined, shell):  # noqa: F811
+def test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden(confined, shell):  # noqa: F811
     (folder := shell.folder / "work").mkdir()
     with worker_without_namespaces(confined, shell, folder) as client:
         (shell.folder / "cluster.json.private/shown").unlink()  # as before any worker had joined
         shell.succeed("user", "add", "bob", "-o", file := folder / "bob.json")
-        assert call(client, attacks.read_files, [str(file)])
-        eventually(lambda: str(file) in " ".join(shell.status()["scheduler"]["unconfined"]))
+        eventually(lambda: not call(client, attacks.read_files, [str(file)]))
 
 
 def test_no_library_can_be_planted_above_python(shell):

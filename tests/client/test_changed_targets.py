@@ -392,6 +392,55 @@ def test_a_program_leaves_the_fence_of_writes_that_are_yet_to_come(client, tmp_p
     assert array[:].tolist() == [1, 1, 1]
 
 
+def test_an_append_that_failed_half_way_is_computed_again_in_its_place(client, tmp_path):
+    def load(part):
+        if 3 in part.index and not (tmp_path / "mended").exists():
+            eventually((out / "part.2.parquet").exists)
+            raise OSError("a bad file")
+        return part
+
+    frame = dd.from_pandas(pd.DataFrame({"v": range(4)}), 2)
+    frame.to_parquet(out := tmp_path / "out")
+    more = frame.map_partitions(load, meta={"v": int})
+    append = more.to_parquet(out, append=True, ignore_divisions=True, compute=False)
+    with pytest.raises(OSError, match="a bad file"):
+        append.compute()
+    (tmp_path / "mended").touch()
+    for _ in range(2):
+        append.compute()
+        assert pd.read_parquet(out).v.tolist() == 2 * [0, 1, 2, 3]
+
+
+@open_bug("T144: a failed append takes a file that another program added meanwhile for its own")
+def test_a_failed_append_replaces_no_file_that_was_added_while_it_ran(client, tmp_path):
+    def load(part):
+        if not (tmp_path / "begun").exists():
+            (tmp_path / "begun").touch()
+            eventually((tmp_path / "added").exists, PATIENCE)
+            raise OSError("a bad file")
+        return part
+
+    frame = dd.from_pandas(pd.DataFrame({"v": [0]}), 1)
+    frame.to_parquet(out := tmp_path / "out")
+    code = f"""if True:
+        import dask.dataframe as dd
+        dd.from_dict(dict(v=[7]), 1).to_parquet({str(out)!r}, append=True, ignore_divisions=True)
+    """
+    more = frame.map_partitions(load, meta={"v": int})
+    append = more.to_parquet(out, append=True, ignore_divisions=True, compute=False)
+    with ThreadPoolExecutor(1) as pool:
+        failing = pool.submit(append.compute)
+        eventually((tmp_path / "begun").exists, PATIENCE)
+        subprocess.run([sys.executable, "-c", code], check=True)
+        (tmp_path / "added").touch()
+    with pytest.raises(OSError, match="a bad file"):
+        failing.result()
+    assert pd.read_parquet(out).v.tolist() == [0, 7]
+    with contextlib.suppress(GraphError):
+        append.compute()
+    expect(7 in pd.read_parquet(out).v.tolist(), "the other program's row is gone")
+
+
 @pytest.mark.parametrize("names", [None, lambda number: f"rows-{number + 100}.parquet"])
 def test_appends_after_a_gap_in_the_numbers_replace_nothing(client, tmp_path, names):
     def append(day):

@@ -1,5 +1,6 @@
 """Before and between a graph's writes, no program finds anything of ours in their folder."""
 
+import contextlib
 import errno
 import os
 import subprocess
@@ -23,6 +24,7 @@ from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.graph.recipes import permits
 from tidegraph.graph.writes import rivals, staging
+from tidegraph.graph.writes.claims import Claims
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:Consolidated", "ignore::tidegraph.UnsavedResultsWarning"
@@ -122,6 +124,27 @@ def test_another_clusters_writer_waits_for_a_client_and_ousts_a_job_without_one(
         second.job(job.id).cancel()
     assert failure is None if is_watched else "taken over" in str(failure)
     assert target[:].tolist() == [2, 2] and not leftovers(out)
+
+
+@pytest.mark.slow
+def test_a_client_shows_that_it_lives_where_other_accounts_cannot_ask(client, tmp_path):
+    wait, target = waits_for(gate := tmp_path / "gate"), opened(out := tmp_path / "out")
+    out.chmod(0o1777)
+    store = da.store(array(dask.delayed(lambda: (wait(), 1)[1])()), target, compute=False)
+    job = client.submit(store)
+    (fence,) = (str(out / name) for name in permits.names_in(out))
+    eventually(lambda: int(permits.read(fence, permits.PULSE)), PATIENCE)
+    gate.touch()
+    job.result(PATIENCE)
+    assert target[:].tolist() == [1, 1] and not leftovers(out)
+
+
+def test_a_fence_stays_in_sight_in_a_folder_that_every_machine_has():
+    with contextlib.closing(Claims()) as claims:
+        claims.add("/tmp", f"{claims.name}.csv")
+        claims.take(None)
+        claims.conceal(claims.fences)
+        assert not claims.concealed and os.path.isdir(*claims.fences)
 
 
 def test_many_writers_share_a_fence_that_comes_and_goes(client, tmp_path):

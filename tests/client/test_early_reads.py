@@ -135,3 +135,39 @@ def test_a_task_may_read_other_files_in_that_folder(client, diary, tmp_path):
     backwards = str(tmp_path)[::-1]
     reading = client.submit(lambda: [x.read_text() for x in Path(backwards[::-1]).glob("*.txt")])
     assert reading.result(PATIENCE) == ["1"]
+
+
+@pytest.mark.parametrize(("cell", "is_refused"), [(0, True), (1, True), (2, False)])
+def test_a_region_is_refused_only_the_unfinished_regions(client, tmp_path, cell, is_refused):
+    def start(values, at):
+        return client.submit(da.store(values, target, regions=(slice(at, at + 1),), compute=False))
+
+    def read(backwards):
+        return zarr.open_array(backwards[::-1])[2 * cell : 2 * cell + 1] + 1
+
+    path = str(tmp_path / "run" / "state.zarr")
+    target = zarr.create_array(path, shape=8, chunks=(2,), dtype=int)
+    with dask.annotate(resources={"GPU": 1}):
+        earlier = [start(da.ones(1, dtype=int), at) for at in (0, 2)]
+    job = start(da.from_delayed(dask.delayed(read)(path[::-1]), (1,), int), 6)
+    refusal = pytest.raises(TaskError, match="still writing")
+    with refusal if is_refused else contextlib.nullcontext():
+        job.result(PATIENCE)
+    client.cancel(earlier)
+    assert target[::2].tolist() == [0, 0, 0, not is_refused]
+
+
+def test_a_word_in_a_column_is_a_path_only_to_code_that_may_open_it(
+    client, diary, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    write = start_writing(client, diary, "csv", "sales")
+    words = dd.from_pandas(pd.Series(["sales"]), npartitions=1)
+    tables = words.map(pd.read_csv, meta=(None, object))
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            assert pool.submit(words.nunique().compute).result(PATIENCE) == 1
+            assert not wait([read := pool.submit(tables.compute)], 2).done and not write.done()
+        finally:
+            diary.open("write")
+        assert read.result()[0].n.item() == 1

@@ -1,6 +1,8 @@
 """A task sees the analyst's own module as the script has it, and importing it harms no file."""
 
+import contextlib
 import importlib
+import io
 import os
 import pathlib
 import subprocess
@@ -50,6 +52,7 @@ HOLDERS = {
     "default": "def get(x=read()): return x",
     "keyword": "def get(*, x=read()): return x",
     "closure": "inner = (lambda x: lambda: x)(read())\ndef get(): return inner()",
+    "attribute": "def get(): return get.x\nget.x = read()",
     "partial": "inner = functools.partial(abs, read())\ndef get(): return inner()",
     "class": "class C: x = read()\ndef get(): return C.x",
     "super": "class B:\n def f(self): return self.x\n"
@@ -91,15 +94,15 @@ def test_what_the_script_changes_reaches_the_next_graph(run, load, is_shipped):
 
 
 def test_a_value_that_cannot_be_sent_raises_only_if_it_differs_and_is_used(run, load):
-    helper = load("import numpy\nBIG, LOCK = numpy.ones(10**6), None\ndef get(): return BIG.sum()")
-    assert run(helper.get) == 10**6
+    helper = load("import numpy\nBIG, LOCK = numpy.ones(10**7), None\ndef get(): return BIG.sum()")
+    assert run(helper.get) == 10**7
     helper.BIG[5], helper.LOCK = 2, threading.Lock()
     with pytest.raises(GraphError, match=r"helper\.BIG is not the same"):
         run(helper.get)
     with pytest.raises(GraphError, match=r"helper\.LOCK is not the same"):
         run(lambda: bool(helper.LOCK))
     helper.BIG[5] = 1
-    assert run(helper.get) == 10**6
+    assert run(helper.get) == 10**7
 
 
 def test_a_large_value_follows_the_imports_folder_command_line_and_reload(run, load, monkeypatch):
@@ -342,52 +345,383 @@ def test_a_library_is_left_alone_wherever_it_is_installed(run, load):
     assert run(lambda: helper.STATE is None)
 
 
-@open_bug("V85: an edited module gets none of the script's values")
 def test_what_the_script_assigns_outlasts_an_edit_without_a_reload(run, load):
     helper = load(source := "X = 1\ndef get(): return X")
     pathlib.Path("helper.py").write_text(f"{source}  # edited")
     helper.X = 2
-    expect(run(helper.get) == 2, "the task had the file's value")
+    assert run(helper.get) == 2
 
 
-@open_bug("N105: a value that differs harmlessly is refused")
+EDITED = """
+import uuid
+RUN, SET, BOTH, EDITED, _cache = uuid.uuid4(), 1, 0, 0, {}
+BOTH = 100
+EDITED = 100
+WAYS = {"up": lambda x: x + 1, "down": lambda x: x - 1}
+WAY = WAYS["up"]
+def cached(key):
+    if key not in _cache:
+        _cache[key] = 100
+    return _cache[key]
+def get(): return RUN, SET, BOTH, EDITED, cached(1), WAY(0)
+"""
+
+
+def test_an_edit_changes_only_what_rests_on_it(run, load):
+    helper = load(EDITED)
+    helper.SET, helper.BOTH, helper.WAY = 2, 3, helper.WAYS["down"]
+    assert helper.get() == run(helper.get)
+    pathlib.Path("helper.py").write_text("\n\n" + EDITED.replace("100", "200"))
+    assert run(helper.get) == (helper.RUN, 2, 3, 200, 200, -1)
+
+
 def test_a_task_may_add_to_a_long_list_that_nothing_reads(run, load):
     helper = load("TIMES = []\ndef get(): TIMES.append(0)")
     helper.TIMES += map(float, range(200_000))
+    assert run(helper.get) is None
+
+
+SENT = {
+    "column": (
+        "T = pd.DataFrame({'x': np.arange(300_000)})\ndef get(): return T.y.sum()",
+        "h.T['y'] = h.T.x * 2",
+    ),
+    "view": (
+        "A = np.ones((3, 10**5))\nROW = A[0, :9]\ndef get(): A.flat[0] = 7; return ROW[0], A.sum()",
+        "h.A[2] = 5",
+    ),
+    "old view": (
+        "A = np.ones(3)\nPART = A[:2]\ndef get(): return A.sum(), PART.sum()",
+        "h.A = h.np.zeros(3)",
+    ),
+    "inverse": (
+        "A = np.linalg.inv(np.eye(400) * (1 + id(np) % 10**9 * 1e-15))\ndef get(): return A[0, 0]",
+        "",
+    ),
+    "from a set": (
+        "S = {str(x) for x in range(200_000)}\nL = list(S)\ndef get(): return L[:9], L == [*S]",
+        "",
+    ),
+    "deep in a large one": (
+        "D = {x: [0] for x in range(20_000)}\ndef get(): return D[19_999]",
+        "client.submit(h.get).result()\nh.D[19_999][0] = 1",
+    ),
+    "file": (
+        "xr.Dataset({'t': ('x', np.ones(10**6))}).to_netcdf('a.nc')\n"
+        "CLIM = xr.load_dataset('a.nc')\ndef get(): return float(CLIM.t.sum())",
+        "(h.CLIM * 2).to_netcdf('b.nc')\nh.CLIM = h.xr.load_dataset('b.nc')",
+    ),
+    "file, in place": (
+        "xr.Dataset({'t': ('x', np.ones(10**6))}).to_netcdf('a.nc')\n"
+        "CLIM = xr.load_dataset('a.nc')\ndef get(): return float(CLIM.t.sum())",
+        "h.CLIM.t.values[0] = 9",
+    ),
+    "filled on demand": (
+        "A = None\ndef get():\n global A\n if A is None: A = np.ones(10**6)\n return A.sum()",
+        "h.A = h.np.zeros(10**6)",
+    ),
+    "another database": (
+        "import sqlite3\nDB, OTHER = map(sqlite3.connect, ['', ''])\n"
+        "OTHER.execute('pragma user_version=2')\n"
+        "def get(): return DB.execute('pragma user_version').fetchone()",
+        "h.DB = h.OTHER",
+    ),
+    "partial": (
+        "import functools\nD = {'k': 1}\nget = functools.partial(D.get, 'k')\nF = get\n"
+        "def get(): return F()",
+        "h.D['k'] = 2",
+    ),
+    "wrapper": (
+        "def base(): return 1\ndef get(): return base()",
+        "import functools\nold = h.base\nh.base = functools.wraps(old)(lambda: old() + 1)",
+    ),
+    "reused identity": (
+        "R = np.random.default_rng()\ndef get(): return R.bit_generator.state",
+        "for k in range(8):\n h.R = None\n h.R = h.np.random.default_rng(k)\n"
+        " assert client.submit(h.get).result() == h.get()\nh.get = int",
+    ),
+    "plain sets": (
+        "A, B = {*'abcdef', np.nan}, set('abcdef')\ndef get(): return np.nan in A, type(B) is set",
+        "",
+    ),
+    "same database": (
+        "import sqlite3\nDB = sqlite3.connect('a.db')\ndef get(): return DB.total_changes",
+        "h.DB = h.sqlite3.connect('a.db')",
+    ),
+    "flag of a function": (
+        "import csv\ndef get():\n if not hasattr(get, 'done'):\n"
+        "  csv.register_dialect('lab'); get.done = True\n return csv.list_dialects()",
+        "h.get()",
+    ),
+    "mapped": (
+        "M = None\ndef get(): return M[3]",
+        "h.np.save('m', h.np.ones(5 * 10**6))\nh.M = h.np.load('m.npy', mmap_mode='r')",
+    ),
+    "closed log": (
+        "LOG = None\ndef get(): return LOG.closed",
+        "with open('a.log', 'w') as h.LOG: pass",
+    ),
+    "function": (
+        "STEPS = {}\ndef step(f): STEPS[f.__name__] = f; return f\n"
+        "def get(): return [f() for f in STEPS.values()]",
+        "K = 1\n@h.step\ndef mine(): return K\nclient.submit(h.get).result()\nK = 2",
+    ),
+    "object": (
+        "X = None\ndef get(): return X.k",
+        "class Mine: k = 1\nh.X = Mine()\nfor h.X.k in (2, 2, 3):\n"
+        " assert client.submit(lambda: isinstance(h.X, Mine)).result()",
+    ),
+    "accessor": (
+        "@pd.api.extensions.register_series_accessor('first')\ndef first(x): return x[0]",
+        "@h.xr.register_dataarray_accessor('twice')\ndef twice(x): return int(x) * 2\n"
+        "x, y = h.pd.Series([3]), h.xr.DataArray(4)\n"
+        "assert client.submit(lambda: (x.first, y.twice)).result() == (3, 8)\nh.get = int",
+    ),
+    "pickle": (
+        "import pickle\ndef copy(x): return pickle.loads(pickle.dumps(x))",
+        "from concurrent.futures import ProcessPoolExecutor\nclass Fit: k = 2\n"
+        "def fit(_): return Fit()\ndef get():\n"
+        " with ProcessPoolExecutor(1) as pool: return h.copy(pool.submit(fit, 1).result()).k\n"
+        "h.get = get",
+    ),
+}
+
+
+def run_script(cluster, text):
+    begin = "import sys, tidegraph\nclient = tidegraph.Client(sys.argv[1])\n"
+    pathlib.Path("script.py").write_text(begin + textwrap.dedent(text))
+    command = [sys.executable, "script.py", str(cluster.cluster_file)]
+    subprocess.run(command, check=True, env=os.environ | {"PYTHONHASHSEED": "1"})
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", SENT)
+def test_what_no_import_would_give_is_sent(lone, load, kind):
+    source, change = SENT[kind]
+    pathlib.Path("h.py").write_text(f"import os, numpy as np, pandas as pd, xarray as xr\n{source}")
+    run_script(lone, f"import h\n{change}\nassert client.submit(h.get).result() == h.get()")
+
+
+@pytest.mark.slow
+def test_assignments_reach_tasks_under_autoreload(lone, load):
+    pathlib.Path("h.py").write_text("K = 1\ndef get():\n    return K\n")
+    script = """
+        import os, pathlib, IPython.core.interactiveshell
+        os.environ["IPYTHONDIR"] = "."
+        shell = IPython.core.interactiveshell.InteractiveShell.instance(user_ns={"client": client})
+        shell.run_cell("%load_ext autoreload\\n%autoreload 2\\nimport h\\nh.K = 7")
+        shell.run_cell("assert client.submit(h.get).result() == 7").raise_error()
+        pathlib.Path("h.py").write_text("K = 1\\ndef get():\\n    return 2 * K\\n")
+        os.utime("h.py", (0, os.path.getmtime("h.py") + 2))
+        shell.run_cell("assert client.submit(h.get).result() == h.get() == 14").raise_error()
+    """
+    run_script(lone, script)
+
+
+def test_tasks_add_to_a_log_that_the_script_opens(run, load):
+    helper = load("LOG = None\ndef say(text='task'): print(text, file=LOG)")
+    with open("run.log", "w") as helper.LOG:
+        helper.say("before")
+        run(helper.say)
+        helper.say("after")
+    assert pathlib.Path("run.log").read_text().split() == ["before", "task", "after"]
+
+
+def test_another_module_may_load_a_large_value_on_demand(run, load):
+    config = load("GRID = None", "config")
+    helper = load("""
+        import config, numpy
+        def get():
+            if config.GRID is None:
+                config.GRID = numpy.ones(5 * 10**6)
+            return config.GRID.sum()
+    """)
+    assert helper.get() == run(lambda: config and helper.get())
+
+
+def test_an_import_sees_what_the_script_had_assigned_by_then(run, load):
+    config = load("MODE, SIZES = 1, {'n': 1}", "config")
+    config.MODE = config.SIZES["n"] = 2
+    helper = load("""
+        import config, queue
+        (HELD := queue.Queue()).put((config.MODE, config.SIZES["n"]))
+        def get(): return HELD.queue[0], config.MODE
+    """)
+    config.MODE = 3
+    assert run(helper.get) == ((2, 2), 3)
+
+
+def test_what_an_import_keeps_of_another_module_follows_the_scripts_changes(run, load):
+    config = load("D = {'k': 1}", "config")
+    helper = load("import config, types\nVIEW = types.MappingProxyType(config.D)")
+    for config.D["k"] in (2, 3):
+        assert run(lambda: helper.VIEW["k"]) == config.D["k"]
+
+
+def test_an_edit_and_the_script_may_change_different_entries(run, load):
+    helper = load(source := "D = {'path': None, 'gain': 100}\ndef get(): return D")
+    helper.D["path"] = "x"
+    pathlib.Path("helper.py").write_text(source.replace("100", "200, 'new': 3"))
+    assert run(helper.get) == {"path": "x", "gain": 200, "new": 3}
+
+
+def test_what_the_script_only_read_does_not_outlast_an_edit(run, load):
+    source = textwrap.dedent("""
+        import collections, functools
+        class Grid:
+            @functools.cached_property
+            def area(self): return 100
+        GRID, D = Grid(), collections.defaultdict(lambda: 100)
+        def get(): return GRID.area, D["k"]
+    """)
+    (helper := load(source)).get()
+    pathlib.Path("helper.py").write_text(source.replace("100", "200"))
+    assert run(helper.get) == (200, 200)
+
+
+@open_bug("N117: a set that has lent its order is of a subclass", varies=True)
+def test_a_set_that_a_list_was_made_from_is_plain(run, load):
+    helper = load("""
+        import os
+        class Name(str):
+            def __hash__(self): return hash((os.getpid(), int(self)))
+        SET = set(map(Name, range(100)))
+        NAMES = list(SET)
+    """)
+    expect(run(lambda: type(helper.SET) is set), "YAML would refuse it")
+
+
+def test_an_output_may_be_checked_or_sorted_in_a_dated_folder(run, load):
+    helper = load("""
+        import pathlib, subprocess, time, uuid
+        OUT, DAY = pathlib.Path(f"{uuid.uuid4()}.txt"), pathlib.Path(time.strftime("of%Y"))
+        def save():
+            OUT.write_text("x")
+            (table := DAY / "table").write_text("b\\na\\n")
+            subprocess.check_call(["sort", "-o", table, table])
+            return OUT.read_text(), table.read_text()
+    """)
+    helper.DAY.mkdir()
+    assert run(helper.save) == (helper.OUT.read_text(), "a\nb\n")
+
+
+def test_a_task_cannot_write_among_shipped_modules(run, load):
+    helper = load("def save(): open(__file__ + '.out', 'w')")
+    with pytest.raises(PermissionError):
+        run(helper.save, modules=[helper])
+
+
+@open_bug("V88: the files beside a lone module are not shipped")
+def test_a_shipped_module_finds_a_file_beside_it_or_raises(run, load):
+    helper = load("import os\ndef get(): return os.path.exists(__file__ + '.csv')")
+    pathlib.Path("helper.py.csv").touch()
+    with contextlib.suppress(GraphError):
+        expect(run(helper.get, modules=[helper]), "it seemed to be absent")
+
+
+def test_a_function_is_the_one_that_the_scripts_import_chose(run, load):
+    helper = load("""
+        import os
+        if os.path.exists("flag"):
+            def get(): return "later"
+        else:
+            def get(): return "then"
+    """)
+    pathlib.Path("flag").touch()
+    assert run(helper.get) == "then"
+
+
+def test_a_change_to_what_was_loaded_behind_a_flag_is_seen(run, load):
+    helper = load(SHARING)
+    helper.get()
+    helper.WEIGHTS[0] = 5
+    assert run(helper.get) == helper.get()
+
+
+@open_bug("V85: nothing shows a change within an object that cannot be pickled")
+def test_a_change_within_an_unpicklable_object_is_seen_or_refused(run, load):
+    helper = load("import queue\nJOBS = queue.Queue()\ndef get(): return JOBS.qsize()")
+    helper.JOBS.put(1)
+    with contextlib.suppress(GraphError):
+        expect(run(helper.get) == 1, "the task had the import's")
+
+
+@open_bug("N105: a value that differs harmlessly is refused if it is too large to send")
+def test_a_task_may_use_the_unchanged_part_of_a_huge_value(run, load):
+    helper = load("import numpy\nBIG = numpy.ones(5 * 10**6)\ndef get(): return BIG[0]")
+    helper.BIG[1] = 2
     try:
-        run(helper.get)
+        assert run(helper.get) == 1
     except GraphError as error:
         raise BugShows from error
 
 
-@open_bug("N86: after an edit, executors import all the analyst's modules again")
 def test_an_edit_imports_no_other_module_again(run, load):
     counted = load("import sys\nsys.imported = getattr(sys, 'imported', 0) + 1", "counted")
     del sys.imported
     helper = load("def get(): return 1")
     assert run(lambda: (helper.get(), counted.sys.imported)) == (1, 1)
     pathlib.Path("helper.py").write_text("def get(): return 22")
-    expect(run(lambda: (helper.get(), counted.sys.imported)) == (22, 1), "it was imported twice")
+    assert run(lambda: (helper.get(), counted.sys.imported)) == (22, 1)
 
 
-@open_bug("V86: a scratch file that is named by a module's random id is every process's")
 def test_a_scratch_file_with_a_random_name_is_each_processs_own(run, load):
-    helper = load("import uuid\nNAMELIST = f'namelist-{uuid.uuid4()}.txt'")
-    expect(run(lambda: helper.NAMELIST) != helper.NAMELIST, "executors would share it")
-
-
-@open_bug("V87: a list from a set is matched, but not a database that was built from it")
-def test_what_is_built_from_a_set_has_one_order(run, load):
     helper = load("""
+        import pathlib, uuid
+        RUN = uuid.uuid4().hex
+        NAMELIST, OUTPUT = f"namelist-{RUN}.txt", pathlib.Path(f"output-{RUN}.txt")
+        def get():
+            pathlib.Path(NAMELIST).write_text("x")
+            OUTPUT.write_text(pathlib.Path(NAMELIST).read_text())
+            return NAMELIST
+    """)
+    assert run(helper.get) != helper.NAMELIST
+    assert helper.OUTPUT.read_text() == "x"
+
+
+def echo(path, text):
+    subprocess.check_call(f"echo {text} > {path}", shell=True)
+
+
+@pytest.mark.parametrize(
+    ("write", "read"),
+    [
+        (pathlib.Path.write_text, pathlib.Path.read_text),
+        (pathlib.Path.write_text, lambda x: subprocess.call(["cat", x])),
+        pytest.param(echo, pathlib.Path.read_text, marks=open_bug("V86: a program wrote it")),
+    ],
+)
+def test_a_task_raises_if_another_process_wrote_over_its_scratch_file(run, load, write, read):
+    helper = load("import uuid\nRUN = uuid.uuid4().hex")
+
+    def use(is_disturbed):
+        write(path := pathlib.Path(f"namelist-{helper.RUN}"), "mine")
+        if is_disturbed:
+            with io.FileIO(path, "w") as unseen:
+                unseen.write(b"another's")
+        return read(path)
+
+    assert run(lambda: use(False)) == use(False)
+    with pytest.raises(GraphError, match=r"helper\.RUN"):
+        run(lambda: use(True))
+        raise BugShows("the task went on with another's contents")
+
+
+@pytest.mark.parametrize("stored", ["NAMES", "map(str, SET)"])
+def test_what_is_built_from_a_set_has_one_order(run, load, stored):
+    helper = load(f"""
         import os, sqlite3
         class Name(str):
             def __hash__(self):  # which differs between processes, whatever their seeds
                 return hash((os.getpid(), int(self)))
+        SET = set(map(Name, range(100)))
+        SIZES = list(map(len, SET))
         NAMES, DB = list(map(str, set(map(Name, range(100))))), sqlite3.connect(":memory:")
         DB.execute("create table t(name)")
-        DB.executemany("insert into t values (?)", zip(NAMES))
-        def get(): return DB.execute("select name from t").fetchall() == list(zip(NAMES))
+        DB.executemany("insert into t values (?)", zip({stored}))
+        def get(): return DB.execute("select name from t").fetchall(), NAMES, list(map(str, SET))
     """)
-    assert helper.get()
+    helper.NAMES.append("later")
+    serial = helper.get()
     helper.DB.close()
-    expect(run(helper.get), "the two have different orders")
+    assert run(helper.get) == serial

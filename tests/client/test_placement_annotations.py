@@ -8,6 +8,7 @@ import time
 
 import dask
 import dask.array as da
+import dask.bag as db
 import numpy as np
 import pytest
 
@@ -192,3 +193,14 @@ def test_a_higher_priority_goes_first_among_futures(client, tmp_path):
     gate.open()
     wait(blockers)
     assert max(client.gather(high)) < np.median(client.gather(low))
+
+
+def test_an_annotated_bags_partitions_may_be_generators(client):
+    def parse(lines, others=()):
+        yield from map(int, lines)
+
+    with dask.annotate(retries=2):
+        lines = db.from_sequence("012345", npartitions=2)
+        numbers, paired = lines.map_partitions(parse), lines.map_partitions(parse, others=lines)
+    firsts = numbers.map_partitions(lambda items: [next(items)])
+    assert client.compute(firsts, paired.sum()) == ([0, 3], 15)

@@ -532,16 +532,39 @@ def test_regions_of_one_array_are_retried_together(client, tmp_path):
     assert target[:].tolist() == [1, 1]
 
 
-def test_a_futures_retry_does_not_wait_for_an_unrelated_write(client, source, tmp_path):
+@pytest.mark.parametrize("as_job", [False, True])
+def test_a_retry_does_not_wait_for_an_unrelated_write(client, source, tmp_path, as_job):
     source.spoil(0)
-    failure_of((future := client.submit(source.load, 0)).result)
+    failed = client.submit(*[dask.delayed(source.load)(0)] if as_job else [source.load, 0])
+    failure_of(failed.result)
     source.mend()
     write = da.ones(4).to_zarr(tmp_path / "nightly" / "model.zarr", compute=False)
     with dask.annotate(resources={"GPU": 1}):
         job = client.submit(write)
-    future.retry()
-    assert future.result(120)[0] == 1
+    failed.retry()
+    assert failed.result(120)[0] == 1
     job.cancel()
+
+
+@pytest.mark.parametrize("detach", [False, True])
+def test_a_retry_is_refused_a_new_writes_path_that_it_works_out(client, tmp_path, detach):
+    def total(backwards):
+        (tmp_path / "mended").read_text()
+        return zarr.open_array(backwards[::-1])[:].sum()
+
+    def held_up(block):
+        eventually((tmp_path / "go").exists, 120)
+        return block
+
+    path = str(tmp_path / "nightly" / "model.zarr")
+    job = client.submit(dask.delayed(total)(path[::-1]), detach=detach)
+    failure_of(job.result)
+    (tmp_path / "mended").touch()
+    client.submit(da.ones(4).map_blocks(held_up, meta=np.empty(0)).to_zarr(path, compute=False))
+    with pytest.raises(TaskError, match="still writing"):
+        job.retry().result()
+    (tmp_path / "go").touch()
+    assert job.retry().result() == 4
 
 
 def test_a_retried_region_waits_for_another_that_it_reads_by_path(client, tmp_path):
@@ -561,6 +584,26 @@ def test_a_retried_region_waits_for_another_that_it_reads_by_path(client, tmp_pa
         jobs.append(client.submit(x.to_zarr(target, region=(slice(n, n + 1),), compute=False)))
         failure_of(jobs[-1].result)
     (tmp_path / "mended").touch()
-    with pytest.raises(CannotRetry, match="written since"):
-        client.retry(jobs)
-    assert jobs[0].done() and target[0] == 1
+    client.retry(jobs)
+    assert jobs[0].done()
+    wait(jobs)
+    assert target[:].tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize(("row", "value"), [(0, 0), (0, 7), (1, 7), (2, 7), (3, 0)])
+def test_a_regions_retry_minds_only_its_own_chunks(client, source, tmp_path, version, row, value):
+    layout = {"shape": (4, 1000), "chunks": (1, 1000), "zarr_format": version}
+    target = zarr.create_array(tmp_path / "out" / "a.zarr", dtype="f8", **layout)
+    target[0] = target[3] = 5
+    source.spoil(1)
+    job = client.submit(da.store(source.array(2), target, regions=(slice(0, 2),), compute=False))
+    failure_of(job.result)
+    source.mend()
+    target[row] = value  # a zero deletes the chunk
+    if row < 2:
+        with pytest.raises(CannotRetry, match="written since"):
+            job.retry()
+    else:
+        job.retry().result()
+        assert (target[:2] == expected(2)).all() and (target[row] == value).all()

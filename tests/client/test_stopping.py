@@ -1,5 +1,7 @@
 """A task's error cuts no other task short, and a task that is stopped gets to clean up (T92)."""
 
+import contextlib
+import gc
 import os
 import subprocess
 import sys
@@ -9,7 +11,8 @@ import time
 import dask
 import pytest
 
-from tidegraph import Client, LocalCluster, TaskError, at_most_once
+from tests.support.waiting import eventually
+from tidegraph import Client, LocalCluster, TaskError, as_completed, at_most_once, wait
 
 pytestmark = pytest.mark.slow
 
@@ -95,6 +98,113 @@ def test_the_next_submission_waits_for_a_cancelled_tasks_clean_up(client, tmp_pa
     assert start().result() == "whole\n"
 
 
+@pytest.mark.parametrize("way", ["future", "client", "executor", "shutdown", "map"])
+def test_cancelling_a_call_returns_once_it_has_unwound(client, tmp_path, way):
+    executor = client.get_executor()
+    if way == "map":
+        (done := tmp_path / "done").mkdir()
+        (done / "out").touch()
+        next(results := executor.map(convert, [done, tmp_path]))
+    else:
+        future = (client if way in ("future", "client") else executor).submit(convert, tmp_path)
+    await_file(tmp_path / "out")
+    {
+        "client": lambda: client.cancel([future]),
+        "shutdown": lambda: executor.shutdown(cancel_futures=True),
+        "map": lambda: results.close(),
+    }.get(way, lambda: future.cancel())()
+    assert not (tmp_path / "out").exists()
+
+
+def occupy(path):
+    try:
+        path.touch()
+        time.sleep(600)
+    finally:
+        path.write_text("unwound")
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_loop_of_cancellations_does_not_start_each_call_in_turn(client, tmp_path, step):
+    futures = client.map(occupy, [tmp_path / str(n) for n in range(3000)])
+    await_file(tmp_path / "0")
+    bystander = client.submit(abs, -1, priority=-1)
+    assert all(future.cancel() for future in futures[::step])
+    started = [path.read_text() for path in tmp_path.iterdir()]
+    assert set(started) == {"unwound"} and len(started) < 100
+    assert bystander.result(60) == 1
+
+
+def tabulate(path, gate, spoilt):
+    if path.name == spoilt:
+        raise ValueError("a bad input")
+    if not path.exists():
+        with open(path, "w") as file:
+            if path.name != "bad":
+                await_file(gate)
+            file.write("whole")
+    return path.read_text()
+
+
+@pytest.mark.parametrize("as_map", [False, True])
+def test_calls_made_again_after_an_error_wait_for_their_first_making(client, tmp_path, as_map):
+    def start(spoilt):
+        if as_map:
+            return client.map(tabulate, paths, gate=gate, spoilt=spoilt)
+        return [client.submit(tabulate, path, gate, spoilt) for path in paths]
+
+    paths, gate = [tmp_path / "table", tmp_path / "bad"], tmp_path / "gate"
+    with pytest.raises(ValueError, match="a bad input"):
+        client.gather(start("bad"))
+    await_file(paths[0])
+    again = start("none")
+    assert again[1].result(60) == "whole"  # which has no first making to wait for
+    assert not again[0].done()
+    gate.touch()
+    assert client.gather(again) == ["whole"] * 2
+
+
+def test_a_failed_call_is_made_again_beside_its_equals(client, tmp_path):
+    def serve(folder):
+        for step in ("serving", "failing"):
+            with contextlib.suppress(FileExistsError):
+                (folder / step).mkdir()
+                return await_file(folder / "stop") if step == "serving" else 1 / 0
+
+    first = [client.submit(serve, tmp_path) for _ in range(2)]
+    assert isinstance(next(as_completed(first)).exception(), ZeroDivisionError)
+    client.submit(serve, tmp_path).result(30)
+    (tmp_path / "stop").touch()
+    wait(first)
+
+
+@pytest.mark.parametrize("has_reader", [False, True])
+def test_dropping_persisted_data_lets_its_started_tasks_finish(client, tmp_path, has_reader):
+    calls = dask.delayed(add_a_line)(tmp_path), dask.delayed(abs)(-1)
+    dropped, number = client.persist(*calls, wait=False)
+    await_file(tmp_path / "began")
+    reader = client.persist(number + 1, wait=False) if has_reader else 2
+    del dropped, number
+    gc.collect()
+    client.status()
+    (tmp_path / "raised").touch()
+    eventually(lambda: (tmp_path / "ledger").read_text() == "once\n", 60)
+    assert client.compute(reader, sync=True) == 2
+
+
+def test_a_dropped_tasks_open_file_is_not_taken_for_whole(client, tmp_path):
+    table = dask.delayed(tabulate)(tmp_path / "table", tmp_path / "gate", "none")
+    dropped = client.persist(table, wait=False)
+    await_file(tmp_path / "table")
+    del dropped
+    gc.collect()
+    again = client.submit(table)
+    with pytest.raises(TimeoutError):
+        again.result(2)
+    (tmp_path / "gate").touch()
+    assert again.result() == "whole"
+
+
 @pytest.mark.parametrize("swallow", [False, True])
 def test_a_task_that_times_out_cleans_up_and_gives_no_result(client, tmp_path, swallow):
     with pytest.raises(TaskError, match="timed out"):
@@ -150,6 +260,25 @@ def run_script(folder, seconds, body):
 )
 def test_a_futures_error_that_ends_the_script_cuts_no_other_call_short(tmp_path, body):
     assert "ValueError" in run_script(tmp_path, 3, body).stderr
+    assert (tmp_path / "finished").exists()
+
+
+def test_an_error_that_drops_data_and_ends_the_script_cuts_no_task_short(tmp_path):
+    body = """
+        from dask import delayed
+
+        def main(client):
+            kept = client.persist(delayed(correct)("good"), wait=False)
+            client.compute(delayed(correct)("bad"))
+
+        with LocalCluster(1, slots=2) as cluster, Client(cluster) as client:
+            try:
+                main(client)
+            except ValueError:
+                print("failed")
+            __import__("gc").collect()
+    """
+    assert run_script(tmp_path, 3, body).stdout == "failed\n"
     assert (tmp_path / "finished").exists()
 
 

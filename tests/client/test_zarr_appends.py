@@ -15,10 +15,12 @@ import pytest
 import xarray as xr
 import zarr
 
+from tests.bugs.marks import expect, open_bug
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, Client, GraphError, LocalCluster
 from tidegraph.client.turns import SessionTurns
+from tidegraph.graph.writes import unfilled
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated")
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
@@ -130,6 +132,73 @@ def test_another_programs_append_is_not_undone(local):
     with pytest.raises(OSError, match="bad file"):
         local.append(days(4, 8, append_and_fail))
     assert zarr.open_array(f"{local.url}/time")[-1] == 99
+
+
+def test_as_many_steps_that_another_program_put_in_its_place_are_not_undone(local):
+    def append_and_fail(url=local.url):
+        code = f"""if True:
+            import zarr
+            for name in ("time", "v"):
+                (array := zarr.open_array({url!r}, path=name)).resize(4)
+                array.append([20, 21])
+        """
+        subprocess.run([sys.executable, "-c", code], check=True)
+        bad_file()
+
+    with pytest.raises(OSError, match="bad file"):
+        local.append(days(4, 6, append_and_fail))
+    assert zarr.open_array(f"{local.url}/v")[4:].tolist() == [20, 21]
+
+
+@open_bug("T140: with no coordinate, undoing an append cuts off as many steps of another program's")
+def test_another_programs_steps_with_no_coordinate_are_not_undone(client, tmp_path):
+    def append_and_fail(path=str(tmp_path / "v")):
+        code = f"import zarr; (v := zarr.open_array({path!r})).resize(4); v.append([20, 21])"
+        subprocess.run([sys.executable, "-c", code], check=True)
+        bad_file()
+
+    days(0, 4).drop_vars("time").to_zarr(tmp_path)
+    with pytest.raises(OSError, match="bad file"):
+        days(4, 6, append_and_fail).drop_vars("time").to_zarr(tmp_path, append_dim="time")
+    left = zarr.open_array(tmp_path / "v")[:].tolist()
+    expect(left == [0, 1, 2, 3, 20, 21], f"only {left} is left")
+
+
+@pytest.mark.slow
+@open_bug("T145: a script that has just read a remote array misses another's failed append")
+def test_another_scripts_failed_append_is_not_read_as_fill(cluster, client, server, monkeypatch):
+    # So that the outcome does not depend on how soon the other script fails.
+    monkeypatch.setattr(unfilled, "_REMEMBERED_SECONDS", 100 * unfilled._REMEMBERED_SECONDS)
+    bucket = Bucket(server)
+    store = Store(f"{bucket.url}/a", **bucket.options)
+    code = f"""if True:
+        import dask.array as da, tidegraph, xarray as xr
+        with tidegraph.Client({str(cluster.cluster_file)!r}, progress=False):
+            values = da.ones(4, chunks=2).map_blocks(lambda _: 1 / 0, dtype=float)
+            more = xr.Dataset(dict(v=("time", values)), dict(time=range(4, 8)))
+            lazy = more.to_zarr({store.url!r}, append_dim="time", compute=False, **{store.options})
+            input("lengthened\\n")
+            lazy.compute()
+    """
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen([sys.executable, "-c", code], text=True, **pipes) as other:
+        assert other.stdout.readline() == "lengthened\n"
+        stored = xr.open_zarr(store.url, chunks=None, **store.options)
+        assert stored.v[:4].values.tolist() == [0, 1, 2, 3]
+        assert "ZeroDivisionError" in other.communicate("\n")[1]
+    try:
+        values = xr.open_zarr(store.url, chunks=None, **store.options).v.values
+    except unfilled.UnfilledError:
+        return
+    expect(not np.isnan(values).any(), f"it read {values}")
+
+
+def test_a_longer_repeat_that_xarray_rejects_leaves_the_first_to_be_repeated(local):
+    local.fail_lazily()
+    with pytest.raises(ValueError, match="different dimension names"):
+        local.append((data := days(4, 10)).assign(v=data.v.expand_dims("x")))
+    local.append(days(4, 8))
+    assert local.holds(8)
 
 
 def test_a_failed_lazy_append_stops_others_until_it_is_made_again(store):

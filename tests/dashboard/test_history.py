@@ -228,6 +228,17 @@ def test_a_damaged_history_is_kept_and_its_whole_rows_are_carried_over(tmp_path,
         assert aside.stat().st_ino == damaged and aside.name in asyncio.run(archive.warning())
 
 
+@pytest.mark.parametrize("place", [18, 47, b"summary", b"tasks"])
+def test_a_history_whose_format_or_names_are_damaged_goes_on(tmp_path, place):
+    with contextlib.closing(Archive(path := tmp_path / "history.sqlite")) as archive:
+        record(archive, [1])
+    data = bytearray(path.read_bytes())
+    data[place if isinstance(place, int) else data.index(place)] ^= 0x10
+    path.write_bytes(data)
+    with contextlib.closing(Archive(path)) as archive:
+        assert 2 in record(archive, [2]) and asyncio.run(archive.warning())
+
+
 def test_a_disk_that_spoils_every_history_is_not_filled_with_them(tmp_path):
     (path := tmp_path / "history.sqlite").write_text("nonsense" * 1000)
     with contextlib.closing(Archive(path)) as archive:

@@ -4,7 +4,9 @@ It only notes complaints. Production code would catch an exception, and recover 
 """
 
 import asyncio
+import itertools
 from collections import Counter, defaultdict, deque
+from typing import get_args
 
 import msgspec
 
@@ -25,6 +27,9 @@ _OUTCOMES = {
     wio.Loaded: wio.Load,
 }
 
+_SAVING = control.Ping | control.Peers | control.Replicate | control.Save  # for a drain
+_UNDOABLE = tuple(set(get_args(control.SchedulerMessage)) - {control.Grant, control.DropGraph})
+
 
 class Witness:
     def __init__(self):
@@ -43,6 +48,7 @@ class Witness:
         self.steps = Counter()  # by log folder
         self.clock_offsets = {}  # of durable schedulers, whose time goes on from where it was left
         self._unsynced = None  # the orders since a step that asked for a sync, until that is done
+        self._is_barred = False  # one of those steps has changed the members
         self._doubtful = Counter()  # by channel: how many items a restart may have lost
         self._alarms, self._leases, self._attached = {}, {}, set()
 
@@ -82,13 +88,14 @@ class Witness:
                         self._attached.add((epoch, message.graph))
         for instruction in instructions:
             if isinstance(instruction, sio.ToWorker):
-                self._said(("orders", epoch, instruction.worker), instruction.messages)
                 waiting = [(message, _now()) for message in instruction.messages]
                 self.unsent[epoch, instruction.worker] += waiting
                 if self._unsynced is not None:
                     self._unsynced += waiting
             elif isinstance(instruction, sio.Sync):
                 self._unsynced = self._unsynced or []
+                changes = sio.WorkerJoined | sio.Restarted | sio.Dismiss
+                self._is_barred |= any(isinstance(x, changes) for x in [*stimuli, *instructions])
             elif isinstance(instruction, sio.ToClient):
                 for message in instruction.messages:
                     self._said(("news", epoch, instruction.client, message.graph), [message])
@@ -123,13 +130,24 @@ class Witness:
             self._heard(("news", epoch, client, message.graph), [message])
 
     def sent_to_worker(self, name, messages, longest_wait):
-        """Orders go in order. Only those that free or copy values may wait for a later one."""
+        """Orders go in order, but for some that may pass those which wait for the disk.
+
+        Only those that free or copy values may wait for a later one.
+        """
         for message in messages:
             if isinstance(message, control.SchedulerMessage):
-                order, since = oldest = self.unsent[name].popleft()
-                early = any(oldest is held for held in self._unsynced or ())
-                self.expect(not early, f"{order} did not wait for the state's disk")
-                self.expect(order == message, f"{message} overtook {order}")
+                self._said(("orders", *name), [message])
+                unsent, held = self.unsent[name], set(map(id, self._unsynced or ()))
+                place = next(i for i, x in enumerate(unsent) if _stands_for(message, x[0]))
+                order, since = unsent[place]
+                if id(unsent[place]) in held:
+                    may = isinstance(order, _SAVING if self._is_barred else _UNDOABLE)
+                    self.expect(may, f"{order} did not wait for the state's disk")
+                for passed in itertools.islice(unsent, place):
+                    self.seen["overtaken"] += 1
+                    self.expect(_may_pass(order, passed[0]), f"{order} overtook {passed[0]}")
+                    self.expect(self.clock_offsets, f"{order} overtook, with no disk to wait for")
+                del unsent[place]
                 waited = _now() - since
                 self.seen["postponed"] += waited > 0.001
                 self.expect(waited <= longest_wait(order), f"{order} waited {waited:.2f} s")
@@ -137,7 +155,7 @@ class Witness:
                 self.seen["relayed"] += 1
 
     def synced(self):
-        self._unsynced = None
+        self._unsynced, self._is_barred = None, False
 
     def leased(self, until):
         name = current.get().name
@@ -205,6 +223,28 @@ class Witness:
             due = owed.popleft() if owed else None
             if item != due:
                 self.expect(False, f"{channel}: {_shown(item)} came in place of {_shown(due)}")
+
+
+def _stands_for(sent, order):
+    """A ping may give less of a lease than the core meant it to."""
+    if type(sent) is type(order) is control.Ping and sent.heard <= order.heard:
+        sent = msgspec.structs.replace(sent, heard=order.heard)
+    return sent == order
+
+
+def _may_pass(order, earlier):
+    """Whether a worker would make the same of the two, whichever came first."""
+    if isinstance(order, control.Ping | control.Peers):
+        return type(earlier) is not type(order)
+    if isinstance(earlier, control.Release):
+        return set(earlier.assignments).isdisjoint(getattr(order, "assignments", ()))
+    if isinstance(earlier, control.Assign):
+        is_apart = isinstance(order, control.Cancel | control.Halt) and order.graph != earlier.graph
+        return is_apart or isinstance(order, _SAVING)
+    if not hasattr(order, "graph"):
+        return not isinstance(earlier, control.Grant | control.Peers)
+    is_apart = getattr(earlier, "graph", None) != order.graph
+    return is_apart and not isinstance(earlier, control.Peers)
 
 
 def _items(messages):

@@ -77,6 +77,17 @@ def test_zarr_outlasts_errors_and_keeps_its_conditions(front, bucket, client, ca
     assert why in capsys.readouterr().err
 
 
+@pytest.mark.parametrize(("code", "exists"), [("SlowDown", True), ("AccessDenied", False)])
+def test_a_refusal_to_describe_an_object_drops_no_condition(front, bucket, client, code, exists):
+    z = zarr.create_array(f"{bucket.url}/z", shape=(4,), dtype="i4", **bucket.options)
+    z[:] = exists
+    fail_at_first(front, (403, code), lambda x: "/c/" in x["PATH_INFO"] and not x["changes"])
+    da.store(da.full(4, 7), z, lock=False)
+    front.rule = lambda _: None
+    (condition,) = (x["condition"] for x in front.answered if x["changes"] and is_chunk(x))
+    assert condition and z[:].tolist() == [7] * 4
+
+
 def test_tables_outlast_errors(front, bucket, client):
     frame = pd.DataFrame({"a": range(5)})
     fail_at_first(front, (502, "BadGateway"), lambda request: request["changes"])

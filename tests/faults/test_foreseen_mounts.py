@@ -278,6 +278,23 @@ def test_a_lone_worker_does_not_find_its_mount_empty(rig):
     expect(call.exception(PATIENCE) or call.result(), "it found nothing")
 
 
+@pytest.mark.slow
+def test_a_lone_worker_knows_what_it_was_to_mount(rig):
+    entries = {"data": "nfs4 nofail", "copy": "nfs rw", "spare": "nfs ro,noauto", "own": "xfs rw"}
+    for name in entries:
+        (rig.folder / name).mkdir()
+    (rig.folder / "copy" / "a").touch()
+    lines = [f"server:/ {rig.folder}/{name} {entry} 0 0\n" for name, entry in entries.items()]
+    (table := rig.folder / "fstab").write_text("".join(lines))
+    if not os.path.exists("/etc/fstab"):
+        pytest.skip("there is no /etc/fstab to cover")
+    rig.start()
+    rig.add_worker(within=mounting(f"--bind {table} /etc/fstab"))
+    first, *others = (rig.client.submit(os.path.isdir, rig.folder / x / "days") for x in entries)
+    assert "lacks the mount" in str(first.exception(PATIENCE))
+    assert not any(call.result(PATIENCE) for call in others)
+
+
 def machine(kernel, **mounts):
     named = {"": "sda /", **mounts}
     return {f"/{x}": disk and f"{kernel} {disk}" for x, disk in named.items()}

@@ -25,7 +25,7 @@ from tests.faults.half_writers import (
 from tests.faults.rig import PATIENCE
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
-from tidegraph import TaskError
+from tidegraph import Client, TaskError
 
 crash = half_writers.crash
 
@@ -351,6 +351,50 @@ def test_a_retry_does_not_skip_what_is_half_written_in_a_bucket(
     outcome = pytest.raises(TaskError, match=r"day.* may be half written")
     with outcome if skips else contextlib.nullcontext():
         client.get({"a": (export,)}, "a", retries=1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("cache", "mode"), [("", "w"), ("", "a"), ("simplecache::", "w")])
+def test_a_cancelled_upload_leaves_the_old_object(client, tmp_path, server, cache, mode):
+    def export():
+        import fsspec
+
+        try:
+            with fsspec.open(f"{cache}{url}/day", mode, **options) as file:
+                file.write("half")
+                (tmp_path / "midway").mkdir()
+                for_ever()
+        except KeyboardInterrupt:
+            remote_text(f"{url}/note", server, bool)
+
+    url, options = (bucket := Bucket(server)).url, {"s3": server} if cache else server
+    bucket.files().pipe(f"{url}/day", b"old")
+    job = client.submit({"a": (export,)}, ["a"])
+    eventually((tmp_path / "midway").exists, PATIENCE)
+    job.cancel()
+    eventually(lambda: "note" in bucket.contents(), PATIENCE)
+    assert bucket.contents() == {"day": b"old", "note": b"1\n"}
+
+
+def test_another_users_task_does_not_read_a_half_file(cluster, client, tmp_path):
+    (path := tmp_path / "day").touch()
+    future = client.submit(text, path, for_ever)
+    eventually(path.read_text, PATIENCE)
+    future.cancel()
+    fails(client, path, values, text, path)
+    with Client(cluster, user="another") as other:
+        fails(other, path, values, text, path)
+        other.submit(text, path, bool).result(PATIENCE)
+    assert client.submit(path.read_text).result(PATIENCE) == "1\n1\n"
+
+
+def test_what_another_user_has_added_to_is_not_set_aside(cluster, client, tmp_path):
+    future = half_writers.begin(client, path := tmp_path / "day")
+    with Client(cluster, user="another") as other:
+        other.submit(add_one, path).result(PATIENCE)
+    future.cancel()
+    fails(client, path, values, text, path)
+    assert path.read_text() == "1\n1\n"
 
 
 def test_what_is_hooked_passes_for_the_original(client, emptied):

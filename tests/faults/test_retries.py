@@ -6,7 +6,9 @@ import time
 
 import dask
 import dask.array as da
+import dask.dataframe as dd
 import numpy as np
+import pandas as pd
 import pytest
 import zarr
 
@@ -64,7 +66,8 @@ def test_a_job_and_a_future_go_on_after_a_death_and_a_restart(rig):
     assert (job.result(PATIENCE), future.result(PATIENCE)) == (19.5, 40_000)
 
 
-def test_a_task_is_recreated_though_the_rechunk_that_it_read_is_lost(rig):
+@pytest.mark.parametrize("rechunks", [1, 3])
+def test_a_task_is_recreated_though_the_rechunk_that_it_read_is_lost(rig, rechunks):
     def fit(block):
         if block.max() == 1_599_999:
             raise OSError("bad file", block.sum(axis=1).tolist())
@@ -72,6 +75,8 @@ def test_a_task_is_recreated_though_the_rechunk_that_it_read_is_lost(rig):
 
     rig.start(1)
     x = da.arange(1_600_000.0, chunks=40_000).reshape(1600, 1000).rechunk((1600, 25))
+    if rechunks > 1:
+        x = abs(abs(x).rechunk((20, 1000))).rechunk((1600, 25))
     job = failed(rig.client.submit(x.map_blocks(fit, meta=x._meta).sum()))
     rig.workers[0].kill()
     eventually(lambda: not rig.client.nthreads(), PATIENCE)
@@ -91,6 +96,32 @@ def test_what_is_kept_is_insured_against_a_death(rig):
     (rig.folder / "mended").touch()
     assert job.retry().result(PATIENCE) == 820_000
     assert len((rig.folder / "loads").read_text()) <= 40 + min(exposed // 0.05, 3)
+
+
+@pytest.mark.parametrize("change", ["", "deleted", "edited"])
+def test_a_late_retry_minds_only_its_own_files_in_their_folder(rig, change):
+    def load(number):
+        diary.wait("night", None)
+        return pd.DataFrame({"n": [int((folder / f"in-{number}").read_text())]})
+
+    rig.start(1)
+    diary = rig.diary
+    (folder := rig.folder / "project").mkdir()
+    (folder / "in-0").write_text("0")
+    with rig.connect() as evening:
+        frame = dd.from_delayed(list(map(dask.delayed(load), range(2))), meta={"n": "i8"})
+        write = frame.to_csv(f"{folder}/out-*.csv", compute=False)
+        name = evening.submit(write, detach=True, keep_going=True).id
+    rig.diary.open("night")
+    eventually(lambda: rig.client.status().cluster.failed, PATIENCE)
+    time.sleep(0.3)  # anything sooner passes for the job's own
+    (folder / "in-1").write_text("1")
+    if change:
+        getattr(folder / "out-0.csv", "unlink" if change == "deleted" else "touch")()
+    retry = run(rig, "retry", name, "--wait")
+    assert ("written since" in retry.stderr, retry.returncode) == (bool(change),) * 2, retry.stderr
+    assert (folder / "out-1.csv").exists() == (not change)
+    rig.client.job(name).cancel()
 
 
 @pytest.mark.parametrize("is_written", [False, True])

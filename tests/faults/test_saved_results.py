@@ -100,10 +100,14 @@ def test_with_no_room_it_says_so_and_saves_them_later(rig):
     limit_files(3_000_000)
     with pytest.warns(UnsavedResultsWarning, match="only in workers' memory"):
         job, drawn = finished(rig)
-    assert rig.client.status().cluster.graphs[0].unsaved
+    (view,) = rig.client.status().cluster.graphs
+    assert view.unsaved and view.state != "done"
+    with pytest.warns(UnsavedResultsWarning), pytest.raises(ClusterError, match="is not done"):
+        (handle := rig.client.job(job)).wait(PATIENCE)
     limit_files(resource.RLIM_INFINITY)
     eventually(lambda: rig.count("results saved"))
     assert not rig.client.status().cluster.graphs[0].unsaved
+    handle.wait(PATIENCE)
     for worker in rig.workers:
         worker.kill()
     assert collect_and_free(rig, job) == drawn

@@ -1,6 +1,7 @@
 """Reports that wait for a later step are neither lost nor overtaken by what must follow them."""
 
 import pickle
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -114,3 +115,29 @@ def test_a_small_graphs_output_does_not_wait_for_a_step_with_budget_to_spare(pac
     paced.step(io.FromWorker(taker.worker, [back]))
     assert core.budget <= 0
     assert small.id in paced.owed
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_stale_messages_change_no_decision_while_reports_gather(paced, seed):
+    rng, twin, heard = random.Random(seed), pickle.loads(pickle.dumps(paced.core)), []
+    step, count = paced.core.step, 0
+
+    def both(now, stimuli):
+        nonlocal count
+        mixed = list(stimuli)
+        for old in rng.sample(heard, min(3, len(heard))):
+            (x,), worker = old.messages, old.worker
+            if (g := twin.graphs[x.graph]).state[x.tasks[0]] >= DONE:
+                about = g.id, x.tasks, x.assignments
+                kinds = x, control.Returned(*about), control.Stopped(g.id, 1 << 20)
+                stale = rng.choice([*kinds, control.Failed(*about, control.Failure.RAISED, 0)])
+                mixed.insert(rng.randint(0, len(mixed)), io.FromWorker(worker, [stale]))
+                count += bool(twin.unrecorded)
+        heard.extend(stimuli)
+        decided = step(now, stimuli)
+        assert decided == twin.step(now, mixed)
+        return decided
+
+    paced.core.step = both
+    paced.finish()
+    assert count > 100

@@ -306,3 +306,32 @@ def test_tasks_of_several_cores_end_beside_others_under_deaths_and_caps(seed):
             play.finish_one()
         play.replace_one()
     finish(play, *graphs)
+
+
+def wait(play, seconds):
+    """Its lease is long, and so are its ticks."""
+    for _ in range(2):
+        play.now += max(seconds, play.core.tick_seconds)
+        play.step()
+
+
+def test_a_graph_that_has_long_waited_for_cores_may_have_the_last_free_slot():
+    play = Play(0)
+    play.join({SLOTS: 4.0})
+    long, short = submit_wide(play, 1, 5, 3), submit_wide(play, 2, 1, 2)
+    assert not play.given[short.id]
+    wait(play, 15.0)
+    assert play.given[short.id] and long.loads[1].runs == 1
+
+
+def test_slots_that_come_free_under_a_cap_are_kept_for_a_task_that_has_long_waited():
+    play = Play(0)
+    for _ in range(2):
+        play.join({SLOTS: 4.0})
+    play.step(io.UserChanged("analyst", 1.0, 4, 0))
+    small, wide = submit_wide(play, 1, 500, 1), submit_wide(play, 2, 1, 3)
+    wait(play, 15.0)
+    for _ in range(30):
+        play.finish_one()
+    assert play.given[wide.id]
+    finish(play, small, wide)

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.sim.test_keeping import LARGE, cluster
 from tidegraph.protocol import jobs
 from tidegraph.protocol import scheduler_io as io
@@ -87,7 +86,24 @@ def test_a_run_that_a_restart_has_forgotten_is_left_to_finish():
     assert job.outcome == "answered" and not +job.interrupted
 
 
-@open_bug("H78: a whole graph waits for a run that is left to finish")
 def test_its_other_tasks_go_on_meanwhile():
     _, job = with_a_stray_run()
-    expect(all(job.starts), f"tasks have started {list(job.starts)} times")
+    assert all(job.starts) and job.starts[1] == 1
+
+
+def test_other_roots_go_on_beside_a_forgotten_one():
+    world = cluster(2, durable=True)
+    seconds = [200.0 if task == 9 else 1.0 for task in range(40)]
+    plan = Plan("files", [[]] * 40, seconds, [LARGE] * 40, [0] * 40, harmless=False)
+    job = world.add_client().submit(plan)
+    world.run_for(0.5)
+    world.scheduler.stop_syncing()
+    while not job.starts[9]:
+        world.run_for(0.1)
+    world.scheduler.restart()
+    world.scheduler.thaw()
+    world.run_for(100.0)
+    assert world.scheduler.core.counters["stray runs cancelled"]
+    assert all(job.starts) and job.starts[9] == 1
+    world.run_for(400.0)
+    assert job.outcome == "answered" and not +job.interrupted

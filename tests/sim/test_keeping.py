@@ -76,7 +76,7 @@ def test_an_importer_fails_once_it_needs_a_source_that_has_failed():
     for worker in world.living_workers():
         worker.kill()
     world.run_for(5.0)
-    assert done.failure.ending is jobs.Ending.SOURCE_LOST
+    assert done.dropped[1].ending is jobs.Ending.SOURCE_LOST
 
 
 def test_collecting_during_a_pause_gives_up_nothing():

@@ -43,8 +43,9 @@ def test_a_capped_users_queue_keeps_nobody_else_waiting():
     assert job.outcome == "answered"
 
 
+@pytest.mark.parametrize("harmless", [True, False])
 @pytest.mark.parametrize("seed", range(40, 56))  # of which six once failed
-def test_a_starved_users_tasks_do_not_go_back_behind_long_ones(seed):
+def test_a_starved_users_tasks_do_not_go_back_behind_long_ones(seed, harmless):
     """Two others keep one slot moving, so that there is room for a task at a time."""
     rng = random.Random(seed)
     world = World(Conditions(latency=0.002, jitter=1.0, audit_stride=1000))
@@ -55,7 +56,7 @@ def test_a_starved_users_tasks_do_not_go_back_behind_long_ones(seed):
     world.run_for(rng.uniform(0.1, 1.1))
     world.conditions = replace(world.conditions, slot_cap=60)
     world.scheduler.post(io.UserChanged("capped", 1.0, 1, 0))
-    clients["hog"].submit(flat("long", 12, 600.0))
+    clients["hog"].submit(flat("long", 12, 600.0, harmless=harmless))
     world.run_for(2.0)
     jobs, began, due = {}, {}, {name: world.now + rng.uniform(0, 0.1) for name in habits}
     for step in range(1500):
@@ -121,3 +122,17 @@ def test_a_user_with_many_small_jobs_has_a_share_to_within_a_machine(short, long
         slots.append(sum(run[0] is steady for run in runs if run))
     shares = [sum(slots[start : start + 120]) / 120 for start in range(280)]
     expect(min(shares) >= 3 and max(shares) <= 5, f"{min(shares)} to {max(shares)} slots of 8")
+
+
+def test_a_later_user_waits_for_one_long_run_and_not_for_those_behind_it():
+    world = World(Conditions(audit_stride=1000))
+    for n in range(8):
+        world.add_worker(Machine(f"w{n}", f"host{n}"))
+    ada, bob = world.add_client("ada"), world.add_client("bob")
+    for n in range(40):
+        bob.submit(flat(f"small{n}", 4, 8.0, harmless=False))
+    world.run_for(0.5)
+    later = ada.submit(flat("later", 1000, 0.5))
+    world.run_for(9.0)
+    runs = [executor.running() for w in world.workers.values() for executor in w.executors]
+    assert sum(run[0] is later for run in runs if run) >= 3

@@ -70,3 +70,13 @@ def test_a_long_task_keeps_no_slots_idle_for_long():
     bench.step()
     assert bench.finish(1, 2) == {3}
     assert bench.finish(3) == {4}
+
+
+def test_nor_does_a_long_task_of_several_cores():
+    bench = Bench()
+    bench.assign(1, 1, need={SLOTS: 3.0})
+    bench.assign(2, 1, need={SLOTS: 2.0})
+    assert (bench.finish(), bench.wake_at) == ({1}, COLLECTING_SECONDS)
+    bench.now = bench.wake_at
+    bench.step()
+    assert bench.finish() == {1, 2}

@@ -35,7 +35,7 @@ def test_only_the_same_user_follows_and_only_with_the_same_packages():
     earlier.note(Imported([], ["a.x", "only_in_a_task"]))
     assert earlier.warm_up() is None
     earlier.note(Imported([], [], [kernel, Compiled("only_in_a_task", "f", "[]")]))
-    assert earlier.warm_up() == WarmUp(["a.x", "b.fast"], [kernel])
+    assert earlier.warm_up() == WarmUp(["a.x", "b.fast"], [kernel], "ada")
     assert script("ada", "b a c").may_follow(earlier)
     assert not script("ada", "a unused").may_follow(earlier)
     assert not script("bob", "a b unused").may_follow(earlier)

@@ -140,7 +140,7 @@ def _dataset(dataset: DatasetView, origin: int) -> _Row:
         "name": dataset.name,
         "user": dataset.user,
         "readers": ", ".join(dataset.readers) or "nobody else",
-        "state": "lost" if dataset.is_lost else "kept",
+        "state": "lost" if dataset.is_lost else "kept" if dataset.is_whole else "partly lost",
         "size": amount(dataset.size),
         "job": format_job_id(origin, dataset.graph),
     }

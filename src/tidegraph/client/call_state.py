@@ -31,6 +31,8 @@ class Graph(Protocol):
 
     def withdraw_call(self, task: int) -> None: ...
 
+    def await_unwinding(self, tasks: set[int]) -> None: ...
+
     def secure(
         self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]
     ) -> Callable[[], None]: ...
@@ -65,6 +67,7 @@ class Call:
         "_watchers",
         "again",
         "attempt",
+        "family",
         "name",
         "outcome",
         "place",
@@ -80,6 +83,7 @@ class Call:
         self._watchers: tuple[Watcher, ...] = ()
         self.again: Any = None  # how to send it again, while that may be wanted and is allowed
         self.attempt = 0
+        self.family: Any = None  # see ``futures.repeats``
 
     def watch(self, watcher: Watcher) -> None:
         """Have it called once, when this is no longer pending, which may be at once."""
@@ -108,13 +112,14 @@ class Call:
         status: Status = "cancelled" if isinstance(error, FutureCancelled) else "error"
         self._settle(status, error, ("pending", "finished"))
 
-    def cancel(self) -> bool:
-        """Returns whether it was pending."""
+    def cancel(self, if_sent: Callable[[Graph, int], object] = lambda *_: None) -> bool:
+        """Returns whether it was pending, without waiting: see ``futures.cancelling``."""
         pending = self.status == "pending"
         error = FutureCancelled(f"future {self.name!r} was cancelled")
         self._settle("cancelled", error, ("pending", "finished", "error"))
         if (place := self.place) is not None:
             place[0].forget(place[1])
+            if_sent(*place)
         return pending
 
     def withdraw(self) -> None:

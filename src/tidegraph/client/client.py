@@ -29,7 +29,7 @@ from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
 from tidegraph.client.environment import Module, archive_modules
-from tidegraph.client.futures import waiting
+from tidegraph.client.futures import cancelling, waiting
 from tidegraph.client.futures.dispatcher import Dispatcher
 from tidegraph.client.futures.executor import ClientExecutor
 from tidegraph.client.futures.future import Deadline, Future, as_settled, seal_values
@@ -345,8 +345,10 @@ class Client(Publishing):
 
     def cancel(self, futures: Any, force: bool = False) -> None:
         """Cancel each of these futures and jobs. See ``Future.cancel``."""
-        for item in list(waiting.handles_in(futures)):
-            item.cancel()
+        handles = list(waiting.handles_in(futures))
+        with cancelling.together():
+            for item in handles:
+                item.cancel()
 
     def retry(self, failed: Any) -> Any:
         """Run again only what is missing of these futures, jobs or persisted collections.

@@ -128,12 +128,17 @@ class Connection:
     def is_forked(self) -> bool:
         return os.getpid() != self._pid
 
+    def can_wait(self) -> bool:
+        """Whether this thread could wait for the loop. A finalizer may be running on that."""
+        return not (self._closed or self.is_forked or threading.current_thread() is self._thread)
+
     def has_work_beside_a_failure(self) -> bool:
         """And this thread could wait for it. See ``finishing``."""
-        if self._closed or self.is_forked or threading.current_thread() is self._thread:
+        if not self.can_wait():
             return False
-        session = self._session
-        return session is not None and any(x <= session.beside_failure for x in [*session.graphs])
+        if (session := self._session) is None:
+            return False
+        return any(x <= session.beside_failure for x in [*session.graphs, *session.let_go])
 
     def refuse_forks(self) -> None:
         """A forked process has no background thread, so it would wait for ever."""

@@ -84,10 +84,7 @@ class Publishing:
                 raise KeyError(f"dataset {x.name!r} already exists: give override=True")
         packed = {key: _pack(self, key, value, bool(users)) for key, value in named.items()}
         for key, (keys, pickled) in packed.items():
-            outputs = defaultdict[int, list[int]](list)
-            for graph, task in sorted({(x.graph, x.task) for x in keys}):
-                outputs[graph].append(task)
-            publication = Publication(key, dict(outputs), dict.fromkeys(users, 0), bool(override))
+            publication = Publication(key, _by_graph(keys), dict.fromkeys(users, 0), bool(override))
             place = self._connection.session(Patience()).origin, user, key
             owners: set[Any] = {x.owner for x in keys}
             kinds = frozenset[Any]().union(*(owner.job._kinds for owner in owners))
@@ -209,7 +206,7 @@ def _pack(client: Any, name: str, value: Any, is_shared: bool) -> tuple[list[Per
             "chunks. Publish its result(), or a collection that you have persisted"
         )
     owners: dict[int, Any] = {id(key.owner): key.owner for key in keys}
-    submission.check_sources(owners.values(), session)
+    submission.check_sources(owners.values(), _by_graph(keys), session)
     for owner in owners.values():
         owner.job.wait()
     return keys, for_this_python(bytes(encode([bytes(encode(OfScript())), pickled])))
@@ -274,6 +271,13 @@ class _Pickler(SuppliedPickler):
         if isinstance(obj, Expr):  # under its old name, Dask would give any old one that is alive
             return type(obj), tuple(obj.operands)
         return super().reducer_override(obj)
+
+
+def _by_graph(keys: Iterable[Any]) -> dict[int, list[int]]:
+    outputs = defaultdict[int, list[int]](list)
+    for graph, task in sorted({(x.graph, x.task) for x in keys}):
+        outputs[graph].append(task)
+    return dict(outputs)
 
 
 def _reopen(is_key: bool, graph: int, task: int) -> Any:

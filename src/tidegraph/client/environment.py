@@ -16,7 +16,7 @@ import xxhash
 
 from tidegraph.client import module_states, notices
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import imports, module_caches, settings
+from tidegraph.graph.recipes import imports, module_caches, settings, surroundings
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Editions
 from tidegraph.values import heirs, scripts
@@ -39,7 +39,7 @@ def describe(
     cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
     named: dict[str, Any] = {"client": client, "cleared": cleared, "heirs": heirs.in_script()}
     named |= {"packages": _packages(len(imported), imported[-1]), "globals": scripts.roll_call()}
-    named["states"] = module_states.capture()
+    named |= {"states": module_states.capture(), "variables": surroundings.listed()}
     if not address.startswith(("127.", "[::1]", "localhost:")):
         return Environment((), cwd, digest, settings=captured, **named)
     candidates, order = _search_path(tuple(sys.path), cwd)

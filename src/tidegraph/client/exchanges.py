@@ -11,11 +11,15 @@ its name seeds the sample from which ``set_index`` and ``sort_values`` choose th
 
 import functools
 import inspect
+import sys
+import traceback
 from contextvars import ContextVar
 from typing import Any, Final
 
 import dask.config
 
+from tidegraph.client import call_sites
+from tidegraph.errors import GraphError
 from tidegraph.graph.dask.collections import is_frame
 from tidegraph.graph.dask.releases import installed_is_known
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
@@ -144,7 +148,14 @@ def _choose_partitions(original: Any, frame: Any, index: Any) -> Any:
     if chosen.npartitions < frame.npartitions and installed_is_known():
         from tidegraph.graph.dask.unknown_divisions import require_serial_ends
 
-        require_serial_ends(frame.expr)
+        try:
+            require_serial_ends(frame.expr)
+        except GraphError:
+            callers = (caller for caller, _ in traceback.walk_stack(sys._getframe()))
+            ours = ("dask.utils", "tidegraph.")  # the indexer, which has no ``__iter__``
+            user = next(x for x in callers if not str(x.f_globals.get("__name__")).startswith(ours))
+            if not call_sites.is_iterating(user):
+                raise
     return chosen
 
 

@@ -11,8 +11,9 @@ import sys
 import threading
 import time
 import weakref
+from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.remote_graph import RemoteGraph
@@ -39,17 +40,25 @@ def say_why(reason: str) -> None:
 
 def await_unwinding(connection: Connection, remote: RemoteGraph) -> None:
     """After a cancellation, or its tasks' clean-up could undo what the script does next."""
+    wait_for(connection, remote.session, lambda: unwound(remote))
 
-    async def watch() -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(UNWIND_SECONDS + _ANSWER_SECONDS):
-                while session.dialer.connected:
-                    question = session.ask(AskUnwinding, remote.graph)
-                    if not (await asyncio.wait_for(question, _ANSWER_SECONDS)).result:
-                        return
-                    await asyncio.sleep(_POLL_SECONDS / 4)
 
-    session, over = remote.session, threading.Event()
+async def unwound(remote: RemoteGraph) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(UNWIND_SECONDS + _ANSWER_SECONDS):
+            while remote.session.dialer.connected:
+                question = remote.session.ask(AskUnwinding, remote.graph)
+                if not (await asyncio.wait_for(question, _ANSWER_SECONDS)).result:
+                    return
+                await asyncio.sleep(_POLL_SECONDS / 10)
+
+
+def wait_for(
+    connection: Connection, session: Session, watch: Callable[[], Coroutine[Any, Any, None]]
+) -> None:
+    if not connection.can_wait():
+        return
+    over = threading.Event()
     connection.post(lambda: session.spawn(watch()).add_done_callback(lambda _: over.set()))
     while not (over.wait(_POLL_SECONDS) or connection.closed):
         pass
@@ -75,9 +84,11 @@ def before_closing(connection: Connection) -> None:
 
 async def _pause(session: Session) -> bool:
     """Gives whether some of the graphs that were open at the failure still have such runs."""
+    session.is_closing = True
     own = [
         x.graph for x in session.graphs.values() if isinstance(x, RemoteGraph) and not x.detached
     ]
+    own += session.let_go
     for graph in own:
         session.send(Pause(graph))
     for graph in filter(session.beside_failure.__ge__, own):

@@ -7,7 +7,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import finishing, notices
@@ -17,6 +17,7 @@ from tidegraph.client.endings import explain, together
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
+from tidegraph.client.sent import sent_pickles
 from tidegraph.client.session import Session
 from tidegraph.errors import (
     CannotRetry,
@@ -30,11 +31,12 @@ from tidegraph.graph.compile.compiler import Answer, CompiledGraph
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.persisted import Persisted, PersistedKey
 from tidegraph.graph.recipes import blobs
-from tidegraph.graph.writes.claims import Claims, await_end
-from tidegraph.graph.writes.reads import writers_before_retry
+from tidegraph.graph.recipes.environment import pack_amendment
+from tidegraph.graph.writes import reads
+from tidegraph.graph.writes.claims import Claims, await_end, under_way
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress, AskSaved
+from tidegraph.protocol.wire import AskProgress, AskSaved, Preamble
 from tidegraph.values import computed_text, decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
@@ -168,7 +170,7 @@ class Job:
 
         Failed persisted collections that it reads are retried too. It does nothing unless the job
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
-        It first waits for this process's unfinished writes, which the job may read.
+        It first waits for those of this process's unfinished writes that the job names.
         """
         self._connection.refuse_forks()
         jobs: list[Job] = [self] if self._has_failed() else []
@@ -178,14 +180,20 @@ class Job:
         for job in sorted(kept, key=lambda job: job._remote.graph):
             with job._retrying:
                 if job._has_failed():
-                    if writers := writers_before_retry(job._plan.claims):
-                        job._suspension()  # so as not to wait in vain
-                        await_end(writers)
+                    job._await_writers()
                     job._go_on(job._suspension())
                     job._on_retry(job)
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
         return self
+
+    def _await_writers(self) -> None:
+        """Its error may name a path that a task worked out."""
+        if under_way():
+            self._suspension()  # so as not to wait in vain
+            error = str(self._failure()).encode(errors="replace")
+            sent = sent_pickles(self._connection, self._remote.graph, self._plan.tasks)
+            await_end(reads.writers_before_retry(self._plan.claims, itertools.chain([error], sent)))
 
     def _has_failed(self) -> bool:
         """A detached one may have without this handle's knowing yet."""
@@ -221,10 +229,12 @@ class Job:
         return found
 
     def _go_on(self, failed: GraphFailed) -> None:
-        old = self._remote
+        old, own = self._remote, [] if self._plan.claims is None else [self._plan.claims]
+        amendment = pack_amendment(reads.unfinished(besides=own))
 
         async def send(session: Session) -> None:
             remote = RemoteGraph.attached(session, old.graph) if old.detached else old
+            remote.session.send(Preamble(old.graph, amendment, retried=failed.suspension))
             remote.retry(failed.suspension)
             if self._done is old.settled:
                 self._done = remote.settled
@@ -254,7 +264,7 @@ class Job:
 
         ``TimeoutError`` leaves the graph running. Ctrl-C cancels it, unless it is detached.
         """
-        self.wait(timeout)
+        self._await_end(timeout)
         self._assemble()
         if self._error is not None:
             raise self._error
@@ -262,7 +272,20 @@ class Job:
         return self._result[0]
 
     def wait(self, timeout: float | None = None) -> None:
-        """Like ``result``, but without unpickling the answer."""
+        """Like ``result``, but without unpickling the answer.
+
+        It raises ``ClusterError`` for as long as no disk will take a detached job's results.
+        """
+        self._await_end(timeout)
+        if self._remote.was_unsaved and self._result is None:
+            view = self._connection.ask(AskProgress, self._remote.graph).result
+            if isinstance(view, GraphView) and view.unsaved:
+                raise ClusterError(
+                    f"job {self.id} has run, but is not done until its results are on disk: "
+                    f"{view.unsaved}. Make room, or collect them now with result()"
+                )
+
+    def _await_end(self, timeout: float | None) -> None:
         remote = self._remote
         if not self.done():
             self._connection.refuse_forks()
@@ -279,7 +302,7 @@ class Job:
         if (error := self._failure()) is not None:
             raise error
         if not self.done():  # another thread has retried it
-            self.wait(timeout)
+            self._await_end(timeout)
 
     def _assemble(self) -> None:
         with self._lock:
@@ -361,6 +384,8 @@ class Job:
         if failed.ending is Ending.SOURCE_LOST:
             if error := error_behind(failed, self._batches):
                 return error
+            if (cause := failed.cause) and (source := self._source(cause.graph)):
+                return source._explain(cause)
             if (origin := self._first_to_fail()) is not self and (error := origin._loss()):
                 return error
             if (cause := failed.cause) and (cause.graph, cause.task) in self._plan.futures:
@@ -376,10 +401,20 @@ class Job:
         once = failed.task in self._plan.at_most_once
         return explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
 
+    def _source(self, graph: int) -> "Job | None":
+        """This job, or one that it reads from at any remove."""
+        unvisited, seen = {self}, set()
+        while unvisited:
+            seen.add(job := unvisited.pop())
+            if job._remote.graph == graph:
+                return job
+            unvisited |= set(job._sources) - seen
+        return None
+
     def _first_to_fail(self) -> "Job":
         """Follow lost sources back, without recursion: a loop may have made thousands."""
         job = self
-        while getattr(job._remote.failure, "ending", None) is Ending.SOURCE_LOST:
+        while job is self or getattr(job._remote.failure, "ending", None) is Ending.SOURCE_LOST:
             failed = [source for source in job._sources if source._remote.failure is not None]
             if not failed:
                 break
@@ -444,7 +479,7 @@ class PersistedOutputs:
         job._keep_while_writing(self._hold)
         # At exit the client closes, which frees everything at once.
         weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
-        weakref.finalize(job, job._connection.post, job._remote.cancel).atexit = False
+        weakref.finalize(job, job._connection.post, job._remote.let_go).atexit = False
 
     @property
     def cluster(self) -> tuple[str, int]:
@@ -485,6 +520,12 @@ class PersistedOutputs:
                 self._copying = None
                 self._copies = dict(zip(self._copied_tasks, copying.result(), strict=True))
         return self._copies
+
+    def loss(self, read: Mapping[int, Iterable[int]]) -> Exception | None:
+        """Why one of these outputs, by graph, could not be made again, if it is ours."""
+        remote = self.job._remote
+        lost = filter(None, map(remote.lost.get, read.get(remote.graph, ()) if remote.lost else ()))
+        return next((self.job._explain(failure.origin) for failure in lost), None)
 
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""

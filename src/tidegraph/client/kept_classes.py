@@ -19,8 +19,8 @@ from tidegraph.client import notices
 from tidegraph.client.job import PersistedOutputs
 from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.recipes import frozen
-from tidegraph.values import classes, definitions, namesakes, randomness, scripts
-from tidegraph.values.codec import Parts, ValuePickler, decode, encode
+from tidegraph.values import classes, definitions, namesakes, scripts
+from tidegraph.values.codec import CommonPickler, Parts, decode, encode
 
 _MOST_BYTES: Final = 2 << 20  # of them all, since they travel in the preamble
 _HOPELESS: Final = 8 * _MOST_BYTES  # as a digest counts them, which repeats what is shared
@@ -55,7 +55,7 @@ def note_kept(sent: set[Any]) -> Kinds:
         for kind in sent:
             if _digests.get(kind) != b"":
                 is_global = isinstance(kind, scripts.Global)
-                digest = b"=" + kind.stamp if is_global else digest_of(_encoded(kind, set()))
+                digest = b"=" + kind.stamp if is_global else digest_of(copy_of(kind, set()))
                 if _digests.setdefault(kind, digest) != digest:
                     _digests[kind] = b""
         held = [_hold(kind) for kind in sent if isinstance(kind, scripts.Global)]
@@ -77,7 +77,7 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
             if isinstance(kind, scripts.Global):
                 continue
             named: set[type] = set()
-            if digest_of(encoded := _encoded(kind, named)) == digest:
+            if digest_of(encoded := copy_of(kind, named)) == digest:
                 continue
             classes.note_sent(named)
             _digests[kind] = b""  # data may be kept of either version from now on
@@ -110,7 +110,7 @@ def _namesakes_within(room: int) -> list[bytes]:
     for path, ids in classes.standing_in().items():
         found.append(bytes(encode(namesakes.Namesake(ids, path))))
         named: set[type] = set()
-        encoded = _encoded(namesakes.Namesake(ids, namesakes.in_script(path)), named)
+        encoded = copy_of(namesakes.Namesake(ids, namesakes.in_script(path)), named)
         if 0 < len(encoded) <= room:
             classes.note_sent(named)
             found.append(bytes(encoded))
@@ -127,7 +127,7 @@ def _values_within(names: list[scripts.Global], room: int) -> dict[scripts.Globa
             room -= len(encoded)
     for name in [name for name in values if name.has_graph]:
         named: set[type] = set()
-        whole = _encoded(vars(sys.modules["__main__"]).get(name.name), named, _WithChunks)
+        whole = copy_of(vars(sys.modules["__main__"]).get(name.name), named, _WithChunks)
         if 0 < len(whole) <= room + len(values[name]):
             classes.note_sent(named)
             room -= len(whole) - len(values[name])
@@ -148,7 +148,7 @@ def _value_of(name: scripts.Global) -> bytes:
     if name.size > _HOPELESS or _too_large.get(name) == name.stamp:
         return b""
     named: set[type] = set()
-    encoded = _encoded(vars(sys.modules["__main__"]).get(name.name), named)
+    encoded = copy_of(vars(sys.modules["__main__"]).get(name.name), named)
     if len(encoded) > _MOST_BYTES:
         _too_large[name] = name.stamp
         return b""
@@ -161,7 +161,7 @@ def _part_of(name: scripts.Global, room: int) -> bytes:
     if type(value := vars(sys.modules["__main__"]).get(name.name)) is not definitions.CACHED:
         return b""
     named: set[type] = set()
-    if len(encoded := _encoded(definitions.WithoutValues(value), named)) > room:
+    if len(encoded := copy_of(definitions.WithoutValues(value), named)) > room:
         return b""
     classes.note_sent(named)
     return bytes(encoded)
@@ -171,16 +171,7 @@ def _size(pair: tuple[scripts.Global, bytes]) -> int:
     return len(pair[1])
 
 
-class _Pickler(ValuePickler):
-    redefines_classes = names_sentinels = True
-
-    def reducer_override(self, obj: Any) -> Any:
-        if randomness.is_generator(obj):  # every reader gets a copy
-            return randomness.reduce_watched(obj, f"kept-{id(obj)}", self.bits)
-        return super().reducer_override(obj)
-
-
-class _WithChunks(_Pickler):
+class _WithChunks(CommonPickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is Persisted:
             key: Any = obj.key
@@ -190,7 +181,10 @@ class _WithChunks(_Pickler):
         return super().reducer_override(obj)
 
 
-def _encoded(kind: Any, named: set[type], pickler: type[_Pickler] = _Pickler) -> bytes | Parts:
+def copy_of(
+    kind: Any, named: set[type], pickler: type[CommonPickler] = CommonPickler
+) -> bytes | Parts:
+    """For any task to read. Nothing if it cannot be pickled."""
     try:
         with classes.noting(named):
             return encode(kind, None, pickler)

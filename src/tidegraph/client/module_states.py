@@ -1,40 +1,207 @@
 """Capture the analyst's own modules as the script has them: see ``executor.module_replay``."""
 
-import pickle
+import contextlib
+import datetime
+import functools
+import itertools
 import sys
 import threading
+import uuid
 import zlib
-from types import ModuleType
+from pathlib import PurePath
+from types import FunctionType, ModuleType
 from typing import Any, Final
 
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from tidegraph.client import module_parts
+from tidegraph.client.module_parts import Parts
 from tidegraph.graph.recipes import imports
-from tidegraph.graph.recipes.environment import ModuleState
-from tidegraph.graph.recipes.module_values import Watch, attributes_of, describe, shrunk
+from tidegraph.graph.recipes.environment import Environment, ModuleState
+from tidegraph.graph.recipes.imports import Import, Packed, is_same
+from tidegraph.graph.recipes.module_memos import Memos, scratch_files
+from tidegraph.graph.recipes.module_sources import Chance, Named, Source, Trace
+from tidegraph.graph.recipes.module_values import LARGE, Global, is_whole, shrunk
 
 _MOST_BYTES: Final = 2 << 20  # of one module's copies
+_IDS: Final = datetime.date, str, int, PurePath, uuid.UUID
+_NEVER_BY_CHANCE: Final = ModuleType, FunctionType, type, float, bool, type(None)
+
+
+class _Sources:
+    """What the sources of all the modules tell. Each question is put off until it is asked."""
+
+    def __init__(self, known: dict[str, Import], earlier: "_Sources | None") -> None:
+        self.known = known
+        self.of: dict[str, Source] = {
+            name: earlier.of[name] if earlier and earlier.known.get(name) is x else _source(name, x)
+            for name, x in known.items()
+        }
+        self.trace = Trace(self.of.values())
+
+    @functools.cached_property
+    def lenders(self) -> set[Named]:
+        """The globals that another, which is no definition or other name, may rest on."""
+        return {
+            named
+            for source in self.of.values()
+            for name, imported in (self.known[source.module].imported or {}).items()
+            if source.is_computed(name) and type(imported.described) is tuple
+            for named in self.trace.behind((source, name), for_order=True)
+            if named[1] != name
+        }
+
+    @functools.cached_property
+    def memos(self) -> Memos:
+        memos = Memos()
+        for source in self.of.values():
+            memos.read(source.tree)
+        return memos
+
+    @functools.cached_property
+    def scratch(self) -> set[str]:
+        return {name for source in self.of.values() for name in scratch_files(source)}
+
+
+def _source(name: str, known: Import) -> Source:
+    changeable = {name for name, x in (known.imported or {}).items() if x.is_changeable}
+    with contextlib.suppress(SyntaxError, ValueError, RecursionError):  # edited before it was read
+        if (source := Source(name, known.source, changeable)).checksums:
+            return source
+    return Source(name, b"", changeable)
 
 
 class _State:
-    """Of one module. Only the globals that have changed are described again."""
+    """Of one module. Only the globals that have changed are encoded again."""
 
-    def __init__(self, module: ModuleType, own: set[str], earlier: "_State | None") -> None:
-        self.module = module
-        self._globals: dict[str, tuple[Any, Any, Watch]] = {}
-        (names := Watch()).add(vars(module).keys(), vars(module).values())
-        for name, value in attributes_of(module).items():
-            if sys.modules.get(f"{module.__name__}.{name}", self) is value:
-                continue  # a task imports the submodules that it needs
-            known = earlier._globals.get(name) if earlier else None
-            if known is None or known[0] is not value or known[2].has_changed():
-                known = value, *describe(value, own)
-            self._globals[name] = known
-        self.watch = Watch([names, *(x[2] for x in self._globals.values())])
-        described = {name: x[1] for name, x in self._globals.items()}
-        number, source, *context = imports.latest(module)
-        if len(pickled := pickle.dumps((*context, described))) > _MOST_BYTES:
-            pickled = pickle.dumps((*context, {name: shrunk(x) for name, x in described.items()}))
-        packed = zlib.compress(pickled, 1)
-        self.sent = ModuleState(vars(module)["__spec__"].name, number, source, packed)
+    def __init__(
+        self, name: str, now: dict[str, Global], sources: _Sources, earlier: "_State | None"
+    ) -> None:
+        self.now, self.sources = now, sources
+        self._name, self._known = name, sources.known[name]
+        self._imported = self._known.imported or imports.as_imported(now)
+        self._changed = set(filter(self._is_changed, now))
+        self._is_shrunk = False
+        packed = self._described()
+        if len(packed.dumped()) > _MOST_BYTES:
+            packed = packed._replace(earlier={})
+        if len(packed.dumped()) > _MOST_BYTES:
+            self._is_shrunk = True
+            packed = packed._replace(
+                described={name: shrunk(x) for name, x in packed.described.items()},
+                ordered={name: (at, shrunk(x)) for name, (at, x) in packed.ordered.items()},
+            )
+        kept = earlier._parts if earlier and earlier._is_shrunk == self._is_shrunk else {}
+        self._parts: dict[str, Parts] = {
+            name: self._parts_of(name, kept.get(name)) for name, x in now.items() if x.parts
+        }
+        self._apart = {name: x for name, x in self._parts.items() if x.encoded or x.needed}
+        packed, apart = self._with_parts(packed)
+        source, compressed = zlib.crc32(self._known.source), zlib.compress(packed.dumped(), 1)
+        self.sent = ModuleState(name, self._known.number, source, compressed, apart)
+
+    def has_changed(self) -> bool:
+        """In a way that no description shows."""
+        return any(x.has_changed() for x in self._apart.values())
+
+    def _is_changed(self, name: str) -> bool:
+        before, now = self._imported.get(name), self.now[name]
+        if before is None or len(before.living_parts()) < len(before.parts):
+            return True
+        return before.identity != id(now.value) or not is_same(before.described, now.described)
+
+    def _chances(self, name: str) -> Chance:
+        if name not in self._imported or issubclass(type(self.now[name].value), _NEVER_BY_CHANCE):
+            return Chance(0)
+        return self.sources.trace.chances((self.sources.of[self._name], name))
+
+    def _described(self) -> Packed:
+        known, source = self._known, self.sources.of[self._name]
+        described = {name: x.described for name, x in self.now.items()}
+        ordered = {
+            name: (
+                self.sources.trace.ordering(source, name),
+                self._imported[name].described if name in self._changed else described[name],
+            )
+            for name in self.now
+            if hasattr(type(self.now[name].value), "__len__")
+            and Chance.ORDER in self._chances(name)
+        }
+        drawn = {
+            name: str(x.value)
+            for name, x in self.now.items()
+            if issubclass(type(x.value), _IDS) and Chance.DRAW in self._chances(name)
+        }
+        scratch = {
+            name
+            for name in drawn.keys() - self._changed
+            if issubclass(type(self.now[name].value), str | PurePath)
+            and name in self.sources.scratch
+        }
+        imported = [
+            (x, known.as_imports_left(x)) for x in self._changed.intersection(known.imported or ())
+        ]
+        return Packed(
+            cwd=known.cwd,
+            surroundings=known.surroundings,
+            turn=known.turn,
+            described=described,
+            checksums=source.checksums,
+            changeable=set(source.changeable),
+            changed=self._changed,
+            imported={name: shrunk(x) for name, x in imported},
+            new=set(),
+            apart={},
+            digest=0,
+            with_classes=set(),
+            earlier={name: found for name in self.now if (found := self._earlier(name))},
+            ordered=ordered,
+            lenders={name for name in ordered if (source, name) in self.sources.lenders},
+            drawn=drawn,
+            scratch=scratch,
+        )
+
+    def _earlier(self, name: str) -> dict[int, Any]:
+        """If only the script has changed it. An import's changes are repeated with that import."""
+        now = self.now[name].described
+        found = {turn: x[name] for turn, x in self._known.before.copy().items() if name in x}
+        found = {turn: now if is_same(x, now) else x for turn, x in found.items()}
+        is_steady = name not in self._changed and all(x is now for x in found.values())
+        if is_steady or name in self._known.changed_by_imports:
+            return {}
+        return {turn: x for turn, x in found.items() if x is now or is_whole(x)}
+
+    def _parts_of(self, name: str, kept: Parts | None) -> Parts:
+        found = self.now[name]
+        if kept and kept.found is found and not kept.has_changed():
+            return kept
+        is_set = type(found.value) in (set, frozenset) and id(found.value) in found.parts
+        is_large = is_set or any(shrunk(x.described)[0] == LARGE for x in found.parts.values())
+        is_unsteady = is_large and bool(self._chances(name) & ~Chance.DRAW)
+        if is_unsteady and is_set:
+            is_unsteady = (self.sources.of[self._name], name) in self.sources.lenders
+        return Parts(
+            name,
+            found,
+            self._imported.get(name),
+            lambda x: x in self.sources.memos,
+            is_unsteady=is_unsteady,
+            is_shrunk=self._is_shrunk,
+        )
+
+    def _with_parts(self, packed: Packed) -> tuple[Packed, bytes]:
+        """The smallest globals' first, for as long as there is room."""
+        pieces, end = [], 0
+        for name, parts in sorted(self._apart.items(), key=lambda x: x[1].size):
+            packed.apart[name] = places = dict.fromkeys(parts.needed)
+            if end + parts.size <= module_parts.MOST_BYTES:
+                for identity, encoded in parts.encoded.items():
+                    places[identity] = slice(end, end := end + len(encoded))
+                    pieces.append(encoded)
+        packed.new.update(*(x.new for x in self._parts.values()))
+        packed.with_classes.update(name for name, x in self._apart.items() if x.has_classes)
+        return packed._replace(digest=xxh3_64_intdigest(apart := b"".join(pieces))), apart
 
 
 class _States:
@@ -42,6 +209,7 @@ class _States:
         self._lock = threading.RLock()
         self._imported: object = None
         self._own: dict[str, ModuleType] = {}
+        self._sources = _Sources({}, None)
         self._states: dict[str, _State] = {}
 
     def capture(self) -> tuple[ModuleState, ...]:
@@ -49,14 +217,29 @@ class _States:
             imported = len(sys.modules), id(list(sys.modules.values())[-1])
             if imported != self._imported:
                 self._imported, self._own = imported, imports.own_modules()
+                imports.note_unseen(self._own.values())
+            known = {name: imports.latest(x) for name, x in self._own.items()}
+            if known != self._sources.known:
+                self._sources, self._states = _Sources(known, self._sources), {}
             self._states = {name: self._state_of(name, x) for name, x in self._own.items()}
             return tuple(state.sent for state in self._states.values())
 
     def _state_of(self, name: str, module: ModuleType) -> _State:
-        state = self._states.get(name)
-        if state is None or state.module is not module or state.watch.has_changed():
-            return _State(module, set(self._own), state)
+        state, now = self._states.get(name), self._sources.known[name].look(module)
+        if state is None or state.now is not now or state.has_changed():
+            return _State(name, now, self._sources, state)
         return state
 
 
 capture: Final = _States().capture
+
+
+def set_apart(environment: Environment) -> tuple[Environment, bytes]:
+    """Gives it as a preamble has it, and the ``VALUES_BLOB``."""
+    if not any(pieces := [state.apart for state in environment.states]):
+        return environment, b""
+    places = zip(
+        environment.states, itertools.accumulate(map(len, pieces), initial=0), strict=False
+    )
+    states = tuple(state._replace(apart=b"", offset=offset) for state, offset in places)
+    return replace(environment, states=states), b"".join(filter(None, pieces))

@@ -6,9 +6,12 @@ Inputs that the cluster never stored, or has lost, are made here from their own.
 import contextlib
 import functools
 import marshal
+import os
+import shutil
+import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any, Final, NoReturn
+from typing import IO, Any, Final, NoReturn
 
 from tidegraph.client import retrying
 from tidegraph.client.connection import Connection, Patience
@@ -30,7 +33,8 @@ from tidegraph.protocol.views import InputView
 from tidegraph.protocol.wire import AskRecipe, Recipe
 from tidegraph.values import decode, encode
 
-_MOST_REMADE: Final = 2000  # tasks
+_MOST_REMADE: Final = 2000  # tasks whose values are held together, or that are made more than once
+_MOST_SHELVED: Final = 8 << 30  # bytes
 _FETCH_SECONDS: Final = 600.0
 _RELAY_SECONDS: Final = 10.0
 _GONE: Final = "its inputs are no longer on the cluster. Retry the job, and let it fail again"
@@ -71,7 +75,9 @@ def _run_again(job: Job) -> Any:
         raise GraphError(f"no task of job {job.id} has raised: {job._failure()}")
     if failed.task in job._plan.at_most_once:
         raise GraphError(f"task {job._key(failed.task)!r} is at_most_once, and has run")
-    return _Bench(job._connection, job._remote.session.origin).run(failed.graph, failed.task)
+    with tempfile.TemporaryFile() as shelf:
+        bench = _Bench(job._connection, job._remote.session.origin, shelf)
+        return bench.run(failed.graph, failed.task)
 
 
 class _Unwriting(Interpreter):
@@ -96,15 +102,32 @@ class _Splits:
 
     def __iter__(self) -> Iterator[Any]:
         merge = self.bench._task
-        yield from (self.bench.run(view.graph, view.task) for view in self.views)
+        yield from (self.bench.split(view.graph, view.task) for view in self.views)
         self.bench._task = merge
 
 
 class _Bench:
-    def __init__(self, connection: Connection, origin: int) -> None:
+    def __init__(self, connection: Connection, origin: int, shelf: IO[bytes]) -> None:
         self._connection, self._origin = connection, origin
         self._interpreters: dict[tuple[int, int], Interpreter] = {}  # by graph, and if it writes
-        self._task = self._remade = 0
+        self._task = self._repeats = self._depth = 0
+        self._made: set[tuple[int, int]] = set()  # splits
+        self._shelf, self._shelved = shelf, dict[tuple[int, int], tuple[int, int]]()
+
+    def split(self, graph: int, task: int) -> Any:
+        """One behind a second exchange is wanted for each split of that, so it is kept on disk."""
+        if place := self._shelved.get((graph, task)):
+            self._shelf.seek(place[0])
+            return decode(bytearray(self._shelf.read(place[1])))
+        self._repeats += (graph, task) in self._made
+        self._made.add((graph, task))
+        self._depth += 1
+        value = self.run(graph, task)
+        self._depth -= 1
+        end = self._shelf.seek(0, os.SEEK_END)
+        if self._depth and end < min(_MOST_SHELVED, shutil.disk_usage(tempfile.gettempdir()).free):
+            self._shelved[graph, task] = end, self._shelf.write(bytes(encode(value)))
+        return value
 
     def run(self, graph: int, task: int) -> Any:
         wanted, recipes = [(graph, task)], dict[tuple[int, int], Recipe]()
@@ -112,8 +135,8 @@ class _Bench:
         for name in wanted:  # which grows
             recipe = recipes[name] = self._ask(*name)
             splits = len(recipe.inputs) if recipe.flags & BARRIER else 0
-            banned, self._remade = AT_MOST_ONCE | WRITES * bool(self._remade), self._remade + 1
-            if recipe.flags & banned or self._remade + splits > _MOST_REMADE:
+            banned = AT_MOST_ONCE | WRITES * bool(self._depth or len(recipes) > 1)
+            if recipe.flags & banned or max(len(wanted), self._repeats) > _MOST_REMADE:
                 raise GraphLost(f"the task cannot be run here: {_GONE}")
             for view in () if splits else recipe.inputs:
                 place = view.graph, view.task

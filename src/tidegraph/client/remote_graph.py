@@ -18,6 +18,7 @@ from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.jobs import (
     Admitted,
     Attach,
+    CallFailed,
     Close,
     Ending,
     Failing,
@@ -61,6 +62,7 @@ class RemoteGraph:
         self.outputs: list[Blob | None] = []
         self.shared = False  # by several handles, each of which decodes its own copy of those
         self.failure: GraphFailed | Exception | None = None  # a persisted graph may fail later
+        self.lost: dict[int, GraphFailed] = {}  # or only some of its outputs may, by task
         self.is_kept = False  # it has failed, and the scheduler keeps it for a retry
         self.failing: GraphFailed | None = None  # what it will fail with, once its runs have ended
         self.ticks_failing = 0
@@ -71,7 +73,7 @@ class RemoteGraph:
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.view: GraphView | None = None
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
-        self._withdrawn = self._warned = False
+        self._withdrawn = self.was_unsaved = False
         self._deciding = threading.Lock()  # between starting it and withdrawing it
         self._asking = False
         self._displaced = False  # another client has attached since we did
@@ -170,7 +172,7 @@ class RemoteGraph:
         self.session.send(AskSaved(self.session.expect(answered), self.graph))
 
     def received(
-        self, message: Admitted | Outputs | GraphFailed | Failing | Uploaded | Printed
+        self, message: Admitted | Outputs | GraphFailed | Failing | CallFailed | Uploaded | Printed
     ) -> None:
         if isinstance(message, Uploaded):
             self.blobs.update(zip(message.assignments, message.values, strict=True))
@@ -180,6 +182,8 @@ class RemoteGraph:
             self.notices.append(message)
         elif isinstance(message, Admitted):
             self.upload.admit()
+        elif isinstance(message, CallFailed):
+            self.lost[message.failure.task] = message.failure
         elif isinstance(message, Failing):
             self.failing, self.ticks_failing = message.failure, self.ticks_failing + 1
             self.session.note_failure()
@@ -256,6 +260,13 @@ class RemoteGraph:
         """Nothing more will be read from this persisted graph, but its failure still matters."""
         if (self.failure is None or self.is_kept) and self.graph:
             self.session.send(Retire(self.graph))
+            if not self.settled.is_set():
+                self.session.let_go.append(self.graph)
+
+    def let_go(self) -> None:
+        """Free a persisted graph. Unlike a cancellation, this leaves its started runs to finish."""
+        self.retire()
+        self.cancel()
 
     def abandon(self) -> None:
         """The client is closing. A detached graph carries on without it."""
@@ -285,8 +296,8 @@ class RemoteGraph:
             return
         if chunk.request != self._request:
             return
-        if chunk.unsaved and not self._warned:
-            self._warned = True
+        if chunk.unsaved and not self.was_unsaved:
+            self.was_unsaved = True
             self.notices.append(unsaved(self.graph, self.id, chunk.unsaved))
         if chunk.offset == 0 or self._announcement is None:
             self._announcement = Announcement()

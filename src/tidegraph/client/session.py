@@ -32,6 +32,7 @@ class Listener(Protocol):
     def abandon(self) -> None: ...
 
 
+_MOST_LET_GO: Final = 1000
 _SETTLING_SECONDS: Final = 0.005
 
 
@@ -49,8 +50,10 @@ class Session:
         self.graphs: dict[int, Listener] = {}
         # Closed ones whose tasks may yet run again, and raise, for those that read them.
         self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
+        self.let_go: deque[int] = deque(maxlen=_MOST_LET_GO)  # unfinished, so runs may go on
         self.jobs = itertools.count(1)
         self.beside_failure = 0  # graphs up to this one were open when a task's error was last met
+        self.is_closing = False  # so its graphs are to stay paused
         self.worker_versions: deque[dict[str, str]] = deque()  # not yet compared with ours
         self.ended: ClusterError | None = None
         self._requests = itertools.count(1)
@@ -76,7 +79,7 @@ class Session:
 
     def note_failure(self) -> None:
         """For any thread. See ``finishing``."""
-        self.beside_failure = max([self.beside_failure, *self.graphs])
+        self.beside_failure = max([self.beside_failure, *self.graphs, *self.let_go])
 
     def _tell_writes(self) -> None:
         while cached_copies.own.count != self._writes_told and self.ended is None:

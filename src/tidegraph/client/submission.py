@@ -10,7 +10,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.client import environment, kept_classes, notices, upload
+from tidegraph.client import environment, kept_classes, module_states, notices, upload
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.job import PersistedOutputs, Plan
@@ -21,6 +21,7 @@ from tidegraph.errors import ClusterError, GraphError, GraphLost, SchedulerUnava
 from tidegraph.graph.compile.compiler import CompiledGraph
 from tidegraph.graph.recipes.environment import (
     MODULES_BLOB,
+    VALUES_BLOB,
     Environment,
     Own,
     checked_for_this_python,
@@ -99,7 +100,7 @@ def launch(
         blobs[DATASET_BLOB] = options.dataset[1]
     patience = Patience()
     session = connection.session(patience, linked=refusable)
-    check_sources(compiled.owners, session)
+    check_sources(compiled.owners, {x.source: x.source_tasks for x in compiled.imports}, session)
     if options.keep_seconds and not (session.has_disk or options.dataset):
         notices.warn_of_no_disk()
     described = surroundings or environment.describe(
@@ -121,6 +122,9 @@ def launch(
         described = replace(described, fences=claims.for_executors())
 
     described = replace(described, libraries=" ".join(sorted(first.libraries | options.libraries)))
+    described, apart = module_states.set_apart(described)
+    if apart and (compiled.reads_kept or not first.harmless or first.tasks < compiled.tasks):
+        blobs[VALUES_BLOB] = apart
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
         yield upload.preamble_parcel(graph, described, first)
@@ -231,7 +235,7 @@ def _pickle_plan(plan: Plan) -> bytes:
         raise GraphError(f"a detached job's arguments cannot be pickled: {error}") from error
 
 
-def check_sources(owners: Iterable[object], session: Session) -> None:
+def check_sources(owners: Iterable[object], read: dict[int, list[int]], session: Session) -> None:
     """A persisted graph's number means something else to every other scheduler."""
     for source in owners:
         assert isinstance(source, PersistedOutputs | Held)
@@ -239,6 +243,8 @@ def check_sources(owners: Iterable[object], session: Session) -> None:
             raise failure
         if source.cluster != (session.address, session.origin):
             raise GraphError("the graph reads data that was persisted on another cluster")
+        if isinstance(source, PersistedOutputs) and (failure := source.loss(read)) is not None:
+            raise failure
 
 
 def _stream(

@@ -13,6 +13,7 @@ from typing import Any, Final
 
 from tidegraph.client.connection import TICK
 from tidegraph.client.job import Job
+from tidegraph.client.sent import yet_to_write
 from tidegraph.client.turns import SessionTurns
 from tidegraph.errors import CannotRetry, ClusterError, GraphLost, JobCancelled
 from tidegraph.graph.writes import interrupts, marks
@@ -86,6 +87,10 @@ class WritingJob(Job):
         def look() -> None:
             if path := marks.first_change(files.claims, self._marks | left):
                 raise CannotRetry(f"{refusal}: {path} has been written since it failed")
+            if missing := marks.in_doubt(files.claims, self._marks | left):
+                due = yet_to_write(self._connection, self._remote.graph, self._plan.tasks)
+                if path := min(missing.difference(due), default=None):
+                    raise CannotRetry(f"{refusal}: {path} may have been written since it failed")
 
         look()  # so as not to wait for a turn in vain
         try:
@@ -161,8 +166,7 @@ class WritingJob(Job):
         if not remote.detached:
             self._marks = {} if ousted else marks.of_now(claims)
         elif uses:
-            now = marks.of_now(claims).items()
-            own = {x: (min(at, uses[x]), names) for x, (at, names) in now if x in uses}
+            own = marks.backdated(marks.of_now(claims), uses)
             left = Marks(remote.graph, failed.suspension, own)
             self._connection.post(remote.session.send, Attach(remote.graph), left)
 

@@ -3,6 +3,7 @@
 A record belongs to its path. It lasts until the file is whole, has gone or has been set aside, or
 until its own run's error has named it and cannot be retried. A run that meets such a path waits,
 finds it gone, or is given the record, and then fails unless it writes the file again.
+That holds whoever's run it is. Only what a run waits for before it starts is its own user's.
 
     running --its run is lost or stopped--> left --an errand sets it aside or finds it gone--> ended
       |  |                                   ^  +--a run rewrites it or finds it mended--> ended
@@ -59,6 +60,9 @@ class World(Protocol):
     def is_due(self, run: Run) -> bool:
         """Its task has yet to end."""
 
+    def has_ended(self, run: Run) -> bool | None:
+        """Its graph goes on, and surely without it. None while its worker is silent."""
+
     def may_be_retried(self, entry: FileEntry) -> bool: ...
 
     def submitted_at(self, graph: int) -> float: ...
@@ -92,6 +96,7 @@ class _User:
     unvisited: dict[bytes, None] = field(default_factory=dict)  # left, and owed an errand
     visiting: dict[bytes, float] = field(default_factory=dict)  # since when
     visitors: dict[bytes, set[int]] = field(default_factory=dict)  # workers that have been
+    told: dict[bytes, set[str]] = field(default_factory=dict)  # other users, of a remote file
 
     def troubled(self) -> list[FileEntry]:
         return [*self.records.left.values(), *(self.records.by_key[key] for key in self.doubted)]
@@ -122,7 +127,7 @@ class BegunCore:
             task = news.run[:2]
             user = next((x for x, own in self._users.items() if task in own.records.by_task), "")
         if news.event in (Event.ENTERS, Event.MEETS):
-            self._doubt(self._users[user])
+            self._doubt_all()
         self._consider(worker, user, news)
 
     def heirs_among(self, user: str, graph: int, runs: Iterable[tuple[int, int]]) -> list[int]:
@@ -130,10 +135,16 @@ class BegunCore:
         by_task = self._users[user].records.by_task
         return [name for name, task in runs if (graph, task) in by_task] if by_task else []
 
-    def edition(self, user: str) -> int:
-        """As in ``Heirs``. It is 0 if this user's runs have nothing to ask as they start."""
-        self._doubt(own := self._users[user])
-        return own.edition if own.doubted or own.records.left or any(own.records.raised) else 0
+    def edition(self, user: str, *, has_looked: bool = False) -> int:
+        """As in ``Heirs``. It is 0 if this user's runs have nothing to ask as they start.
+
+        The caller ``has_looked`` if it has asked for any user's in this step.
+        """
+        if not has_looked:
+            self._doubt_all()
+        own = self._users[user]
+        editions = [x.edition for x in self._everybody() if x.doubted or x.records.left]
+        return max([own.edition * any(own.records.raised), *editions])
 
     def errand_done(self, report: SetAside) -> None:
         if (errand := self._recall(report.ticket)) is None:
@@ -186,6 +197,17 @@ class BegunCore:
             if own.unvisited:
                 self._visit_the_rest(own)
 
+    def _everybody(self) -> list[_User]:
+        return [own for own in self._users.values() if own.records.by_key]
+
+    def _at(self, path: bytes) -> list[FileEntry]:
+        return [entry for own in self._everybody() for entry in own.records.at(path)]
+
+    def _in_place_of(self, entry: FileEntry) -> FileEntry | None:
+        """The record that this would replace, whoever's it is."""
+        same = (x for x in self._at(entry.file.path) if x.key == replace(entry, user=x.user).key)
+        return next(same, None)
+
     def _consider(self, worker: int, user: str, news: FileNews) -> None:
         if (answer := self._answer(worker, user, news)) is None:
             self._waiting.append((worker, user, news))
@@ -200,8 +222,11 @@ class BegunCore:
             return FileNewsHeard(0, is_superseded=True)
         if event is Event.ENTERS:
             return self._enter(own, run)
+        if event is Event.IS_MISSED:
+            has_ended = self._world.has_ended(run)
+            return None if has_ended is None else FileNewsHeard(0, is_superseded=has_ended)
         if event is Event.INHERITS:
-            return self._hand_over(own, worker, self._bequeath(own, news))
+            return self._hand_over(worker, self._bequeath(own, news))
         if news.file is None:
             if event in (Event.RETURNED, Event.RAISED, Event.DIED):
                 self._conclude(own, news)
@@ -209,19 +234,19 @@ class BegunCore:
         entry = FileEntry(user, run, worker, news.file, self._world.now())
         match event:
             case Event.MEETS:
-                return self._hand_over(own, worker, self._met(own, run, news.file.path))
-            case Event.BEGINS if entry.key in own.visiting and news.is_awaited:
+                return self._hand_over(worker, self._met(user, run, news.file.path))
+            case Event.BEGINS if news.is_awaited and self._is_visited(self._in_place_of(entry)):
                 return None
             case Event.BEGINS:
                 self._begin(own, entry)
             case Event.FINISHED:
-                return FileNewsHeard(0, is_superseded=not self._finish(own, entry))
+                return FileNewsHeard(0, is_superseded=not self._finish(entry))
             case Event.ADDS:
-                self._share(own, news.file)
+                self._share(news.file)
             case Event.AMENDS:
                 self._amend(own, entry)
             case Event.CLEARS | Event.NAMES:
-                self._resolve(own, news.file, is_clear=event is Event.CLEARS)
+                self._resolve(user, news.file, is_clear=event is Event.CLEARS)
         return FileNewsHeard(0)
 
     # What a run says of its own files.
@@ -229,18 +254,19 @@ class BegunCore:
     def _begin(self, own: _User, entry: FileEntry) -> None:
         """Whoever empties a file answers for it from then on."""
         if not (file := entry.file).start.is_guess:
-            other = own.records.by_key.get(entry.key)
-            if other:
+            if other := self._in_place_of(entry):
                 entry = replace(entry, file=file._replace(before=None))
             if other and other.run != entry.run and other.is_running and file.start is Start.NEW:
                 entry = _shared(entry)
-            self._share(own, file._replace(path=folder_of(file.path)))
+            if other and other.user != entry.user:
+                self._end(other)
+            self._share(file._replace(path=folder_of(file.path)))
         self._put(entry)
         if len(begun := own.records.running[entry.run]) > _MOST_IN_A_MESSAGE:
             self._end(max(begun.values(), key=lambda x: x.file.start.is_guess))
 
     def _amend(self, own: _User, entry: FileEntry) -> None:
-        other = own.records.by_key.get(entry.key)
+        other = self._in_place_of(entry)
         if other is None:
             if self._world.is_current(entry.run):
                 self._begin(own, entry)
@@ -248,26 +274,28 @@ class BegunCore:
             entry = replace(other, file=entry.file)
             self._put(_shared(entry) if other.is_shared else entry)
 
-    def _finish(self, own: _User, entry: FileEntry) -> bool:
+    def _finish(self, entry: FileEntry) -> bool:
         """False if the file may have been set aside, so that its run must not count on it."""
-        other = own.records.by_key.get(entry.key)
+        other = self._users[entry.user].records.by_key.get(entry.key)
         if other is None or other.run != entry.run or not other.is_running:
             return self._world.is_current(entry.run)
-        for x in own.records.at(entry.file.path):
+        for x in self._at(entry.file.path):
             is_outdated = x.file.start.is_guess and x.file.place == entry.file.place
             if x is other or (is_outdated and x.run != entry.run and not _has_program(x)):
                 self._end(x)
         return True
 
-    def _share(self, own: _User, file: BegunFile) -> None:
+    def _share(self, file: BegunFile) -> None:
         """It has another run's work too, and so has any store that it is in."""
-        for entry in list(own.records.at_or_above(file.path)):
+        for entry in [x for own in self._everybody() for x in own.records.at_or_above(file.path)]:
             is_ones = entry.file.start in (Start.NEW, Start.PARTIAL) and not entry.is_shared
             if is_ones and entry.file.place.disk == file.place.disk:
                 self._put(_shared(entry))
 
     def _conclude(self, own: _User, news: FileNews) -> None:
-        self._waiting = [asked for asked in self._waiting if asked[2].run != news.run]
+        self._waiting = [
+            x for x in self._waiting if x[2].run != news.run or x[2].event is Event.IS_MISSED
+        ]
         for entry in own.records.of_task(news.run):
             if entry.run != news.run or not (entry.is_running or entry.file.may_grow):
                 continue
@@ -294,12 +322,11 @@ class BegunCore:
 
     def _enter(self, own: _User, run: Run) -> FileNewsHeard | None:
         """It waits for files that are to be set aside, since we cannot see all that it meets."""
-        troubled = own.troubled()
-        new = (x for x in troubled if x.file.start is Start.NEW and self._concerns(x, run))
+        new = (x for x in own.troubled() if x.file.start is Start.NEW and self._concerns(x, run))
         lost = (x for x in new if not (x.is_running and self._world.is_current(x.run)))
-        if any(self._is_unsettled(own, entry) for entry in lost):
+        if any(map(self._is_unsettled, lost)):
             return None
-        paths = {entry.file.path for entry in troubled}
+        paths = {entry.file.path for anybody in self._everybody() for entry in anybody.troubled()}
         while len(paths) > _MOST_IN_A_MESSAGE:
             paths = set(map(folder_of, paths))
         return FileNewsHeard(0, watched=sorted(paths), calls=[*filter(None, own.records.raised)])
@@ -315,10 +342,14 @@ class BegunCore:
                 self._put(replace(entry, has_raised=False))
         return own.records.of_task(news.run)
 
-    def _met(self, own: _User, run: Run, path: bytes) -> list[FileEntry]:
-        near = *own.records.at_or_above(path), *own.records.in_folder(path)
-        troubled = (x for x in near if x.key in own.records.left or x.key in own.doubted)
-        return [entry for entry in troubled if self._concerns(entry, run)]
+    def _met(self, user: str, run: Run, path: bytes) -> list[FileEntry]:
+        return [
+            entry
+            for own in self._everybody()
+            for entry in (*own.records.at_or_above(path), *own.records.in_folder(path))
+            if (key := entry.key) in own.records.left or key in own.doubted
+            if user not in own.told.get(key, ()) and self._concerns(entry, run)
+        ]
 
     def _concerns(self, entry: FileEntry, run: Run) -> bool:
         """Not if the run could have met that file in mid-write had nothing gone wrong."""
@@ -328,26 +359,32 @@ class BegunCore:
             return entry.since <= self._world.submitted_at(run.graph)
         return entry.run != run
 
-    def _hand_over(self, own: _User, worker: int, entries: list[FileEntry]) -> FileNewsHeard | None:
-        if any(self._is_unsettled(own, entry) for entry in entries):
+    def _hand_over(self, worker: int, entries: list[FileEntry]) -> FileNewsHeard | None:
+        if any(map(self._is_unsettled, entries)):
             return None
-        new = (x for x in entries if x.file.start is Start.NEW and x.key not in own.visiting)
+        new = (x for x in entries if x.file.start is Start.NEW and not self._is_visited(x))
         # They may be on this worker's own disk, out of the others' sight.
-        if unseen := [x for x in new if worker not in own.visitors.get(x.key, [worker])]:
-            self._visit(own, worker, unseen)
+        unseen = [x for x in new if worker not in self._users[x.user].visitors.get(x.key, [worker])]
+        if unseen:
+            user = unseen[0].user
+            self._visit(self._users[user], worker, [x for x in unseen if x.user == user])
             return None
         files = [x.file._replace(may_grow=True) if x.is_running else x.file for x in entries]
         return FileNewsHeard(0, left=sorted(files, key=lambda x: x.start)[:_MOST_IN_A_MESSAGE])
 
-    def _is_unsettled(self, own: _User, entry: FileEntry) -> bool:
+    def _is_visited(self, entry: FileEntry | None) -> bool:
+        return entry is not None and entry.key in self._users[entry.user].visiting
+
+    def _is_unsettled(self, entry: FileEntry) -> bool:
+        own = self._users[entry.user]
         since = own.visiting.get(key := entry.key, own.doubted.get(key))
         if since is None:
             return key in own.unvisited
         return self._world.now() < since + self._world.patience()
 
-    def _resolve(self, own: _User, file: BegunFile, *, is_clear: bool) -> None:
+    def _resolve(self, user: str, file: BegunFile, *, is_clear: bool) -> None:
         """Its time tells the record from any later one of that path."""
-        for entry in own.records.at(file.path):
+        for entry in self._at(file.path):
             if (entry.file.time, entry.file.place) != (file.time, file.place):
                 continue
             if entry.is_running:
@@ -355,6 +392,8 @@ class BegunCore:
                     self._end(entry)
             elif is_clear:
                 self._end(entry)
+            elif file.is_remote and user != entry.user:  # whose own user has yet to hear
+                self._users[entry.user].told.setdefault(entry.key, set()).add(user)
             elif file.is_remote:  # where we cannot see it mended
                 self._put(replace(entry, has_raised=True))
             else:
@@ -364,6 +403,10 @@ class BegunCore:
                     self._put(replace(entry, file=named))
 
     # What happens meanwhile.
+
+    def _doubt_all(self) -> None:
+        for own in self._everybody():
+            self._doubt(own)
 
     def _doubt(self, own: _User) -> None:
         """Look for runs that have lost their workers, or may be about to end unfinished."""
@@ -430,6 +473,7 @@ class BegunCore:
         own.doubted.pop(key, None)
         own.unvisited.pop(key, None)
         own.visitors.pop(key, None)
+        own.told.pop(key, None)
 
 
 def _shared(entry: FileEntry) -> FileEntry:

@@ -82,6 +82,7 @@ class Event(enum.IntEnum):
     NAMES = 11  # the file that it met, in its error
     ASKS = 12  # only whether it is superseded
     PAUSES = 13  # until its worker has room for more news
+    IS_MISSED = 14  # by another run, which has found its draft and asks whether it is superseded
 
 
 class FileNews(Record):

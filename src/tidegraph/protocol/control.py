@@ -326,6 +326,8 @@ class Retracted(Record):
 class Stopped(Record):
     graph: int
     ticket: int
+    # With any, this is a first answer to ``Manner.FINISH``: only these tasks' runs may go on.
+    but: list[int] = []
 
 
 class Status(enum.IntEnum):

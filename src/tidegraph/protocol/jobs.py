@@ -202,16 +202,27 @@ class GraphFailed(Record):
     task: int = -1
     assignment: int = 0
     amount: int = 0
-    # Of a ``SOURCE_LOST``, the call that failed first. Of an ``UNSTABLE``, what changed first.
+    # Of a ``SOURCE_LOST``, the task that failed first. Of an ``UNSTABLE``, what changed first.
     cause: "GraphFailed | None" = None
     others: "list[GraphFailed]" = []  # further tasks that failed
     # Counted from 1, if the graph is kept for a ``Retry``. It is sent again without, when it goes.
     suspension: int = 0
     marks: dict[str, tuple[int, int]] = {}
 
+    @property
+    def origin(self) -> "GraphFailed":
+        return self.cause or self
+
 
 class Failing(Record):
     """At once and at each tick, while a graph's failure waits for runs that are left to finish."""
+
+    graph: int
+    failure: GraphFailed
+
+
+class CallFailed(Record):
+    """A call has failed, or a persisted output cannot be made again. The others go on."""
 
     graph: int
     failure: GraphFailed
@@ -234,13 +245,6 @@ class Made(Record):
     tasks: list[int]
     assignments: list[int]
     sizes: list[int]
-
-
-class CallFailed(Record):
-    """One call has failed, perhaps while it was being recomputed. The others go on."""
-
-    graph: int
-    failure: GraphFailed
 
 
 class Find(Record):

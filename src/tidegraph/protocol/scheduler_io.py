@@ -22,6 +22,7 @@ class SchedulerSettings(Record):
     relay_rate: float = 100.0  # bytes a microsecond that the driver can pass between workers
     shelves: bool = False  # whether the driver has a disk for detached jobs' results
     storage_away: bool = False  # whether storage was asked for, and could not be used
+    overtaking: bool = False  # whether the driver is to be given each ``SyncScope``
 
 
 # Stimuli.
@@ -92,6 +93,13 @@ class RecipesSpooled(Record):
 
 class SpoolFailed(Record):
     graph: int
+    tasks: list[int] = []  # if only these need what is missing
+
+
+class Durable(Record):
+    """The step whose ``SyncScope`` named these graphs is on disk."""
+
+    graphs: list[int]
 
 
 class Shelved(Record):
@@ -153,6 +161,7 @@ SchedulerStimulus = (
     | ClientLeft
     | RecipesSpooled
     | SpoolFailed
+    | Durable
     | Shelved
     | ShelfDamaged
     | CancelRequested
@@ -231,6 +240,13 @@ class Sync(Record):
     """This step cannot be undone. Carry out nothing more until it is durable. It comes first."""
 
 
+class SyncScope(Record):
+    """Follows ``Sync``, for a driver that lets orders overtake it if they do not rest on it."""
+
+    everything: bool  # any order may rest on it; or else only news, grants and what destroys
+    graphs: list[int]  # that have begun or been retried, and are given no work until ``Durable``
+
+
 class WakeAt(Record):
     """Step again at this time at the latest. Replaces the previous timer."""
 
@@ -248,5 +264,6 @@ SchedulerInstruction = (
     | DeletePacks
     | Shelve
     | Sync
+    | SyncScope
     | WakeAt
 )

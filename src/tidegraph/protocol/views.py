@@ -31,6 +31,7 @@ class GraphView(msgspec.Struct, tag=True):
     retry_seconds: float = 0.0  # for which it can still be retried, if it has failed
     holds_irreplaceable: bool = False  # on workers: see ``safety.keeping``
     has_effects_under_way: bool = False  # since a ``Pause``
+    calls_under_way: list[int] | None = None  # likewise, the assigned ones of separate calls
     # The scheduler's driver fills these in.
     name: str = ""
     fraction: float | None = None  # of its slot time, once that can be estimated
@@ -88,6 +89,7 @@ class DatasetView(msgspec.Struct):
     graph: int  # the detached job that stands for it
     size: int  # of its persisted chunks
     is_lost: bool
+    is_whole: bool = True  # or else some chunks could not be made again
 
     @property
     def users(self) -> list[str]:

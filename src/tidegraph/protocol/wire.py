@@ -176,6 +176,8 @@ class Preamble(Record):
     until ``DropGraph``. The scheduler fills in ``owner``, the ``Principal.id`` of the one analyst
     who may fetch the graph's values. It sends it again, as ``late``, before the first ``Assign``
     that follows the end of the graph's turn.
+
+    Before a ``Retry``, a client may send another with ``retried``, whose data then goes in front.
     """
 
     graph: int

@@ -221,6 +221,17 @@ class SuppliedPickler(ValuePickler):
     names_sentinels = True
 
 
+class CommonPickler(ValuePickler):
+    """For what a client sends beside a graph, of which every task that wants it gets a copy."""
+
+    redefines_classes = names_sentinels = True
+
+    def reducer_override(self, obj: Any) -> Any:
+        if randomness.is_generator(obj):
+            return randomness.reduce_watched(obj, f"kept-{id(obj)}", self.bits)
+        return super().reducer_override(obj)
+
+
 class _MetAClass(Exception):
     pass
 

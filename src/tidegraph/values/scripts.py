@@ -8,6 +8,7 @@ model, say, and then the copy is the one that a serial run would have.
 
 import builtins
 import contextlib
+import enum
 import functools
 import gc
 import itertools
@@ -20,7 +21,7 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from tidegraph.values import classes, digests, unsent
+from tidegraph.values import authors, classes, digests, sentinels, unsent
 
 _SCRIPT: Final = secrets.token_hex(8)  # this process's
 _SENT: Final = "__tidegraph_sent__"  # among copied globals: whose they are, and what they were
@@ -298,7 +299,7 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
 
 
 def roll_call() -> bytes:
-    """The script's globals. Each is a module's name, a constant that ``is`` can tell, or blank."""
+    """The script's globals: each a constant that ``is`` can tell, a place in a module, or blank."""
     constants = (bool, type(None))
     named = {
         name: x if type(x) in constants else _imported_as(x)
@@ -311,7 +312,33 @@ def roll_call() -> bytes:
 def _imported_as(value: Any) -> str:
     if type(value) is types.ModuleType:
         return value.__name__
-    return next((f":{name}" for name, x in unsent.NO_FIELDS.items() if x is value), "")
+    alias = next((f":{name}" for name, x in unsent.NO_FIELDS.items() if x is value), "")
+    with contextlib.suppress(Exception):
+        if not (alias or type(value) in _ATOMS) and _found_at(place := _place_of(value)) is value:
+            return place
+    return alias
+
+
+def _place_of(value: Any) -> str:
+    """Where a helper might find the same object, to compare it with."""
+    if (kind := type(value)) is object:
+        return ":".join(sentinels.Globals().name_of(value) or ())
+    if issubclass(kind, _DEFINITIONS) or _is_numpys_function(kind):
+        return f"{value.__module__}:{value.__qualname__}"
+    if issubclass(kind, enum.Enum):
+        return f"{kind.__module__}:{kind.__qualname__}.{value._name_}"
+    is_own = kind.__module__ not in ("builtins", "__main__") and authors.is_analysts(kind)
+    beside = vars(sys.modules[kind.__module__]).copy() if is_own else {}
+    return next((f"{kind.__module__}:{name}" for name, x in beside.items() if x is value), "")
+
+
+def _found_at(place: str) -> Any:
+    """None unless its module has been imported."""
+    module, _, path = place.partition(":")
+    found: Any = None if module == "__main__" and path else sys.modules.get(module)
+    for name in filter(None, path.split(".")):
+        found = getattr(found, name, None)
+    return found
 
 
 def _aliases() -> dict[str, Any]:
@@ -346,7 +373,7 @@ def _add_the_rest(named: dict[str, Any]) -> None:
     rest = _decoded(of_script)
     for name in rest.keys() - named.keys():
         if type(value := rest[name]) is str:
-            value = sys.modules.get(value) or unsent.stand_in(name)
+            value = unsent.stand_in(name) if (found := _found_at(value)) is None else found
         named[name], named[_SENT].looks[name] = value, _look(value, [])
 
 

@@ -103,6 +103,12 @@ def _remember(base: type, members: Iterable[Any]) -> Any:
     return made
 
 
+def with_order(base: type, members: list[Any]) -> Any:
+    """A plain set or frozenset, if that has this order."""
+    plain = base(members)
+    return plain if _identical(tuple(plain), tuple(members)) else _remember(base, members)
+
+
 def _keeping_order(name: str, in_place: bool) -> Callable[..., Any]:
     """A set operation whose result is in the order of its operands."""
 

@@ -8,24 +8,31 @@ If it can reach their very dictionary, as ``eval`` does, that gets a stand-in fo
 import dataclasses
 import dis
 import functools
+import os
 import re
 import sys
+import traceback
 import types
 import typing
 from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from typing import Any, Final, NoReturn
 
-from tidegraph.values import authors
+from cloudpickle import cloudpickle
+
+from tidegraph.values import authors, makers
 
 _KEY: Final = "globals"
 _REACHING: Final = frozenset({"__globals__", "f_globals"})
 _REFLECTING: Final = frozenset({_KEY, "__main__", "modules", "import_module", "getmodule"})
+_BY_VALUE: Final = frozenset({"tidegraph", "cloudpickle", "dask", "dill", "numba", "joblib"})
 _QUERYING: Final = frozenset({"query", "eval"})
 _IN_A_QUERY: Final = re.compile(r"(?<!\w)@(\w+)")
 NO_FIELDS: Final = {"typing": typing, "ClassVar": typing.ClassVar, "dataclasses": dataclasses} | {
     name: vars(dataclasses)[name] for name in ("InitVar", "KW_ONLY")
 }
 """What ``dataclasses`` looks for in the script, to read the annotations of a task's own class."""
+
+_last_to_fork: Final[list[object]] = []  # a run
 
 aliases: Callable[[], dict[str, Any]] = dict
 """Set by an executor. Gives the running script's other names for those."""
@@ -183,6 +190,7 @@ class _View(dict[str, Any]):
 def stand_for_the_script() -> None:
     """In an executor, whose own ``__main__`` is what a task finds under that name."""
     sys.modules["__main__"].__class__ = _Script
+    os.register_at_fork(before=_note_fork)
 
 
 class _Script(types.ModuleType):
@@ -194,6 +202,8 @@ class _Script(types.ModuleType):
             return NO_FIELDS | aliases() | super().__getattribute__(name)
         if view is not None and (name == "__dict__" or name in view):
             return view if name == "__dict__" else view[name]
+        if name != "__dict__" and (defined := _definition(name, caller)) is not None:
+            return defined
         try:
             return super().__getattribute__(name)
         except AttributeError:
@@ -205,6 +215,40 @@ class _Script(types.ModuleType):
         if (view := _view_for(sys._getframe(1))) is not None:
             view[name] = value
         super().__setattr__(name, value)
+
+
+def _definition(name: str, caller: types.FrameType) -> Any:
+    """The running task's copy of a class or function of the script, as ``pickle`` looks for it.
+
+    A pool of processes pickles in a thread of its own. Those who can pickle it by value still must.
+    """
+    package = str(caller.f_globals.get("__name__")).partition(".")[0]
+    if package in _BY_VALUE or (package == "multiprocessing" and not _children_have_copies()):
+        return None
+    for top in (caller, *sys._current_frames().values()):
+        for frame, _ in traceback.walk_stack(top):
+            if frame.f_globals.get("__name__") == "__main__":
+                for held in (frame.f_globals.get(name), *frame.f_locals.values()):
+                    if found := next((x for x in (held, type(held)) if _is_named(x, name)), None):
+                        return found
+    of_graph = [x for x in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.values() if _is_named(x, name)]
+    return of_graph[0] if len(of_graph) == 1 else None
+
+
+def _children_have_copies() -> bool:
+    """Only if this run has forked them. A pool would wait for ever for one that fails to look."""
+    kinds = {type(x).__name__ for x in sys.modules["multiprocessing"].process._children.copy()}
+    is_forked = makers.running is None or _last_to_fork == [makers.running()]
+    return is_forked and not kinds & {"SpawnProcess", "ForkServerProcess"}
+
+
+def _note_fork() -> None:
+    _last_to_fork[:] = [makers.running and makers.running()]
+
+
+def _is_named(value: Any, name: str) -> bool:
+    is_definition = issubclass(type(value), type | types.FunctionType)
+    return is_definition and (value.__module__, value.__qualname__) == ("__main__", name)
 
 
 def _view_for(frame: Any) -> _View | None:

@@ -50,7 +50,7 @@ def check():
         until((shared / "writing").exists, 60, "the slow write")
         held = lambda: sum(user.held_bytes for user in client.status().cluster.users)
         until(lambda: held() > 20e6, 60, "the cap to be passed", 0.2)
-        until(lambda: last.done() or not held(), 90, "the cap to be enforced", 0.2)
+        wait_until(lambda: last.done() or not held(), 25)  # a cap is enforced after 10 s
         wait_until((shared / "day3.ended").exists, 3)
         (shared / "gate").touch()
         say("it ended with:", repr(within(60, last.result))[:300])

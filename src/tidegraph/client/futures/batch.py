@@ -8,9 +8,11 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Final
 
+from tidegraph.client import finishing
 from tidegraph.client.call_state import Call, Graph, Held, error_behind
 from tidegraph.client.connection import Connection
 from tidegraph.client.endings import explain
+from tidegraph.client.futures.cancelling import Series
 from tidegraph.client.gather import Blob
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.errors import FutureCancelled, GraphLost, JobCancelled
@@ -62,7 +64,7 @@ class Batch(RemoteGraph):
         self.sources = sources
         self.pending = calls  # by task
         self._tasks = sorted(calls)
-        self._post = connection.post
+        self._connection, self._post = connection, connection.post
         self._at_most_once = at_most_once
         self._names: dict[int, Hashable] = {}  # of tasks that can be read, even once released
         self._raised: dict[int, Blob] = {}  # by those, when they were computed again
@@ -86,6 +88,8 @@ class Batch(RemoteGraph):
         self._unwanted = [x for x in self._tasks if not (x in self.pending or x in self._handles)]
         self._send_unwanted()
         self._locate()
+        if series := Series.current.get(self.session):
+            series.end()  # as its pause is about to
 
     def open(self, *opening: Submit | Description | Attach) -> None:
         super().open(*opening)
@@ -128,6 +132,20 @@ class Batch(RemoteGraph):
     def withdraw_call(self, task: int) -> None:
         """For any thread."""
         self._post(self.session.send, Withdraw(self.graph, [task]))
+
+    def await_unwinding(self, tasks: set[int]) -> None:
+        """For any thread, which has cancelled these."""
+        series = Series.current.get(self.session)
+        if not (series and series.holds_back(self.graph, tasks)):
+            finishing.wait_for(self._connection, self.session, self._unwound)
+
+    async def _unwound(self) -> None:
+        self._send_unwanted()
+        graphs = self.session.graphs
+        busy = (name for name, x in graphs.items() if isinstance(x, Batch) and x.pending)
+        series = Series.current.get(self.session) or Series(self.session, {self.graph, *busy})
+        with series.waiting(self.graph):
+            await finishing.unwound(self)
 
     def secure(
         self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]

@@ -27,6 +27,7 @@ from msgspec.structs import replace
 from tidegraph.client import environment, kept_classes, notices, submission
 from tidegraph.client.call_state import Call, Held
 from tidegraph.client.connection import Connection, Patience
+from tidegraph.client.futures import repeats
 from tidegraph.client.futures.batch import Batch
 from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
@@ -128,6 +129,7 @@ class Dispatcher:
         self._reading = weakref.WeakKeyDictionary[Call, bool]()  # calls that have inputs
         self._retrying = threading.RLock()
         self._room_made_at = 0.0
+        self._families = weakref.WeakValueDictionary[str, repeats.Family]()
         # For its own thread only.
         self._readers: dict[Call, list[Unsent]] = {}  # by unfinished input
         self._busy: list[Batch] = []
@@ -201,6 +203,8 @@ class Dispatcher:
             if writers or (inputs and any(key.call.status == "pending" for key in inputs)):
                 item.terms = item.terms._replace(refusable=False)
         self._keep_for_retries(unsent)
+        if options.side_effects and function is not frozen.same:
+            unsent = self._hold_repeats(repeats.family_name(function), unsent, frozenset(writers))
         self._news.put(Postponed(frozenset(writers), unsent) if writers else unsent)
         with self._starting:
             if self._thread is None:
@@ -211,6 +215,19 @@ class Dispatcher:
             for key in keys:
                 key.call.cancel()
         return futures
+
+    def _hold_repeats(
+        self, name: str, items: list[Unsent], writers: frozenset[claims.Claims]
+    ) -> list[Unsent]:
+        """Gives the others."""
+        family = self._families.get(name) or self._families.setdefault(name, repeats.Family())
+        with collector_paused():
+            held = family.admit({x.key.call: repeats.pickles_of(x.key.call) for x in items})
+        for item in items if held else ():
+            if groups := held.get(item.key.call):
+                item.terms = item.terms._replace(refusable=False)
+                repeats.after(groups, functools.partial(self._news.put, Postponed(writers, [item])))
+        return [item for item in items if item.key.call not in held] if held else items
 
     def _keep_for_retries(self, items: list[Unsent]) -> None:
         room = None
@@ -260,8 +277,9 @@ class Dispatcher:
             for call in [x for x in self._reading if x.status == "error" and x.again]:  # in order
                 if any(key.call in found for key in call.again.frozen.inputs):
                     found[call] = None
-            pickles = (x for call in found if call.again for x in call.again.frozen[:3])
-            unfinished = reads.unfinished(besides=(writers := reads.writers_named_in(pickles)))
+            pickles = {x for call in found if call.again for x in call.again.frozen[:3]}
+            writers = reads.writers_named_in(pickles, claims.under_way())
+            unfinished = reads.unfinished(besides=writers)
             items = []
             for call, again in [(call, call.again) for call in found]:
                 if again is not None and call.revive():

@@ -7,6 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
+from tidegraph.client.futures import cancelling
 from tidegraph.client.futures.chores import Chores, Pool
 from tidegraph.client.futures.future import Future
 from tidegraph.errors import TaskError
@@ -52,12 +53,19 @@ class ClientExecutor(concurrent.futures.Executor):
     def map(self, fn: Callable[..., _T], *iterables: Any, **options: Any) -> Iterator[_T]:
         return self._patiently(super().map(fn, *iterables, **options))
 
-    def _patiently(self, results: Iterator[_T]) -> Iterator[_T]:
+    def _patiently(self, results: Any) -> Iterator[Any]:
+        """That generator cancels what is left, however it ends."""
         try:
-            yield from results
+            while True:
+                yield cancelling.together()(next)(results)
+        except StopIteration:
+            return
         except Exception:
             self.await_cancelled()
             raise
+        finally:
+            with cancelling.together():
+                results.close()
 
     def await_cancelled(self) -> None:
         """Wait for those calls that were left to finish."""
@@ -76,10 +84,11 @@ class ClientExecutor(concurrent.futures.Executor):
         with self._lock:
             self._shut = True
             unfinished = list(self._unfinished)
-        self._is_sparing = self._has_failed
-        for outer in unfinished if cancel_futures else ():
-            outer.cancel()
-        self._is_sparing = False
+        with cancelling.together():
+            self._is_sparing = self._has_failed
+            for outer in unfinished if cancel_futures else ():
+                outer.cancel()
+            self._is_sparing = False
         if wait:
             concurrent.futures.wait(unfinished)
 

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self, cast
 from tidegraph import unsupported
 from tidegraph.client.call_state import Call, Graph, Held, Status
 from tidegraph.client.connection import TICK
+from tidegraph.client.futures import cancelling, repeats
 from tidegraph.client.futures.chores import Chores
 from tidegraph.errors import FutureCancelled, task_error
 from tidegraph.graph.collector import collector_paused
@@ -129,6 +130,8 @@ class Future(TaskRef):
         seal([self.key], deadline)
         if isinstance(error := self.key.call.error(), FutureCancelled):
             raise error
+        if error is not None:
+            repeats.note_error(self.key.call)
         return error
 
     def traceback(self, timeout: float | str | None = None) -> TracebackType | None:
@@ -138,9 +141,10 @@ class Future(TaskRef):
     def cancel(self) -> bool:
         """Stop the call or free its value, and cancel the calls that are waiting for it.
 
-        Returns whether it was still pending.
+        Returns whether it was still pending, once a running call has unwound. ``Client.cancel``
+        lets many unwind together.
         """
-        return self.key.call.cancel()
+        return cancelling.cancel(self.key.call)
 
     def retry(self) -> None:
         """If the call has failed, run it again, with the failed calls before and after it.
@@ -223,6 +227,8 @@ def results(keys: Sequence[Key], deadline: Deadline, skip: object = None) -> lis
     """Each one's value. One that has none raises at once, or else gives ``skip`` if that is set."""
     for call in as_settled(keys, deadline):
         if skip is None and call.status != "finished" and (error := call.error()):
+            if call.status == "error":
+                repeats.note_error(call, (key.call for key in keys))
             raise error
     outcomes = [key.call.outcome for key in keys]
     held = [outcome for outcome in outcomes if isinstance(outcome, Held)]

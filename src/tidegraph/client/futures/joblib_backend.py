@@ -11,7 +11,7 @@ from dask.sizeof import sizeof
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from tidegraph.client import kept_classes, notices
-from tidegraph.client.futures import freezing
+from tidegraph.client.futures import cancelling, freezing
 from tidegraph.client.futures.relay import Relay
 from tidegraph.graph.recipes import settings
 from tidegraph.values import encode
@@ -67,8 +67,9 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         return out.result()
 
     def abort_everything(self, ensure_ready: bool = True) -> None:
-        for future in list(self._running):
-            future.cancel()
+        with cancelling.together():
+            for future in list(self._running):
+                future.cancel()
         self._executor.await_cancelled()
 
     def stop_call(self) -> None:

@@ -80,6 +80,10 @@ class SchedulerCore(Cluster):
                     w = self.workers.get(stimulus.worker)
                     continue
                 if type(message) is control.Finished and w is not None and gate.is_whole(message):
+                    if self.pool.pace and gate.is_moot(self, w, message):
+                        self._hear_worker(w.id, message)
+                        w = self.workers.get(stimulus.worker)
+                        continue
                     batch = batches.get(message.graph) or batches.setdefault(message.graph, Batch())
                     batch.reports.append((w, message))
                     batch.tasks += len(message.tasks)
@@ -129,6 +133,10 @@ class SchedulerCore(Cluster):
             lifecycle.on_client_joined(self, stimulus)
         elif isinstance(stimulus, io.UserChanged):
             lifecycle.on_user_changed(self, stimulus)
+        elif isinstance(stimulus, io.Durable):
+            for g in filter(None, map(self.graphs.get, stimulus.graphs)):
+                g.unsynced -= 1
+                self.unblocked[g.id] = g
         elif isinstance(stimulus, io.Restarted):
             restart.on_restarted(self, stimulus)
             policy.forget_pauses(self)
@@ -188,6 +196,8 @@ class SchedulerCore(Cluster):
                 lifecycle.on_attach(self, client, request)
             elif (g := gate.live_graph(self, request.graph)) and g.client == sender:
                 _REQUESTS[type(request)](self, g, request)
+            elif type(request) is jobs.Retire and (g := self.graphs.get(request.graph)):
+                g.lending.retired |= g.client == sender  # it is failing, and its runs may finish
             elif type(request) is not jobs.Close or not lifecycle.on_close_of_failed(
                 self, client, request.graph
             ):
@@ -291,7 +301,9 @@ class SchedulerCore(Cluster):
         instructions = self.instructions
         if self.must_sync and self.settings.durable:
             instructions.insert(0, io.Sync())
-        self.must_sync = False
+            if self.settings.overtaking:
+                instructions.insert(1, io.SyncScope(self.must_hold_all, list(self.begun)))
+        self.must_sync, self.must_hold_all, self.begun = False, False, ()
         for worker in self.returning.keys() & self.to_workers if self.returning else ():
             del self.to_workers[worker]
         instructions += map(io.ToWorker, self.to_workers, self.to_workers.values())
@@ -339,6 +351,11 @@ def _on_locate(s: Cluster, g: Graph, locate: jobs.Locate) -> None:
     policy.remake_outputs(s, g)
 
 
+def _on_spool_failed(s: Cluster, g: Graph, failed: io.SpoolFailed) -> None:
+    for task in failed.tasks or [-1]:
+        s.fail(g, jobs.Ending.NO_SPACE, task)
+
+
 def _on_retracted(s: Cluster, w: Worker, _: control.Retracted) -> None:
     w.retraction, w.retracted_at = 0, s.now
 
@@ -348,7 +365,10 @@ def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
         stopping.on_unwound(s, user, report.ticket)
         return
     g = s.graphs[report.graph]
-    del g.repairs.stopping[report.ticket]
+    if report.but:
+        stopping.hold_back(s, g, report.ticket, report.but)
+    else:
+        del g.repairs.stopping[report.ticket]
     rollback.reconsider_fence(s, g)
 
 
@@ -406,7 +426,7 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.ClientLeft: lambda s, client, _: lifecycle.remove_client(s, client),
     io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
-    io.SpoolFailed: lambda s, g, _: s.fail(g, jobs.Ending.NO_SPACE),
+    io.SpoolFailed: _on_spool_failed,
     io.Shelved: shelving.on_shelved,
     io.ShelfDamaged: shelving.on_damaged,
     io.CancelRequested: lambda s, g, _: stopping.cancel(s, g),

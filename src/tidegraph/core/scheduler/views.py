@@ -86,10 +86,12 @@ def status(s: Cluster) -> ClusterView:
 
 
 def datasets(s: Cluster) -> list[DatasetView]:
-    return [
-        DatasetView(name, user, list(x.readers), x.graph, x.size, x.graph not in s.graphs)
-        for (user, name), x in publishing.listed(s).items()
-    ]
+    found = []
+    for (user, name), x in publishing.listed(s).items():
+        lost = publishing.chunks_lost(s.graphs.get(x.graph))
+        state = lost == {True}, True not in lost
+        found.append(DatasetView(name, user, list(x.readers), x.graph, x.size, *state))
+    return found
 
 
 def borrows(s: Cluster, graph: int) -> bool:
@@ -174,6 +176,8 @@ def explain(s: Cluster, graph: int, task: int) -> TaskView | None:
             reason = "it or another task has failed, and it waits for its job to be retried"
         elif g.repairs.fenced:
             reason = "its graph is rolling back a value that changed when it was recomputed"
+        elif g.repairs.is_finishing(task):
+            reason = "an earlier run of it may have effects, and is left to finish"
         elif g.collecting:
             reason = "its graph's outputs were announced, and the client has not asked again"
         elif g.deferred:
@@ -355,6 +359,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
         holds_irreplaceable=keeping.holds_irreplaceable(g),
         has_effects_under_way=g.unattended and stopping.has_effects_under_way(g),
+        calls_under_way=stopping.calls_under_way(g),
     )
 
 

@@ -76,7 +76,9 @@ def _doom(w: WorkerState, run: Run, manner: Manner) -> bool:
     for slot in w.slots:
         if run.name in slot.batch:
             if slot.kill_at == NEVER and manner != Manner.FINISH:
-                slot.kill_at = w.now + CANCEL_GRACE
+                # Its user waits for an unwinding, so one that has had its moment gets no other.
+                since = slot.since if manner == Manner.UNWIND else w.now
+                slot.kill_at = max(w.now, since + CANCEL_GRACE)
             slot.unwinds |= manner == Manner.UNWIND and not slot.dying
             return True
     return False
@@ -188,14 +190,17 @@ def on_cancel(w: WorkerState, cancel: Cancel) -> None:
         if value is not None and value.lane is not None:
             w.counters["cancelled after finishing"] += 1
             disown(w, value)
-    w.stopping.append((cancel.graph, cancel.ticket))
+    w.stopping.append((cancel.graph, cancel.ticket, cancel.manner == Manner.FINISH))
 
 
 def confirm_stops(w: WorkerState) -> None:
     """Answer each cancellation once no executor has a cancelled run of its graph."""
-    busy = {run.lane.graph for run in _cancelled_runs(w)}
-    w.reports.extend(Stopped(graph, ticket) for graph, ticket in w.stopping if graph not in busy)
-    w.stopping = [entry for entry in w.stopping if entry[0] in busy]
+    stopping, w.stopping, cancelled = w.stopping, [], _cancelled_runs(w)
+    for graph, ticket, at_once in stopping:
+        if left := [run.task for run in cancelled if run.lane.graph == graph]:
+            w.stopping.append((graph, ticket, False))
+        if at_once or not left:
+            w.reports.append(Stopped(graph, ticket, left))
 
 
 def drop_graph(w: WorkerState, graph: int) -> None:

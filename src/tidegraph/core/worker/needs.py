@@ -13,7 +13,7 @@ from typing import Final
 from tidegraph.core.worker.state import READY, Lane, Run, Slot, WorkerState
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import ALONE
-from tidegraph.protocol.resources import cores_in, covers, use
+from tidegraph.protocol.resources import SLOTS, cores_in, covers, use
 
 COLLECTING_SECONDS: Final = 5.0
 _EVERYTHING: Final = ""  # no resource has this name
@@ -63,7 +63,7 @@ def must_wait(w: WorkerState, lane: Lane, awaited: set[str], free: int) -> bool:
         return True
     if (run := _next_run(w, lane)) is None or not (need := _of(run)):
         return False
-    left = dict(w.resources)
+    left, need = dict(w.resources), {name: x for name, x in need.items() if name != SLOTS}
     for holder in _holders(w.slots):
         use(left, _of(holder))
     if not (awaited.isdisjoint(need) and covers(left, need)):

@@ -83,12 +83,17 @@ def _with_recorded_annotations(dsk: Any, keys: Any) -> Source:
         return Source(graph, _delayed_annotations(delayed), True, Fusion(), True, ignored)
     layered = list(map(layered_graph, parts))
     if any(of_single_tasks(x.annotations) for part in layered for x in part.layers.values()):
+        from tidegraph.graph.dask.lazy_partitions import draw_out
         from tidegraph.graph.dask.slices import merge_slices
 
         with reading_annotations():
             kept = _keeping_annotations(parts, keys)
             graph, annotations = ensure_dict(kept, copy=True), _annotations([kept])
             merge_slices(graph, annotations, dsk)
+            of_bags = getattr(sys.modules.get("dask.bag.core"), "optimize", object)
+            bags = (x.hlg for x in parts if x.low_level_optimizer is of_bags)
+            for name in kept.layers.keys() & {name for bag in bags for name in bag.layers}:
+                draw_out(graph, kept.layers[name])
     else:
         kept = dsk.__dask_graph__()
         graph, annotations = ensure_dict(kept), _annotations([kept])

@@ -1,20 +1,26 @@
-"""Tell whether a copy that a task made in a named fsspec cache is still its file's.
+"""Tell whether a copy in a named fsspec cache is still its file's.
 
 The folder may be on a worker's own disk, where it outlasts its client and hears of no later write.
 So a task notes the file's version on the copy. A folder that a client has used as well is the
 one that a serial run would read, old copies and all, and is marked as such. Both are extended
 attributes, so that the folder has only what fsspec puts there.
+
+Another program's copy has no note. It is known to be old only if its file is the later of the two.
 """
 
 import contextlib
+import errno
 import json
 import os
+from datetime import datetime
 from typing import Any, Final
 
 _VERSION: Final = "user.tidegraph.version"
 _SHARED: Final = "user.tidegraph.shared"
-# The best first.
-_MARKS: Final = ("ETag", "etag", "generation", "LastModified", "last_modified", "mtime")
+_TIMES: Final = ("LastModified", "last_modified", "mtime")
+_MARKS: Final = ("ETag", "etag", "generation", *_TIMES)  # the best first
+_COPIED: Final = "copied"
+_SLACK_SECONDS: Final = 2.0  # for a server's clock
 
 
 def note(copy: str, info: dict[str, Any]) -> None:
@@ -24,17 +30,31 @@ def note(copy: str, info: dict[str, Any]) -> None:
 
 
 def noted(copy: str, *, is_filled_later: bool) -> dict[str, str]:
-    """Nothing if another program has made the copy, or has replaced it since."""
+    """Nothing on a disk without attributes, where a shared folder could not be marked either."""
     with contextlib.suppress(OSError, ValueError):
-        made, version = json.loads(os.getxattr(copy, _VERSION))
-        if is_filled_later or made == os.stat(copy).st_mtime_ns:
-            return dict(version)
+        try:
+            made, version = json.loads(os.getxattr(copy, _VERSION))
+            if is_filled_later or made == os.stat(copy).st_mtime_ns:
+                return dict(version)
+        except OSError as error:
+            if error.errno != errno.ENODATA:
+                raise
+        if os.access(os.path.dirname(copy), os.W_OK):  # likewise
+            return {_COPIED: str(os.stat(copy).st_mtime)}
     return {}
 
 
 def differs(version: dict[str, str], info: dict[str, Any]) -> bool:
+    if _COPIED in version:
+        return any(_time_in(info.get(key)) > float(version[_COPIED]) for key in _TIMES)
     known = [key for key in version if info.get(key) is not None]
     return any(version[key] != str(info[key]) for key in known if key in (known[0], "size"))
+
+
+def _time_in(mark: object) -> float:
+    if isinstance(mark, datetime) and mark.tzinfo:
+        return mark.timestamp() - _SLACK_SECONDS
+    return mark if isinstance(mark, float) else 0.0
 
 
 def mark_shared(folder: str) -> None:

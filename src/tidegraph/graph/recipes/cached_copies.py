@@ -246,7 +246,7 @@ def _compare(cache: Any, path: str, version: dict[str, str], info: dict[str, Any
     news, copy = _latest(cache, _name(cache, path))[0], copy_of(cache, path)
     if cache_versions.differs(version, info) and not _is_unsent(cache, copy):
         if not news:
-            raise _has_changed(path, "an earlier task on this worker")
+            raise _has_changed(path, "an earlier task or program on this worker")
         Path(copy).unlink(missing_ok=True)
     _compared[copy] = news
 

@@ -18,6 +18,10 @@ from tidegraph.version import PYTHON, versions_in
 MODULES_BLOB: Final = 1
 """The id of the blob that holds shipped modules, as a zip file."""
 
+VALUES_BLOB: Final = 5
+"""And of the one that holds what each ``ModuleState`` had ``apart``."""
+
+_AMENDMENT: Final = b"+"
 _SEARCHED: Final = tuple(sys.path)  # in an executor, before any graph has added to it
 
 
@@ -34,6 +38,7 @@ class Unfinished(NamedTuple):
     fence: str  # its name. It is blank if some target has none, to show when the graph has ended
     targets: bytes  # their addresses, joined by zero bytes and compressed
     is_concealed: bool = False  # its fences may have ``permits``
+    regions: tuple[tuple[bytes, tuple[tuple[int, int], ...]], ...] = ()  # with a ``Box`` each
 
 
 class ModuleState(NamedTuple):
@@ -42,7 +47,9 @@ class ModuleState(NamedTuple):
     name: str
     number: int  # rises with each reload
     source: int  # a checksum of what the script imported
-    packed: bytes  # the import's folder and ``surroundings``, and the ``module_values``
+    packed: bytes  # an ``imports.Packed``
+    apart: bytes = b""  # encoded values, until they are moved to ``VALUES_BLOB``
+    offset: int = 0  # of those, in that
 
 
 class Logs(msgspec.Struct, array_like=True, frozen=True):
@@ -73,6 +80,9 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     own: Own | None = None
     steady: bool = False  # unless an earlier release sent it: see ``executor.old_fingerprints``
     states: tuple[ModuleState, ...] = ()
+    variables: tuple[
+        bytes, ...
+    ] = ()  # from ``surroundings.listed``, since workers unpickle nothing
 
 
 def survey() -> dict[str, str]:
@@ -97,8 +107,21 @@ def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:
 
 def unpack_preamble(data: bytes) -> tuple[bytes, Environment]:
     """Raises ``PythonMismatch`` if the graph's code is not for this Python."""
+    amendments = []
+    while data.startswith(_AMENDMENT):
+        line, _, data = data.partition(b"\n")
+        amendments.append(bytes.fromhex(line[1:].decode()))
     data = checked_for_this_python(data, "the graph", "its executor")
-    return msgspec.msgpack.decode(data, type=tuple[bytes, Environment])
+    preamble, environment = msgspec.msgpack.decode(data, type=tuple[bytes, Environment])
+    for latest in amendments[:1]:
+        unfinished = msgspec.msgpack.decode(latest, type=tuple[Unfinished, ...])
+        environment = msgspec.structs.replace(environment, unfinished=unfinished)
+    return preamble, environment
+
+
+def pack_amendment(unfinished: tuple[Unfinished, ...]) -> bytes:
+    """For a retry. The scheduler puts it in front of the graph's preamble."""
+    return _AMENDMENT + msgspec.msgpack.encode(unfinished).hex().encode() + b"\n"
 
 
 def for_this_python(data: bytes) -> bytes:

@@ -39,6 +39,7 @@ _await_lease: Callable[[], None] | None = None
 _is_late = False
 _running_task: Callable[[], int] = int
 _require_current: Callable[[], object] = bool
+_signature: Callable[[], str] = str
 _left: Final[dict[int, int]] = {}  # by task, in this batch: the writes that it has yet to make
 
 
@@ -48,11 +49,12 @@ def switch(
     is_late: bool,
     running_task: Callable[[], int],
     require_current: Callable[[], object],
+    signature: Callable[[], str],
 ) -> None:
     """An executor is about to run tasks of the graph with these fences."""
-    global _fences, _await_lease, _is_late, _running_task, _require_current
+    global _fences, _await_lease, _is_late, _running_task, _require_current, _signature
     _left.clear()
-    _require_current = require_current
+    _require_current, _signature = require_current, signature
     _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
 
 
@@ -62,6 +64,11 @@ def current() -> Fences:
 
 def running_task() -> int:
     return _running_task()
+
+
+def signature() -> str:
+    """An ending for the names of this run's drafts, so that they can be removed if it is lost."""
+    return _signature() if current().concealed else ""
 
 
 def is_late() -> bool:

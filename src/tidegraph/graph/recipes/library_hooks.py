@@ -33,7 +33,7 @@ def _can_divert(function: Any) -> bool:
     return type(function) is FunctionType and not function.__code__.co_flags & _SUSPENDING
 
 
-def _copy(function: Any) -> Any:
+def copy_of(function: Any) -> Any:
     parts = function.__code__, function.__globals__, None, function.__defaults__
     copy: Any = functools.update_wrapper(FunctionType(*parts, function.__closure__), function)
     copy.__kwdefaults__, copy.__dict__ = function.__kwdefaults__, vars(function).copy()
@@ -138,7 +138,7 @@ class Hooks:
                 wrapper = hook(original)
             elif self._diverts and _can_divert(_namespace(owner).get(attribute)):
                 if original not in self._diversions:
-                    wrapper = self._wrap(_copy(original), hook)
+                    wrapper = self._wrap(copy_of(original), hook)
                     diversion = _Diversion(original, wrapper, module_name, name)
                     self._diversions.setdefault(original, diversion).apply(self.active)
                 continue

@@ -13,19 +13,22 @@ import importlib
 import io
 import itertools
 import operator
+import os
 import pickle
 import sys
 import types
-from collections.abc import Iterable
-from typing import Any, Final
+import zlib
+from collections.abc import Container, Iterable
+from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_64
 
 COPY: Final = 0  # with its pickle, and its identity if it can change
-LARGE: Final = 1  # with its digest
-LOCAL: Final = 2  # with its class's name. Each process has its own, as of a lock or an open file
+LARGE: Final = 1  # with its digest and its identity
+LOCAL: Final = 2  # with its class's name and its identity. It cannot be compared, as a lock cannot
 HOLDER: Final = 3  # with its class, its items, its attributes and its identity
 CODE: Final = 4  # a function or a class: with its name, how to import it, its values and identity
+ABOVE: Final = 5  # with the identity of something that holds it, as a method's class does
 
 MOST_BYTES: Final = 1 << 20  # of one global's description
 _SMALLEST_BYTES: Final = 4096
@@ -40,11 +43,20 @@ _STEADY: Final = frozenset(  # packages whose equal values have equal pickles
 )
 _BOUND: Final = "tidegraph.", "numpy.random.", "numba.", "matplotlib.figure", "h5py.", "pint."
 _DEFINED: Final = type, types.FunctionType, types.BuiltinFunctionType, enum.Enum
+_CALLS: Final = functools.partial, types.MethodType, types.BuiltinMethodType, type([].__len__)
 _WRAPPERS: Final = staticmethod, classmethod, type(functools.cache(len))
 
 
 class _TooLargeError(Exception):
     pass
+
+
+class Part(NamedTuple):
+    """Something in a global that is described as a whole."""
+
+    value: Any
+    described: Any
+    attribute: str  # the innermost that leads to it, if any does
 
 
 class Watch:
@@ -81,23 +93,56 @@ class Watch:
         )
 
 
-def describe(value: Any, own: Iterable[str]) -> tuple[Any, Watch]:
-    """One global. ``own`` names the analyst's modules."""
+class Global(NamedTuple):
+    value: Any
+    described: Any
+    watch: Watch
+    parts: dict[int, Part]  # by identity
+
+
+def describe(value: Any, own: Container[str]) -> Global:
+    """``own`` names the analyst's modules."""
     walk = _Walk(own)
     try:
-        return walk.describe(value), walk.watch
+        return Global(value, walk.describe(value), walk.watch, walk.parts)
     except (_TooLargeError, RecursionError):
-        return leaf(value), walk.watch
+        described = *leaf(value), id(value)
+        return Global(
+            value, described, _watch_all(value, own), {id(value): Part(value, described, "")}
+        )
 
 
-def is_whole(described: Any) -> bool:
-    """Whether the value can be made from its description alone."""
-    if type(described) is not tuple:
+def _watch_all(value: Any, own: Container[str]) -> Watch:
+    """For a value with too many parts to describe each."""
+    watch, items, seen = Watch(), [value], set()
+    for item in items:  # which grows
+        if type(item) in _ATOMS or id(item) in seen:
+            continue
+        seen.add(id(item))
+        views: list[Any] = []
+        if issubclass(kind := type(item), dict):
+            views += dict.keys(item), dict.values(item)
+        elif issubclass(kind, list | tuple | set | frozenset):
+            views.append(item)
+        if kind.__module__ in own and (named := _dictionary_of(item)):
+            views += named.keys(), named.values()
+        if not (views or _is_fixed(item)) and has_digest(described := leaf(item)):
+            watch.leaves.append((item, described))
+        watch.add(*views)
+        items += itertools.chain(*views)
+    return watch
+
+
+def is_whole(described: Any, sent: Container[int] = ()) -> bool:
+    """Whether the value can be made from its description, and the parts with these identities."""
+    if type(described) is not tuple or described[0] in (COPY, ABOVE):
         return True
+    if described[0] == CODE:
+        return is_whole(described[2], sent)
     if described[0] != HOLDER:
-        return bool(described[0] == COPY or (described[0] == CODE and is_whole(described[2])))
+        return described[-1] in sent
     _, kind, items, attributes, _ = described
-    return all(map(is_whole, [kind, *itertools.chain(*items), *attributes.values()]))
+    return all(is_whole(x, sent) for x in (kind, *itertools.chain(*items), *attributes.values()))
 
 
 def shrunk(described: Any) -> Any:
@@ -105,7 +150,7 @@ def shrunk(described: Any) -> Any:
     if type(described) is not tuple:
         return described
     if described[0] == COPY and len(described[1]) > _SMALLEST_BYTES:
-        return LARGE, xxh3_64(described[1]).intdigest()
+        return LARGE, xxh3_64(described[1]).intdigest(), (*described, 0)[2]
     if described[0] != HOLDER:
         return described
     _, kind, items, attributes, identity = described
@@ -113,10 +158,43 @@ def shrunk(described: Any) -> Any:
     return HOLDER, kind, [(key, shrunk(x)) for key, x in items], held, identity
 
 
+def merged(imported: Any, scripts: Any, edited: Any, caches: Container[str] | None) -> Any:
+    """The edited description, with the changes that the script has made to the imported one.
+
+    ``caches`` are given if the edit bears on the value. What reading may have changed then goes.
+    """
+    if type(imported) is type(scripts) and shrunk(imported) == shrunk(scripts):
+        return edited
+    three = imported, scripts, edited
+    if not all(type(x) is tuple for x in three) or imported[-1] != scripts[-1]:
+        return scripts  # it is another object
+    if not all(x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three):
+        return scripts if caches is None or shrunk(imported)[:2] == shrunk(edited)[:2] else edited
+    if caches is not None and "default_factory" in scripts[3]:
+        return edited
+
+    def entries(old: Any, own: Any, new: Any) -> dict[Any, Any]:
+        return {
+            key: merged(old[key], x, new[key], caches) if key in old and key in new else x
+            for key, x in own.items()
+        } | {key: x for key, x in new.items() if key not in old and key not in own}
+
+    items = scripts[2]
+    if scripts[0] == HOLDER and scripts[1] in map(leaf, _DICTS):
+        with contextlib.suppress(TypeError):  # a key that is a tuple
+            items = list(entries(*(dict(x[2]) for x in three)).items())
+    old, own = ({k: x for k, x in each[3].items() if k not in (caches or ())} for each in three[:2])
+    return *scripts[:2], items, entries(old, own, edited[3]), scripts[-1]
+
+
 def name_of(defined: Any) -> str:
-    """Lambdas differ only in where they are."""
-    line = f":{defined.__code__.co_firstlineno}" if type(defined) is types.FunctionType else ""
-    return f"{defined.__module__}.{defined.__qualname__}{line}"
+    """Lambdas differ only in their lines, or in their code once an edit has moved those."""
+    name = f"{defined.__module__}.{defined.__qualname__}"
+    if type(defined) is not types.FunctionType:
+        return name
+    code = defined.__code__
+    words = ascii([code.co_names, [x for x in code.co_consts if type(x) in _ATOMS]]).encode()
+    return f"{name}:{code.co_firstlineno}:{zlib.crc32(code.co_code + words)}"
 
 
 def unwrapped(value: Any) -> Any:
@@ -126,9 +204,10 @@ def unwrapped(value: Any) -> Any:
 
 
 def attributes_of(value: Any) -> dict[str, Any]:
-    """What a module, a class or an object holds, or a function's defaults and closure."""
+    """What a module, a class or an object holds, or a function, with its defaults and cells."""
     if type(value) is types.FunctionType:
         found = {x: held for x in ("__defaults__", "__kwdefaults__") if (held := getattr(value, x))}
+        found |= {name: x for name, x in vars(value).items() if str(name)[:2] != "__"}
         cells = zip(value.__code__.co_freevars, value.__closure__ or (), strict=True)
         return found | {name: x for name, cell in cells for x in gc.get_referents(cell)}
     if issubclass(type(value), enum.EnumType):
@@ -154,8 +233,10 @@ def _dictionary_of(value: Any) -> Any:
 
 
 class _Walk:
-    def __init__(self, own: Iterable[str]) -> None:
+    def __init__(self, own: Container[str]) -> None:
         self.watch = Watch()
+        self.parts: dict[int, Part] = {}
+        self._attribute = ""
         self._own = own
         self._room = MOST_BYTES
         self._above: set[int] = set()
@@ -165,7 +246,7 @@ class _Walk:
         if type(value) in _ATOMS:
             return value
         if id(value) in self._above:
-            return LOCAL, "" if issubclass(type(value), type) else name_of(type(value))
+            return ABOVE, id(value)
         self._above.add(id(value))
         described = self._code(value) or self._holder(value) or self._leaf(value)
         self._above.remove(id(value))
@@ -186,7 +267,7 @@ class _Walk:
             self.watch.add_cells(*inner.__closure__ or ())
         elif inner.__module__ not in self._own:
             return None
-        return CODE, name_of(inner), leaf(value), self._attributes(inner), id(inner)
+        return CODE, name_of(inner), self._definition(value), self._attributes(inner), id(inner)
 
     def _holder(self, value: Any) -> Any:
         kind = type(value)
@@ -194,7 +275,7 @@ class _Walk:
         others: list[Any] = [x for x in bases if x.__module__ not in self._own]
         if not bases or not (
             name_of(kind) in _PARSERS
-            or (kind in (set, frozenset) and any(type(x).__module__ in self._own for x in value))
+            or (kind in (set, frozenset) and self._has_known_members(value))
             or all(x in (*_DICTS, list, tuple) or name_of(x) in _OPEN for x in others)
         ):
             return None
@@ -208,25 +289,48 @@ class _Walk:
         described = [(self.describe(key), self.describe(item)) for key, item in items]
         return HOLDER, leaf(kind), described, self._attributes(value), id(value)
 
+    def _has_known_members(self, members: Any) -> bool:
+        """Others may be equal only to themselves, as ``nan`` is, and have no place to go by."""
+        parts = (x for each in members for x in (each if type(each) is tuple else [each]))
+        is_plain = all(type(x) in _ATOMS and x == x for x in parts)
+        return is_plain or any(type(x).__module__ in self._own for x in members)
+
     def _attributes(self, value: Any) -> dict[str, Any]:
-        if type(value) not in (dict, list, tuple, types.FunctionType):
+        if type(value) not in (dict, list, tuple):
             self.watch.add((named := _dictionary_of(value)).keys(), named.values())
             self.watch.add_cells(*[value] * hasattr(type(value), "__slots__"))
-        return {name: self.describe(x) for name, x in attributes_of(value).items()}
+        outer, found = self._attribute, {}
+        for name, held in attributes_of(value).items():
+            self._attribute = name
+            found[name] = self.describe(held)
+        self._attribute = outer
+        return found
+
+    def _definition(self, value: Any) -> Any:
+        return described if (described := leaf(value))[0] == COPY else self._part(value, described)
 
     def _leaf(self, value: Any) -> Any:
-        described, identity = leaf(value), tuple[int, ...]()
-        is_fixed = type(value).__hash__ is not None and _package_of(value) in {*_STEADY, "logging"}
-        if described[0] == LARGE and name_of(type(value)) == "numpy.ndarray":
-            is_fixed = not value.flags.writeable
-        if described[0] != LOCAL and not (is_fixed or issubclass(type(value), _DEFINED)):
+        described, is_fixed = leaf(value), _is_fixed(value)
+        if has_digest(described) and not is_fixed:
             self.watch.leaves.append((value, described))
-            identity = (id(value),) * (described[0] == COPY)
         self._spend(len(described[1]) if described[0] == COPY else 0)
-        return described + identity
+        return described if is_fixed and described[0] == COPY else self._part(value, described)
+
+    def _part(self, value: Any, described: Any) -> Any:
+        self.parts[id(value)] = part = Part(value, (*described, id(value)), self._attribute)
+        return part.described
 
 
-def _package_of(value: Any) -> str:
+def _is_fixed(value: Any) -> bool:
+    if name_of(kind := type(value)) == "numpy.ndarray":
+        return bool(value.nbytes > MOST_BYTES and not value.flags.writeable)
+    if kind in _CALLS and not isinstance(getattr(value, "__self__", 0), types.ModuleType | type):
+        return False  # for what it holds
+    is_hashed = kind.__hash__ is not None and package_of(value) in {*_STEADY, "logging"}
+    return is_hashed or issubclass(kind, _DEFINED)
+
+
+def package_of(value: Any) -> str:
     return str(type(value).__module__).partition(".")[0]
 
 
@@ -237,8 +341,14 @@ def leaf(value: Any) -> tuple[int, Any]:
         _Pickler(sink).dump(value)
     except _TooLargeError:
         with contextlib.suppress(Exception):
-            if (contents := leaf(_contents_of(value)))[0] != LOCAL:
-                return LARGE, xxh3_64(pickle.dumps(contents)).intdigest()
+            contents, is_comparable = _contents_of(value)
+            if (described := leaf(contents))[0] != LOCAL:
+                digest = xxh3_64(pickle.dumps(described)).intdigest()
+                return (
+                    (LARGE, digest)
+                    if is_comparable
+                    else (LOCAL, f"{name_of(type(value))} {digest}")
+                )
         return LOCAL, name_of(type(value))
     except Exception:
         return LOCAL, name_of(type(value))
@@ -247,16 +357,30 @@ def leaf(value: Any) -> tuple[int, Any]:
     return LARGE, sink.digest.intdigest()
 
 
-def _contents_of(value: Any) -> Any:
-    """Of a large table or labelled array, without its caches. Raises for anything else."""
-    if _package_of(value) == "pandas":
+def has_digest(described: Any) -> bool:
+    """A ``LOCAL`` may have one after its class's name, which shows only whether it has changed."""
+    return bool(described[0] != LOCAL or " " in described[1])
+
+
+def _contents_of(value: Any) -> tuple[Any, bool]:
+    """Of a large table, labelled array or model, and whether another process's would be equal.
+
+    Each process loads as much of a file as it needs. Raises for anything else.
+    """
+    if package_of(value) == "pandas":
         rows = sys.modules["pandas"].util.hash_pandas_object(value).to_numpy()
-        return rows, list(map(str, getattr(value, "columns", ())))
+        return (rows, list(map(str, getattr(value, "columns", ())))), True
+    if hasattr(type(value), "fit"):
+        steps = [value, *dict(vars(value).get("steps", ())).values()]
+        return [id(x) for step in steps for x in vars(step).values()], False
     variables = {**value.coords.variables, **getattr(value, "variables", {})}
     variables |= {"": value.variable} if type(value).__name__ == "DataArray" else {}
-    if any("source" in x.encoding or not x._in_memory for x in variables.values()):
-        raise ValueError("each process loads as much of it as it needs")
-    return [(name, x.dims, x.values) for name, x in variables.items()]
+    if not all(x._in_memory for x in variables.values()):
+        raise ValueError("it has not been loaded")
+    is_read = any("source" in x.encoding for x in variables.values())
+    notes = (x for holder in (value, *variables.values()) for x in holder.attrs.items())
+    steady = [(name, x) for name, x in notes if name == "units" or type(x) is int]
+    return [steady, *((name, x.dims, x.values) for name, x in variables.items())], not is_read
 
 
 class _Sink:
@@ -284,8 +408,8 @@ class _Pickler(pickle.Pickler):
     def persistent_id(self, value: Any) -> Any:
         if (kind := type(value)) in _ATOMS or kind in (tuple, list, dict):
             return None
-        if kind in (set, frozenset):
-            return kind, sorted(value, key=repr)
+        if kind in (set, frozenset) or kind.__module__ == "tidegraph.values.sets":
+            return set if issubclass(kind, set) else frozenset, sorted(value, key=repr)
         if issubclass(kind, types.ModuleType):
             return importlib.import_module, value.__name__
         if name_of(kind) in ("numpy.ma.MaskedArray", "numpy.ma.core.MaskedArray"):
@@ -296,16 +420,23 @@ class _Pickler(pickle.Pickler):
             return functools.partial(value.__class__, hard_mask=value.hardmask, **named), value.data
         if _is_bound(value):
             raise pickle.PicklingError
-        if not (issubclass(kind, _DEFINED) or _package_of(value) in _STEADY):
+        if not (issubclass(kind, _DEFINED) or package_of(value) in _STEADY):
             self._sink.is_steady = False
         return None
+
+
+def is_scripts(value: Any) -> bool:
+    """Whether the script has defined it or its class. A wrapper may claim another module."""
+    if type(inner := unwrapped(value)) is types.FunctionType:
+        return "__main__" in (inner.__module__, inner.__globals__.get("__name__"))
+    return bool((inner if issubclass(type(inner), type) else type(inner)).__module__ == "__main__")
 
 
 def _is_bound(value: Any) -> bool:
     """To its process, so that a copy would not do in its place."""
     if issubclass(kind := type(value), _DEFINED):
-        return getattr(value, "__module__", "") == "__main__"
-    package, name = _package_of(value), name_of(kind)
+        return is_scripts(value)
+    package, name = package_of(value), name_of(kind)
     if kind is object or package == "__main__" or name.startswith((*_BOUND, "numpy.memmap")):
         return True
     if package in _STEADY or name in (*_OPEN, "logging.Logger", "logging.RootLogger"):
@@ -324,3 +455,13 @@ class _Unpickler(pickle.Unpickler):
 
 def load(pickled: bytes) -> Any:
     return _Unpickler(io.BytesIO(pickled)).load()
+
+
+def open_log(path: str, encoding: str, is_closed: bool) -> io.TextIOWrapper:
+    """One that the script has open. An executor never closes it, so nothing is held back."""
+    file = io.FileIO(os.open(os.devnull if is_closed else path, os.O_WRONLY | os.O_APPEND), "a")
+    file.name = path
+    log = io.TextIOWrapper(file, encoding, write_through=True)
+    if is_closed:
+        log.close()
+    return log

@@ -25,12 +25,12 @@ PERMIT: Final = "permit"  # holds the parent's time, from when the folder last w
 CLAIM: Final = "claim"  # a fence's owner and claim. It goes last, so that a rival finishes the job
 PULSE: Final = "pulse"  # a number, which a rival makes odd, and a live owner even
 
-_DRAFT: Final = "-draft-"
+DRAFT: Final = "-draft-"
 _UNAVAILABLE: Final = (OSError, AttributeError)  # not every system has attributes
 
 
 def read(folder: str, kind: str) -> bytes | None:
-    with contextlib.suppress(*_UNAVAILABLE), _afresh(os.path.dirname(folder)) as parent:
+    with contextlib.suppress(*_UNAVAILABLE), afresh(os.path.dirname(folder)) as parent:
         return os.getxattr(parent, _name(folder, kind))
     return None
 
@@ -65,7 +65,7 @@ def remove(folder: str, *kinds: str) -> None:
 
 def names_in(parent: str) -> set[str]:
     """Of the folders that are concealed there."""
-    with contextlib.suppress(*_UNAVAILABLE), _afresh(parent) as opened:
+    with contextlib.suppress(*_UNAVAILABLE), afresh(parent) as opened:
         own = (name for name in os.listxattr(opened) if name.startswith("user.tidegraph-"))
         return {name.removeprefix("user").rpartition(".")[0] for name in own}
     return set()
@@ -92,7 +92,7 @@ def note_absence(folder: str) -> None:
 
 
 def draft_of(folder: str) -> str:
-    return f"{folder}{_DRAFT}{os.urandom(8).hex()}"
+    return f"{folder}{DRAFT}{os.urandom(8).hex()}"
 
 
 @contextlib.contextmanager
@@ -109,9 +109,9 @@ def revoking(folder: str) -> Iterator[None]:
 
 
 def _remove_drafts(parent: str, name: str) -> None:
-    with contextlib.suppress(FileNotFoundError), _afresh(parent) as opened:
+    with contextlib.suppress(FileNotFoundError), afresh(parent) as opened:
         for entry in os.listdir(opened):  # by its path, ``unlisted`` would leave them out
-            if entry.startswith(name + _DRAFT):
+            if entry.startswith(name + DRAFT):
                 with contextlib.suppress(FileNotFoundError):
                     os.rmdir(entry, dir_fd=opened)
 
@@ -121,7 +121,7 @@ def _name(folder: str, kind: str) -> str:
 
 
 @contextlib.contextmanager
-def _afresh(parent: str) -> Iterator[int]:
+def afresh(parent: str) -> Iterator[int]:
     """Opening a folder makes NFS drop what it has cached, if that is out of date."""
     descriptor = os.open(parent, os.O_RDONLY | os.O_DIRECTORY)
     try:

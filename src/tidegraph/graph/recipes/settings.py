@@ -15,13 +15,14 @@ from typing import Any, Final, NamedTuple
 
 import cloudpickle
 
-from tidegraph.graph.recipes import surroundings
+from tidegraph.graph.recipes import accessors, surroundings
 from tidegraph.values import arrow_tokens, set_keys, units
 
 Values = dict[str, Any]
 
 # These say where the client's own graphs run. A task that computes uses Dask's local schedulers.
 _CLIENTS_OWN: Final = frozenset({"scheduler", "get", "pool", "distributed", "scheduler-address"})
+_ACCESSORS: Final = "registered accessors"  # among a library's options
 _NUMPY_DEFAULTS: Final = {
     "errors": {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"},
     "call": None,
@@ -195,6 +196,23 @@ def _time_applied(time: Any, values: Values) -> Iterator[None]:
         time.tzset()
 
 
+def _with_accessors(options: Library) -> Library:
+    def read(library: Any) -> Values:
+        found = accessors.read(library)
+        return options.read(library) | ({_ACCESSORS: found} if found else {})
+
+    @contextlib.contextmanager
+    def applied(library: Any, values: Values) -> Iterator[None]:
+        rest = {name: value for name, value in values.items() if name != _ACCESSORS}
+        with (
+            options.applied(library, rest) if rest else contextlib.nullcontext(),
+            accessors.applied(library, values.get(_ACCESSORS, {})),
+        ):
+            yield
+
+    return Library(read, applied)
+
+
 LIBRARIES: Final = {
     "os": Library(lambda _: surroundings.read(), lambda _, x: surroundings.applied(**x)),
     "dask": Library(_read_dask, _config_applied),
@@ -202,8 +220,8 @@ LIBRARIES: Final = {
     "pyarrow": Library(_read_arrow, _arrow_applied, per_thread=True),
     "zarr": Library(_read_zarr, _config_applied),
     "numpy": Library(_read_numpy, _numpy_applied, per_thread=True),
-    "pandas": Library(_read_pandas, _pandas_applied),
-    "xarray": Library(_read_xarray, _xarray_applied),
+    "pandas": _with_accessors(Library(_read_pandas, _pandas_applied)),
+    "xarray": _with_accessors(Library(_read_xarray, _xarray_applied)),
     "pint": Library(units.read, units.applied),
     "decimal": Library(_read_decimal, _decimal_applied, per_thread=True),
     "time": Library(_read_time, _time_applied),

@@ -10,7 +10,7 @@ import os
 import site
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, Final
 
 Variables = dict[str, str | None]
@@ -30,9 +30,23 @@ def read() -> dict[str, Any]:
     """In a client. ``os.umask`` could be asked only by changing it under other threads."""
     with open("/proc/self/status", "rb", buffering=0) as status:
         umask = int(status.read(256).partition(b"\nUmask:")[2].split()[0], 8)
+    return {"argv": list(map(str, sys.argv)), "variables": _variables(), "umask": umask}
+
+
+def listed() -> tuple[bytes, ...]:
+    """The variables, each as ``NAME=value``, or a bare name if it has been removed."""
+    entries = (name if x is None else f"{name}={x}" for name, x in _variables().items())
+    return tuple(map(os.fsencode, entries))
+
+
+def unlisted(entries: Iterable[bytes]) -> Variables:
+    parts = (os.fsdecode(entry).partition("=") for entry in entries)
+    return {name: value if sign else None for name, sign, value in parts}
+
+
+def _variables() -> Variables:
     now = vars(os.environ)["_data"].copy()
-    variables = _set_among(tuple(now.items()), tuple(map(id, now.values())))
-    return {"argv": list(map(str, sys.argv)), "variables": variables, "umask": umask}
+    return _set_among(tuple(now.items()), tuple(map(id, now.values())))
 
 
 @functools.lru_cache(maxsize=1)
@@ -69,16 +83,16 @@ def applied(argv: list[str], variables: Variables, umask: int) -> Iterator[None]
     before = {name: os.environ.get(name) for each in _in_force for name in each}
     argv_before, sys.argv, umask_before = sys.argv, list(argv), os.umask(umask)
     try:
-        _assign(variables)
+        assign(variables)
         yield
     finally:
         _in_force.remove(variables)
-        _assign(before)
+        assign(before)
         sys.argv = argv_before
         os.umask(umask_before)
 
 
-def _assign(variables: Variables) -> None:
+def assign(variables: Variables) -> None:
     for name, value in variables.items():
         if value is None:
             os.environ.pop(name, None)

@@ -38,6 +38,9 @@ class _Shared(NamedTuple):
 
 _given: Final[list[Any]] = []  # what is still to be searched
 
+failed_imports: Final[dict[str, Exception]] = {}
+"""By module. The task's import is to raise this, and not run the module a second time."""
+
 
 def _keep(*arguments: Any, **named: Any) -> Any:
     _given.extend((*arguments, *named.values()))
@@ -195,8 +198,17 @@ def _module(name: str) -> Any:
         if _is_own(name):
             if codec.before_lookup:  # the module may make quantities as it is imported
                 codec.before_lookup(name, "")
-            return _keep(importlib.import_module(name))
+            return _keep(_imported(name))
     return _Inert
+
+
+def _imported(name: str) -> ModuleType:
+    try:
+        return importlib.import_module(name)
+    except Exception as error:
+        packages = itertools.accumulate(name.split("."), "{}.{}".format)
+        failed_imports[next(x for x in packages if x not in sys.modules)] = error
+        raise
 
 
 def _is_own(module: str) -> bool:

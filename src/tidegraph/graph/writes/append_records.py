@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import os
 import posixpath
+from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -16,6 +17,12 @@ from tidegraph.graph.writes import staging, zarr_identity
 
 # In an array's folder, since Zarr warns of anything strange in a group's.
 FOLDER: Final = ".unfinished-appends"
+
+is_exempt: Final = ContextVar("is_exempt", default=False)
+"""The running call does not take what it reads for data."""
+
+whole_until: Final[dict[tuple[str, tuple[int, ...]], float]] = {}
+"""The remote arrays, with their shapes, that were just seen to have no record."""
 
 
 class Stretch(NamedTuple):
@@ -60,6 +67,14 @@ class Record(msgspec.Struct):
             f"resize {', '.join(sorted(self.stretches))} to {start} along {name!r}, consolidate, "
             "and delete that file"
         )
+
+
+def exempting(original: Any, *args: Any, **named: Any) -> Any:
+    token = is_exempt.set(True)
+    try:
+        return original(*args, **named)
+    finally:
+        is_exempt.reset(token)
 
 
 def are_kept(store: Any) -> bool:
@@ -140,6 +155,7 @@ def save(group: Any, record: Record) -> None:
                 with contextlib.suppress(OSError):
                     os.mkdir(os.path.dirname(zarr_identity.absolute(root, place.path)))
         _all(place.set(data) for place in record.places(group))
+        whole_until.clear()  # a lazy append has its shape before its record
 
 
 def remove(place: Any) -> None:

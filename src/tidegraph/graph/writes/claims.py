@@ -182,6 +182,10 @@ class Claims:
     def addresses(self) -> set[str]:
         return {*self._boxes, *self._trees}
 
+    @property
+    def regions(self) -> dict[str, Box]:
+        return {address: box for address, box in self._boxes.items() if box}
+
     def covers(self, address: str) -> bool:
         """Whether it is in or below a claimed tree."""
         return any(f"{address}/".startswith(f"{tree}/") for tree in self._trees)
@@ -199,9 +203,9 @@ class Claims:
     def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
         """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.
 
-        In a sticky folder, only the owner could revoke a permit, and only its maker a folder.
+        A worker that cannot read permits would take its own ``/tmp`` for this one's.
         """
-        done = [x for x in fences if not _is_sticky(x) and self._lock.conceal(x)]
+        done = [x for x in fences if not _is_on_every_machine(x) and self._lock.conceal(x)]
         settling = [] if self.is_chained else [x for x in done if not _has_another_group(x)]
         briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in settling}
         beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
@@ -437,9 +441,11 @@ def _is_writable(folder: str) -> bool:
     return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
 
 
-def _is_sticky(fence: str) -> bool:
+def _is_on_every_machine(fence: str) -> bool:
+    """Whether its folder is like ``/tmp``, ``/dev/shm`` or ``/scratch``."""
     with contextlib.suppress(OSError):
-        return bool(os.stat(os.path.dirname(fence)).st_mode & stat.S_ISVTX)
+        folder = os.path.realpath(os.path.dirname(fence))
+        return folder.count("/") <= 2 and bool(os.stat(folder).st_mode & stat.S_ISVTX)
     return False
 
 

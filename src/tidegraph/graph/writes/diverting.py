@@ -108,7 +108,7 @@ def stage(route: Route, listing: str, function: Any, /, *args: Any, **named: Any
     def open_piece(path: str, mode: str) -> IO[bytes]:
         return _new_piece(folder, route.target_of(path), mode, pieces)
 
-    if is_late() or not fences.add_to(folder, Path(staging.temporary(folder)).touch):
+    if is_late() or not fences.add_to(folder, Path(fences.draft_in(folder)).touch):
         if not route.returns:
             raise fences.refusal(os.path.dirname(folder))
         # Only a lost result is wanted, or else ``assemble`` will find that the graph has ended.
@@ -149,7 +149,8 @@ def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
         for target in {os.path.dirname(piece.target): piece.target for piece in pieces}.values():
             durability.sync_name(target, fence_over(target))
     finally:
-        staging.revoke(folder)
+        with contextlib.suppress(PermissionError):  # in a sticky folder, that is for the client
+            staging.revoke(folder)
 
 
 def _replace(replacement: fences.Replacement, target: str) -> None:
@@ -158,7 +159,7 @@ def _replace(replacement: fences.Replacement, target: str) -> None:
 
 
 def _new_piece(folder: str, target: str, mode: str, pieces: list[Piece]) -> IO[bytes]:
-    pieces.append(piece := Piece(staging.temporary(folder), target, mode[0]))
+    pieces.append(piece := Piece(fences.draft_in(folder), target, mode[0]))
     return _open_for(piece.file, target)
 
 

@@ -15,6 +15,7 @@ import shutil
 import stat
 import tempfile
 from collections.abc import Callable
+from pathlib import Path
 from typing import Final
 
 import xxhash
@@ -51,12 +52,16 @@ def require_turn(target: str) -> None:
     await_lease()
 
 
+def draft_in(folder: str) -> str:
+    return staging.temporary(folder, fencing.signature())
+
+
 def restore(folder: str) -> bool:
     """Make a concealed folder, unless it has been revoked. While it is empty, it may go again."""
     if not fencing.is_permitted(folder):
         return False
     try:
-        staging.create(draft := permits.draft_of(folder))
+        staging.create(draft := permits.draft_of(folder) + fencing.signature())
         staging.give_away(draft, os.stat(os.path.dirname(folder)))  # for the client to empty
         if is_permitted := fencing.is_permitted(folder):
             _moved(draft, folder)
@@ -78,8 +83,6 @@ def add_to(folder: str, add: Callable[[], object]) -> bool:
             return False
         if not (restore(folder) or os.path.isdir(folder)):  # another run's may have settled
             return False
-        if claim := current().concealed.get(folder):
-            _settle(folder, claim)
 
 
 def _settle(fence: str, claim: str) -> None:
@@ -108,13 +111,15 @@ class Replacement:
         self._target, self._fence = target, home or fence_over(target)
         home = self._fence or os.path.dirname(target)
         self._folder = _folder_for(target, home)
+        may_go = home in current().concealed and not os.path.exists(f"{home}/{rivals.CLAIM}")
+        self._sign = Path(draft_in(self._folder)) if may_go else None  # that the folder is in use
         await_lease()
         self._is_late = is_late() or not self._take_folder()
         if self._is_late:
             # A lost value of a finished graph is being made again. That is harmless only if the
             # file is already what this run would make it.
             self._folder = tempfile.mkdtemp()
-        self.file = staging.temporary(self._folder)
+        self.file = draft_in(self._folder)
         self._is_synced = self._is_in_place = False
         self._holder: str | None = None  # the outermost of the folders that were made for it
 
@@ -139,6 +144,7 @@ class Replacement:
         except FileNotFoundError:
             self._commit_with_folders()
         self._is_in_place = True
+        self._keep_fence()
         durability.sync_name(self._target, self._fence)
 
     def remove(self) -> None:
@@ -148,6 +154,7 @@ class Replacement:
                 os.rename(self._target, self.file)
             with contextlib.suppress(FileNotFoundError):  # an earlier run may have removed it
                 staging.sync(os.path.dirname(self._target))
+            self._keep_fence()
         self._require(not os.path.exists(self._target))
 
     def close(self) -> None:
@@ -158,17 +165,25 @@ class Replacement:
             with contextlib.suppress(FileNotFoundError):
                 os.unlink(self.file)
         with contextlib.suppress(OSError):
+            if self._sign and not self._is_late:
+                self._sign.unlink()
             os.rmdir(self._folder)
             if self._fence in current().concealed:
                 os.rmdir(self._fence)  # unless it is in use, or has settled
                 permits.note_absence(self._fence)
+
+    def _keep_fence(self) -> None:
+        """Not before a change is made: until then, a task that precedes it may be run again."""
+        if self._sign and self._fence and (claim := current().concealed.get(self._fence)):
+            _settle(self._fence, claim)
+            self._require(os.path.isdir(self._fence) or not fencing.is_permitted(self._fence))
 
     def _commit_with_folders(self) -> None:
         """Missing folders come out of the fence too, so that a late run cannot make them."""
         source, target = self.file, self._target
         try:
             while not os.path.lexists(folder := os.path.dirname(target)):
-                os.mkdir(holder := staging.temporary(self._folder))
+                os.mkdir(holder := draft_in(self._folder))
                 self._holder = holder
                 os.rename(source, os.path.join(holder, os.path.basename(target)))
                 source, target = holder, folder
@@ -190,6 +205,8 @@ class Replacement:
         except FileExistsError:
             staging.discard(self._folder)
             staging.create(self._folder)
+        if self._sign:
+            self._sign.touch(exist_ok=False)
 
     def _require(self, is_done: bool) -> None:
         if not is_done:

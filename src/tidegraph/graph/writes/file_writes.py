@@ -45,6 +45,7 @@ class FileWrites:
         self.premises: list[Callable[[], bool]] = []
         self.on_attempt: list[Callable[[], None]] = []  # before any task runs, or if no turn comes
         self.on_launch: list[Callable[[], None]] = []
+        self.on_end: list[Callable[..., None]] = []  # each is told whether it ``succeeded``
         self.remote: list[tuple[Any, str]] = []  # paths, each with its file system
         # Tasks' keys, by the folder that they write. That is blank if it may be any.
         self.writers = defaultdict[str, list[Hashable]](list)
@@ -170,6 +171,8 @@ class FileWrites:
             skeletons.close_folder(folder)
         ousted = self.ousted()
         self.claims.release(may_yet_write=not succeeded)
+        for action in self.on_end:
+            action(succeeded=succeeded)
         for claim in (*self.withdrawn, *self.in_place):
             if claim.end(succeeded=succeeded, is_ousted=os.path.dirname(claim.path) in ousted):
                 for target in self.targets.get(claim.path, ()):
@@ -189,7 +192,7 @@ class FileWrites:
         self._forget_remote()
         self.claims.let_go()
         self.targets, self.handles, self.premises = {}, [], []
-        self.on_attempt, self.on_launch = [], []
+        self.on_attempt, self.on_launch, self.on_end = [], [], []
 
     def _forget_remote(self) -> None:
         """What this process knows of remote files is from before the workers wrote them."""

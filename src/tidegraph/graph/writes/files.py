@@ -54,7 +54,7 @@ class _Write(NamedTuple):
 
 
 def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
-    names = _ParquetNames(edits, duties)
+    names = _ParquetNames(calls, edits, duties)
     by_file: dict[Hashable, list[_Write]] = defaultdict(list)
     by_task: dict[Hashable, list[_Write]] = defaultdict(list)
     for call in calls:
@@ -107,9 +107,16 @@ def of_new_files(calls: list[Call]) -> list[Call]:
 class _ParquetNames:
     """Dask would call ``name_function`` in every run, and it may give another name each time."""
 
-    def __init__(self, edits: Edits, duties: FileWrites) -> None:
+    def __init__(self, calls: list[Call], edits: Edits, duties: FileWrites) -> None:
         self._edits, self._duties = edits, duties
         self._firsts: dict[appends.Names, int] = {}
+        found = (call.function for call in calls if call.name == writers.PARQUET)
+        each = {x.name_function: x for x in found if isinstance(x.name_function, appends.Names)}
+        by_data_set = defaultdict[str, list[Any]](list)
+        for own in each.values():
+            by_data_set[addresses.of(own.path, own.fs)].append(own)
+        for address, appenders in by_data_set.items():
+            self._number(address, appenders)
 
     def settle(self, call: Call) -> str:
         own, block = call.function, call.arguments["block_index"][0]
@@ -126,18 +133,20 @@ class _ParquetNames:
         self._edits.change_calls(call, writers.PARQUET.__eq__, change)
         return name
 
+    def _number(self, address: str, appenders: list[Any]) -> None:
+        duties, firsts = self._duties, appends.first_numbers(appenders)
+        self._firsts |= firsts
+        duties.claims.add_tree(address)
+        duties.premises.append(lambda: appends.first_numbers(appenders) == firsts)
+        for own in appenders:
+            names = own.name_function
+            _claim(_summary(None, own.fs, own.path, "_metadata"), duties)
+            duties.on_launch.append(functools.partial(names.launch, firsts[names]))
+            duties.on_end.append(functools.partial(appends.note_end, own))
+
     def _first_number(self, writer: Any) -> int:
-        if not isinstance(names := writer.name_function, appends.Names):
-            return int(writer.i_offset)
-        if names.first is not None:
-            return names.first
-        if names not in self._firsts:
-            self._firsts[names] = first = appends.first_number(writer)
-            self._duties.claims.add_tree(addresses.of(writer.path, writer.fs))
-            _claim(_summary(None, writer.fs, writer.path, "_metadata"), self._duties)
-            self._duties.premises.append(lambda: appends.first_number(writer) == first)
-            self._duties.on_launch.append(functools.partial(setattr, names, "first", first))
-        return self._firsts[names]
+        is_append = isinstance(names := writer.name_function, appends.Names)
+        return self._firsts[names] if is_append else int(writer.i_offset)
 
 
 def _read(call: Call, name_in_data_set: Callable[[Call], str]) -> list[_Write]:

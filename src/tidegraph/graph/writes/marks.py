@@ -1,20 +1,25 @@
 """Tell whether anybody has written a failed graph's targets since, so that it must not go on.
 
 A *mark* is left for each fence as it is removed: a time by the file system's own clock, and a
-digest of the claimed names beside it. That costs little, however much has been written. Only a
-retry looks at every file. The scheduler knows of its own writers too, even without a fence.
+digest of the claimed names beside it, or of a region's chunks. Only a retry looks at every file.
+The scheduler knows of its own writers too, even without a fence.
+
+One who comes late, to a folder that has changed, cannot tell whether a finished output has been
+deleted. Its mark's time is negative, and a retry must then account for each missing output.
 """
 
 import contextlib
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Final
 
 import xxhash
 
 from tidegraph.graph.recipes import permits
+from tidegraph.graph.recipes.chunk_keys import cell_of
 from tidegraph.graph.writes.claims import Claims
+from tidegraph.protocol.targets import Box, meet
 
 Marks = dict[str, tuple[int, int]]  # by fence
 
@@ -28,7 +33,7 @@ def of_now(claims: Claims) -> Marks:
     for fence, names in claims.fenced.items():
         with contextlib.suppress(OSError):
             os.utime(folder := os.path.dirname(fence))
-            marks[fence] = os.stat(folder).st_ctime_ns, _digest(folder, names)
+            marks[fence] = os.stat(folder).st_ctime_ns, _digest(_own(claims, folder, names))
     time.sleep(_TICK_SECONDS * bool(marks))
     return marks
 
@@ -36,14 +41,28 @@ def of_now(claims: Claims) -> Marks:
 def last_uses(claims: Claims) -> dict[str, int]:
     """For one who may have come late. A fence tells when a run last wrote through it."""
     uses = {}
-    for fence in claims.fences:
+    for fence, names in claims.fenced.items():
         with contextlib.suppress(OSError):
             permit, is_concealed = (permits.read(fence, x) for x in (permits.PERMIT, permits.CLAIM))
             used = max([int(permit or 0), *_times_in(fence)]) + _SLACK
             parent = os.stat(os.path.dirname(fence))  # whose ``ctime`` our attributes change too
             if (parent.st_mtime_ns if is_concealed else parent.st_ctime_ns) <= used:
                 uses[fence] = used
+            elif "" not in names and permits.stands(fence):
+                uses[fence] = -used
     return uses
+
+
+def backdated(marks: Marks, uses: dict[str, int]) -> Marks:
+    return {x: (max(-at, min(at, uses[x])), names) for x, (at, names) in marks.items() if x in uses}
+
+
+def in_doubt(claims: Claims, marks: Marks) -> set[str]:
+    """Real paths that may have been deleted since, or a part of which may."""
+    doubted = [x for x in claims.fences if x in marks and marks[x][0] < 0]
+    folders = {os.path.realpath(os.path.dirname(x)): claims.fenced[x] for x in doubted}
+    paths = (os.path.join(folder, name) for folder, names in folders.items() for name in names)
+    return {path for path in paths if not os.path.isfile(path)}
 
 
 def _times_in(fence: str) -> Iterator[int]:
@@ -59,10 +78,13 @@ def first_change(claims: Claims, marks: Marks) -> str | None:
     for fence, names in claims.fenced.items():
         folder = os.path.dirname(fence)
         try:
-            if fence not in marks or _digest(folder, names) != marks[fence][1]:
+            own = _own(claims, folder, names)
+            if fence not in marks or _digest(own) != marks[fence][1]:
+                own = _claimed(folder, names)  # as an earlier release marked a region
+            if fence not in marks or _digest(own) != marks[fence][1]:
                 return folder
-            for path in _all_below(folder, _claimed(folder, names)):
-                if os.stat(path).st_ctime_ns > marks[fence][0]:
+            for path in _all_below(folder, own):
+                if os.stat(path).st_ctime_ns > abs(marks[fence][0]):
                     return path
         except OSError:
             return folder
@@ -74,8 +96,23 @@ def _claimed(folder: str, names: set[str]) -> list[str]:
     return sorted(found if "" in names else names.intersection(found))
 
 
-def _digest(folder: str, names: set[str]) -> int:
-    return xxhash.xxh3_64_intdigest(os.fsencode("/".join(_claimed(folder, names))))
+def _own(claims: Claims, folder: str, names: set[str]) -> list[str]:
+    """Of a region, those are its array's metadata and its own chunks."""
+    box = claims.regions.get(os.path.realpath(folder))
+    return sorted(_within(box, folder, _claimed(folder, names))) if box else _claimed(folder, names)
+
+
+def _within(box: Box, folder: str, keys: Iterable[str]) -> Iterator[str]:
+    for key in keys:
+        if (cell := cell_of(key)) is None or (len(cell) >= len(box) and meet(box, cell)):
+            yield key
+        elif meet(box, cell):
+            inner = os.listdir(os.path.join(folder, key))
+            yield from _within(box, folder, (f"{key}/{name}" for name in inner))
+
+
+def _digest(names: list[str]) -> int:
+    return xxhash.xxh3_64_intdigest(os.fsencode("/".join(names)))
 
 
 def _all_below(folder: str, names: list[str]) -> Iterator[str]:

@@ -13,17 +13,24 @@ import re
 import sys
 import zlib
 from collections.abc import Iterable
+from itertools import takewhile
 from pathlib import PurePath
+from types import BuiltinFunctionType, FunctionType
 from typing import Any, Final
 
 from tidegraph.graph.recipes.environment import Unfinished
+from tidegraph.graph.recipes.known_code import is_known
 from tidegraph.graph.writes import addresses, claims, durability, zarr_identity
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.referents import held_by
+from tidegraph.protocol.targets import Box, meet
 
 _PATTERN: Final = re.compile(r"[*?\[]")
 _IN_NO_PATH: Final = re.compile(r"[\0\ud800-\udc7f\udd00-\udfff]")  # other surrogates are bytes
+_OF_FRAMES: Final = re.compile(r"dask\.((?!.*\.io\b)|.*_expr\.io\.io$)|pandas\.core|pyarrow\.lib")
+_OPENS: Final = re.compile("read|open|load|file|stream|memory_map", re.IGNORECASE)
 _LONGEST_PATH: Final = 4096
+_MOST_NAMES: Final = 64
 _MOST_LISTED: Final = 10_000
 
 
@@ -50,19 +57,24 @@ def await_writers_within(holders: Iterable[Any]) -> None:
 
 
 def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
-    """What a new graph must not read: all but the targets of its own claims, or those it awaits."""
+    """What a new graph must not read, given its own claims or those that it awaits.
+
+    It may read their targets, apart from another's region that they do not meet.
+    """
     if not (earlier := claims.under_way()):
         return ()
-    allowed = {address for x in besides for address in x.addresses}
-    return tuple(
-        Unfinished(
-            "" if x.has_unfenced else x.name,
-            zlib.compress(os.fsencode(listed), 1),
-            bool(x.concealed),
-        )
-        for x in earlier
-        if (listed := "\0".join(sorted(x.addresses - allowed)))
-    )
+    allowed: dict[str, Box] = {}
+    for x in (besides := set(besides)):
+        allowed |= {address: [] for address in x.addresses} | x.regions
+    found = []
+    for x in (x for x in earlier if x not in besides):
+        regions = x.regions
+        met = {a for a in x.addresses & allowed.keys() if meet(regions.get(a, []), allowed[a])}
+        if listed := os.fsencode("\0".join(sorted(x.addresses - met))):
+            boxes = tuple((os.fsencode(a), (*box,)) for a, box in regions.items() if a in allowed)
+            fence = "" if x.has_unfenced else x.name
+            found.append(Unfinished(fence, zlib.compress(listed, 1), bool(x.concealed), boxes))
+    return tuple(found)
 
 
 def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type, ...]) -> None:
@@ -70,22 +82,40 @@ def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type
     claims.await_end(earlier_writers(graph, own, opaque))
 
 
-def writers_before_retry(own: claims.Claims | None) -> list[claims.Claims]:
-    """A job can no longer be searched, nor be told of new writes, so its retry awaits them all.
-
-    As at first, what it only writes is left to its turn.
-    """
+def writers_before_retry(
+    own: claims.Claims | None, pickles: Iterable[bytes]
+) -> list[claims.Claims]:
+    """As at first, what a job only writes is left to its turn."""
     written = own.addresses if own is not None and own.only_writes else set()
-    return [x for x in claims.under_way() if not x.addresses <= written]
+    return writers_named_in(pickles, [x for x in claims.under_way() if not x.addresses <= written])
 
 
-def writers_named_in(pickles: Iterable[bytes]) -> list[claims.Claims]:
-    """By the last part of a target's name or its folder's, so some may be named only by chance."""
-    if not (earlier := claims.under_way()):
-        return []
-    text = b"\0".join(set(pickles))
-    names = {x: set(map(posixpath.basename, _with_folders(x.addresses))) for x in earlier}
-    return [x for x in earlier if any(os.fsencode(name) in text for name in names[x])]
+def writers_named_in(pickles: Iterable[bytes], among: list[claims.Claims]) -> list[claims.Claims]:
+    """Some may be named only by chance. No more is drawn than it takes to tell."""
+    unnamed, named, rest = {x: _naming(x.addresses) for x in among}, [], iter(pickles)
+    while unnamed and (text := next(rest, None)) is not None:
+        named += [x for x in unnamed if unnamed[x].search(text)]
+        unnamed = {x: unnamed[x] for x in claims.under_way() if x in unnamed and x not in named}
+    return named
+
+
+def _naming(targets: set[str]) -> re.Pattern[bytes]:
+    """Finds the last part of a target's name, or of its folder's unless another file's follows."""
+    folders = set(map(posixpath.dirname, targets))
+    stores = {x for folder in folders for x in takewhile(_is_zarr, _from_here_up(folder))}
+    whole = stores | {x for x in targets if posixpath.dirname(x) not in stores}
+    whole = whole if len(whole) <= _MOST_NAMES else stores | folders
+    ways = [re.escape(os.fsencode(x)) for x in set(map(posixpath.basename, whole))]
+    for name in (os.fsencode(posixpath.basename(x)) for x in folders - stores):
+        start, name = re.escape(bytes([len(name) % 256])), re.escape(name)
+        ways += rb"[/\0%b]%b(?!/)" % (start, name), rb"%b/(?![\w.-]{2,}+(?![*?\[]))" % name
+    in_arrays = set(map(posixpath.basename, whole | folders))
+    ways += (re.escape(x.encode("utf-32-le", "surrogatepass")) for x in in_arrays)
+    return re.compile(b"|".join(ways))
+
+
+def _from_here_up(folder: str) -> list[str]:
+    return [x for x in (folder, *addresses.above(folder)) if "/" in x]
 
 
 def earlier_writers(
@@ -100,14 +130,16 @@ def earlier_writers(
     endings.update(map(posixpath.basename, ours))
     trees = {name for x in earlier for name in x.tree_names}
     read, named, texts, links = set(), set[str](), set[str](), _Links()
+    listed, may_open = set[str](), False  # a word among data is a path only to code that opens it
     for item in held_by([graph], opaque):
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
             texts.add(str.__str__(item))
         elif zarr_identity.is_zarr(item):
             read.add(_address_of_array(item))
         else:
-            texts.update(_texts_in(item))
-    for text in texts:
+            listed.update(_texts_in(item))
+            may_open = may_open or _may_open(item)
+    for text in texts | {x for x in listed if may_open or "/" in x}:
         is_path = len(text) < _LONGEST_PATH and not _IN_NO_PATH.search(text)
         if is_path and (_may_name(text, endings, trees) or links.are_on_the_way_to(text)):
             named.add(_address(text))
@@ -128,6 +160,14 @@ def _is_zarr(address: str) -> bool:
 
 def _address_of_array(array: Any) -> str:
     return addresses.of(zarr_identity.local_folder(array) or zarr_identity.address(array))
+
+
+def _may_open(item: Any) -> bool:
+    if not isinstance(item, type | FunctionType | BuiltinFunctionType):
+        return False
+    home = item.__globals__.get("__name__") if type(item) is FunctionType else item.__module__
+    is_of_frames = _OF_FRAMES.match(str(home)) and not _OPENS.search(item.__name__)
+    return not (is_of_frames or is_known(item))
 
 
 def _texts_in(item: Any) -> list[str]:

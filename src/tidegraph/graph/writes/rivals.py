@@ -6,11 +6,13 @@ failing, so nothing goes wrong on a file system that ignores locks.
 
 A concealed fence has attributes in place of files (``recipes.permits``). Its client touches those
 only when a rival asks, since ``tar`` fails if a folder's attributes change while it is being read.
+In a sticky folder only the owner can ask, so if others may write there it touches them unasked.
 """
 
 import atexit
 import contextlib
 import fcntl
+import itertools
 import json
 import os
 import re
@@ -32,6 +34,7 @@ ALL: Final = "/"  # the name of every file in a folder
 _FENCE: Final = re.compile(r"\.tidegraph-[0-9a-f]{16}")
 _POLL_SECONDS: Final = 0.05
 _TOUCH_SECONDS: Final = 1.0
+_UNASKED_EVERY: Final = 5  # touches
 _LEAST_SILENCE: Final = 30.0  # seconds
 _LONGEST_BRIEF: Final = 200  # characters. On ext4, all a folder's attributes share 4 KiB
 
@@ -136,13 +139,16 @@ class Lock:
         self._concealed = {}
 
     def _touch(self, closed: "threading.Lock") -> None:
+        turns = itertools.cycle(range(_UNASKED_EVERY, 0, -1))
         while not closed.acquire(timeout=_TOUCH_SECONDS):
+            is_due = next(turns) == 1
             for path in list(self._descriptors):
                 with contextlib.suppress(OSError):
                     os.utime(path)
             for fence in list(self._concealed):
-                if (pulse := _pulse_of(fence)) and pulse % 2:
-                    permits.write(fence, permits.PULSE, pulse + 1)
+                pulse = _pulse_of(fence)
+                if pulse is not None and (pulse % 2 or (is_due and _has_mute_rivals(fence))):
+                    permits.write(fence, permits.PULSE, (pulse | 1) + 1)
 
 
 class Watch:
@@ -319,6 +325,13 @@ def _identity(fence: str) -> tuple[str, int]:
 def _is_copy(fence: str) -> bool:
     (disk, inode), record = _identity(fence), _record_of(fence)
     return record is not None and record.disk == disk and record.inode != inode
+
+
+def _has_mute_rivals(fence: str) -> bool:
+    with contextlib.suppress(OSError):
+        mode = os.stat(os.path.dirname(fence)).st_mode
+        return bool(mode & stat.S_ISVTX and mode & (stat.S_IWGRP | stat.S_IWOTH))
+    return False
 
 
 def _pulse_of(fence: str) -> int | None:

@@ -68,7 +68,7 @@ async def _change_if_same(s3: Any, where: dict[str, str], data: Any, sender: Sen
     while True:
         condition: dict[str, str] = {}
         try:
-            condition = _condition(about := await _head(s3, where))
+            condition = _condition(about := await _describe(s3, where, may_guess=data is not None))
             if refused[-2:] == [condition, condition]:  # although it holds
                 return False
             if _has_one_part(about) and not is_plain:  # on some servers, all look so
@@ -193,10 +193,23 @@ async def _require_conditions(s3: Any, where: dict[str, str], caution: Caution) 
         refuse_if_silent(caution)
 
 
-async def _head(s3: Any, where: dict[str, str]) -> Any:
-    with contextlib.suppress(FileNotFoundError):
-        return await s3._call_s3("head_object", **where)
-    return {}
+async def _describe(s3: Any, where: dict[str, str], *, may_guess: bool) -> Any:
+    """A refusal of ``HEAD`` has no code, so ``GET`` is asked whether it is a passing one.
+
+    Whoever may not list the bucket is refused for an absent object too. A write ``may_guess`` so,
+    since its condition fails if that is wrong.
+    """
+    try:
+        with contextlib.suppress(PermissionError):
+            return await s3._call_s3("head_object", **where)
+        (about := await s3._call_s3("get_object", **where))["Body"].close()
+        return about
+    except FileNotFoundError:
+        return {}
+    except PermissionError as error:
+        if is_passing(error) or not may_guess:
+            raise
+        return {}
 
 
 def _condition(about: dict[str, Any]) -> dict[str, str]:

@@ -7,7 +7,6 @@ import contextlib
 import math
 import os
 import time
-from contextvars import ContextVar
 from typing import Any, Final
 
 import numpy as np
@@ -16,15 +15,10 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import fencing
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import append_records, zarr_cells, zarr_identity
-from tidegraph.graph.writes.append_records import Record
+from tidegraph.graph.writes.append_records import Record, exempting, is_exempt, whole_until
 
 _REMEMBERED_SECONDS: Final = 10.0
 _UNLISTED: Final = ("http", "https", "reference")
-
-_is_exempt: Final = ContextVar("_is_exempt", default=False)
-"""The running call does not take what it reads for data."""
-
-_whole_until: Final[dict[tuple[str, tuple[int, ...]], float]] = {}  # remote arrays, with shapes
 
 
 class UnfilledError(GraphError):
@@ -40,18 +34,10 @@ def may_have_records(array: Any) -> bool:
 
 async def select(original: Any, array: Any, indexer: Any, *args: Any, **named: Any) -> Any:
     """Every read of an array comes here, with the cells that it takes."""
-    if math.prod(indexer.shape) and not _is_exempt.get() and may_have_records(array):
+    if math.prod(indexer.shape) and not is_exempt.get() and may_have_records(array):
         for record in await _records(array):
             await _require_filled(array, indexer, record)
     return await original(array, indexer, *args, **named)
-
-
-def exempting(original: Any, *args: Any, **named: Any) -> Any:
-    token = _is_exempt.set(True)
-    try:
-        return original(*args, **named)
-    finally:
-        _is_exempt.reset(token)
 
 
 async def _records(array: Any) -> list[Record]:
@@ -60,10 +46,10 @@ async def _records(array: Any) -> list[Record]:
         return [] if is_ours else await append_records.of_array(array)
     name, now = (zarr_identity.address(array), array.shape), time.monotonic()
     found: list[Record] = []
-    if now >= _whole_until.get(name, now):
+    if now >= whole_until.get(name, now):
         with contextlib.suppress(Exception):  # a reader need not be allowed to list
             found = await append_records.of_array(array)
-        _whole_until[name] = now if found else now + _REMEMBERED_SECONDS
+        whole_until[name] = now if found else now + _REMEMBERED_SECONDS
     return found
 
 
@@ -76,11 +62,11 @@ async def _require_filled(array: Any, indexer: Any, record: Record) -> None:
         taken = np.arange(box[axis].start, box[axis].stop)[selection[axis]]
         if np.any((start <= taken) & (taken < stop)):
             box[axis] = slice(max(start, box[axis].start), min(stop, box[axis].stop))
-            token = _is_exempt.set(True)
+            token = is_exempt.set(True)
             try:
                 values = await array.getitem(tuple(box))
             finally:
-                _is_exempt.reset(token)
+                is_exempt.reset(token)
             if append_records.is_blank(values, array):
                 raise UnfilledError(record.advice(group, may_repeat=True))
 

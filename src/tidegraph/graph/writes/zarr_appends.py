@@ -13,6 +13,7 @@ With ``compute=False``, the record is made when the graph has its turn, and its 
 it. One that is never computed leaves none, since that is how room is made for regions.
 """
 
+import contextlib
 import logging
 import weakref
 from collections.abc import Callable, Iterator
@@ -20,14 +21,11 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, Final
 
-import numpy as np
-
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import (
     append_records,
     interrupts,
-    unfilled,
     zarr_cells,
     zarr_identity,
     zarr_layouts,
@@ -45,7 +43,8 @@ class _Append:
     group: Any = None
     consolidates: bool = False
     record: Record | None = None  # once something may have changed
-    repeats: bool = False  # it writes over an unfinished one
+    repeats: Record | None = None  # an unfinished one, which it writes over
+    coordinate: Any = None
     handles: list[Any] = field(default_factory=list)
     is_deferred: bool = False  # a graph is to finish it
 
@@ -64,6 +63,8 @@ def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
         # Regions may have been written in the stretch that a repeat covers.
         if append.record is not None and not append.repeats and _undo(append, append.record):
             error.add_note(f"The append along {append.record.dimension!r} has been undone.")
+        if append.repeats and append.repeats != append.record:
+            _restore_record(append, append.repeats)
         failed(error, append.record is not None)
         raise
     finally:
@@ -137,36 +138,38 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
             and earlier.growth(arrays) <= {0, earlier.length}
             and earlier.labels == _labels(along.get(dimension), earlier.length) != []
         ):
-            _require_same_steps(store, earlier, along[dimension])
-            append.repeats, record.stretches = True, earlier.stretches
+            if _has_other_steps(store, earlier, along[dimension]):
+                raise GraphError(
+                    f"nothing was written: an earlier append of {' to '.join(earlier.labels)} did "
+                    f"not finish, but other steps of {dimension!r} are now in its place. If those "
+                    f"are whole, remove {earlier.place(group.store_path)}"
+                )
+            append.repeats, record.stretches = earlier, earlier.stretches
         else:
             is_last = len(unfinished) == 1 and earlier.growth(arrays) <= {0, earlier.length}
             advice = earlier.advice(zarr_identity.address(group), may_repeat=is_last)
             raise GraphError(f"nothing was written: {advice}")
     append.group, append.consolidates, append.record = group, store._consolidate_on_close, record
+    append.coordinate = along.get(dimension)
     append_records.save(group.store_path, record)
 
 
-def _require_same_steps(store: Any, earlier: Record, coordinate: Any) -> None:
+def _has_other_steps(store: Any, earlier: Record, coordinate: Any) -> bool:
     """The stretch may have been dropped, and as many other steps appended by another program."""
     from xarray.conventions import decode_cf_variable, encode_cf_variable
 
     name, group = earlier.dimension, store.zarr_group
-    if name not in group:
-        return
+    if name not in group or not earlier.labels:
+        return False
     start = earlier.stretches[name].start
-    stored = unfilled.exempting(store.open_store_variable(name)[start:].load)
+    stored = append_records.exempting(store.open_store_variable(name)[start:].load)
     if append_records.is_blank(stored.values, group[name]):
-        return
+        return False
     # As they would be stored, which may round them.
     own = coordinate[: earlier.length].to_base_variable()
     own.attrs, own.encoding = {}, decode_cf_variable(name, stored).encoding
-    if not np.array_equal(stored.values, encode_cf_variable(own).values.astype(stored.dtype)):
-        raise GraphError(
-            f"nothing was written: an earlier append of {' to '.join(earlier.labels)} did not "
-            f"finish, but other steps of {name!r} are now in its place. If those are whole, "
-            f"remove {earlier.place(group.store_path)}"
-        )
+    differing = stored.values != encode_cf_variable(own).values.astype(stored.dtype)
+    return not append_records.is_blank(stored.values[differing], group[name])
 
 
 def _open_existing_array(original: Any, store: Any, *, name: str) -> Any:
@@ -189,16 +192,34 @@ def _before(array: Any, stretch: Stretch) -> tuple[int, ...]:
     return (*array.shape[: stretch.axis], stretch.start, *array.shape[stretch.axis + 1 :])
 
 
+def _afresh(group: Any, record: Record) -> tuple[Any, dict[str, Any]]:
+    """The group, and the record's arrays."""
+    import zarr
+
+    how = {"path": group.path, "zarr_format": group.metadata.zarr_format}
+    group = zarr.open_group(group.store, use_consolidated=False, **how)
+    return group, {name: group[name] for name in record.stretches if name in group}
+
+
+def _restore_record(append: _Append, earlier: Record) -> None:
+    """A longer repeat has failed. If it had lengthened nothing, its record would fit no array."""
+    with contextlib.suppress(Exception):
+        group, arrays = _afresh(append.group, earlier)
+        if earlier.growth(arrays) <= {0, earlier.length}:
+            append_records.save(group.store_path, earlier)
+
+
 def _undo(append: _Append, record: Record) -> bool:
     """If this fails, as when the call has lost its turn, the record stays."""
     import zarr
+    from xarray.backends import ZarrStore
 
     store, version = append.group.store, append.group.metadata.zarr_format
     try:
-        path = append.group.path
-        group = zarr.open_group(store, path=path, zarr_format=version, use_consolidated=False)
-        arrays: dict[str, Any] = {name: group[name] for name in record.stretches if name in group}
+        group, arrays = _afresh(append.group, record)
         if not record.growth(arrays) <= {0, record.length}:  # another program has appended
+            return False
+        if _has_other_steps(ZarrStore(group), record, append.coordinate):
             return False
         for name in sorted(arrays, key=lambda name: -arrays[name].nbytes):  # the disk may be full
             _drop_cells(arrays[name], record.stretches[name])

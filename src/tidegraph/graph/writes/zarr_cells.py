@@ -11,6 +11,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tidegraph.graph.writes.append_records import exempting
+
 Cell = tuple[int, ...]
 Slices = tuple[slice, ...]
 Fringe = dict[Cell, tuple[Slices, Any]]  # where in each cell, and the values
@@ -124,7 +126,7 @@ def write_covered(chunk: Any, array: Any, place: Place) -> Fringe:
 def join_fringes(array: Any, place: Place, cells: list[Cell], *fringes: Fringe) -> None:
     for cell in cells:
         extent = place.extent_of(cell)
-        content = np.array(array[extent])  # the store may leave some of it as it was
+        content = np.array(exempting(array.__getitem__, extent))  # some may stay as it was
         for fringe in fringes:
             inside, values = fringe[cell]
             content[inside] = values

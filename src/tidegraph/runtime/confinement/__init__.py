@@ -22,12 +22,13 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from tidegraph.runtime.confinement import landlock, mounts, privileges
+from tidegraph.runtime.confinement import gates, landlock, mounts, privileges
 from tidegraph.runtime.confinement.paths import (
     is_real,
     is_within,
     other_names,
     outermost,
+    real_path,
     seeming_names,
 )
 
@@ -55,10 +56,18 @@ class Policy(msgspec.Struct, frozen=True):
     checkpoints: str = ""  # the one of those that workers write to
     links: tuple[str, ...] = ()  # symbolic links on the way to these, which must stay as they are
     cache: str = ""  # for libraries, in place of ``~/.cache``
+    has_gates: bool = False  # the machine allows them
+    gates: tuple[str, ...] = ()  # mounts that hang
+    gated: tuple[str, ...] = ()  # the storage in those
 
     @property
     def protects_paths(self) -> bool:
         return self.mounts or self.landlock >= landlock.PATHS_FROM
+
+    @property
+    def private(self) -> str:
+        """Where each mount namespace has a folder of its own, in memory."""
+        return self.cache and f"{self.cache}/private"
 
     @property
     def can_work_apart(self) -> bool:
@@ -86,9 +95,9 @@ class Policy(msgspec.Struct, frozen=True):
         harmless = (name for name in names if not any(is_within(x, [name]) for x in self.data))
         return outermost(filter(is_real, harmless))
 
-    def around_checkpoints(self) -> str:
-        """The folder above them, if that can be hidden in their place. It is not touched."""
-        above = os.path.dirname(self.checkpoints)
+    def around(self, storage: str) -> str:
+        """The folder above, if that can be hidden in its place. It is not touched."""
+        above = os.path.dirname(storage)
         is_needed = any(is_within(x, [above]) for x in (*self.data, *self.read_only))
         return above if self.may_show(above) and not is_needed else ""
 
@@ -98,7 +107,7 @@ class Policy(msgspec.Struct, frozen=True):
         A mount goes when its folder is removed, so checkpoints are hidden by the folder above.
         """
         hidden, withheld = [*self.hidden, *folders], self.withheld
-        if self.mounts and self.checkpoints in hidden and (above := self.around_checkpoints()):
+        if self.mounts and self.checkpoints in hidden and (above := self.around(self.checkpoints)):
             hidden.append(above)
             with contextlib.suppress(OSError):
                 if not all(x.startswith(("tidegraph-", "lost+found")) for x in os.listdir(above)):
@@ -120,15 +129,23 @@ def confine(policy: Policy, ruleset: int | None = None) -> Policy:
     policy = policy.with_storage(policy.storage)
     if policy.mounts:
         mounts.enter([*policy.data, "/proc"], _frozen(policy), policy.covers(), policy.links)
+        with contextlib.suppress(OSError):  # whoever wants it looks whether it is there
+            mounts.make_private(policy.private)
+        if policy.landlock:  # before any gate, or a rule might be for that
+            ruleset = landlock.rules(policy.landlock, [*policy.data, *_KERNELS], policy.read_only)
+        if policy.gates:
+            rest = replace(policy, hidden=(), sockets=())
+            gates.close(rest.gates, rest.gated, lambda: rest.with_storage(rest.gated).covers())
     else:
         privileges.brand()  # with no namespace to tell whose a process is
         if ruleset is None and policy.protects_paths:
             ruleset = sole_rules(policy)
+        temporary = real_path(os.getenv("TMPDIR") or "/tmp")
+        if policy.cache and any(is_within(path, [temporary]) for path in policy.hidden):
+            os.environ["TMPDIR"] = policy.cache  # since that one now takes no files
     privileges.drop()
     if ruleset is not None:
         landlock.enter(ruleset)
-    elif policy.landlock and policy.mounts:
-        landlock.enter(landlock.rules(policy.landlock, [*policy.data, *_KERNELS], policy.read_only))
     elif policy.landlock:
         landlock.enter(landlock.rules(policy.landlock, ["/"]))
     if policy.filter_calls:
@@ -202,7 +219,8 @@ def probe() -> tuple[Policy, list[str]]:
         gaps.append("signal other processes (Linux is older than 6.12)")
     if no_filter:
         gaps.append(f"lower other processes' limits (no seccomp: {no_filter})")
-    return Policy(not no_mounts, version, not no_filter), gaps
+    no_gates = no_mounts or _failure_of(gates.try_one)
+    return Policy(not no_mounts, version, not no_filter, has_gates=not no_gates), gaps
 
 
 def _failure_of(attempt: Callable[[], object]) -> str:

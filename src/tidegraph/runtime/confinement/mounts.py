@@ -99,6 +99,24 @@ def _unless_gone(path: str) -> Iterator[None]:
             raise
 
 
+def view() -> list[int]:
+    """This process's, for ``join``."""
+    return [os.open(Path("/proc/self", name), os.O_RDONLY) for name in PARTS]
+
+
+def part() -> None:
+    """Go on in a copy of this view."""
+    call("unshare", _NEW_MOUNTS)
+
+
+def carry_over(paths: Sequence[str], other: Sequence[int]) -> None:
+    """Join another view, and make these paths show there what they do here."""
+    copies = [_copy(path) for path in paths]
+    join(*other)
+    for copy, path in zip(copies, paths, strict=True):
+        _attach(copy, path)
+
+
 def join(users: int, space: int, root: int) -> None:
     """Take another process's view of the files."""
     if not is_ours(users, "user"):
@@ -111,7 +129,7 @@ def join(users: int, space: int, root: int) -> None:
 def narrow_to(pid: int) -> None:
     """Make every file read-only, and leave only that process and this one in ``/proc``."""
     own = os.getpid()
-    call("unshare", _NEW_MOUNTS)
+    part()
     _mount(None, b"/", _SLAVE | _RECURSIVE)
     kept = {n: _copy(f"/proc/{n}") for n in (pid, own)}
     call("mount", b"narrow", b"/proc", b"tmpfs", 0, b"mode=755")
@@ -124,6 +142,14 @@ def narrow_to(pid: int) -> None:
 
 def is_ours(namespace: int, kind: str) -> bool:
     return os.path.samestat(os.fstat(namespace), os.stat(f"/proc/self/ns/{kind}"))
+
+
+def make_private(path: str) -> None:
+    """An empty folder that only this namespace has."""
+    with contextlib.suppress(FileExistsError):
+        os.mkdir(path)
+    if is_real(path):
+        call("mount", b"private", os.fsencode(path), b"tmpfs", _NO_DEVICES, b"mode=700")
 
 
 def pin(link: str) -> None:

@@ -60,6 +60,10 @@ def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
     return tuple(map(parsed, table.splitlines()))
 
 
+def is_remote_kind(kind: str) -> bool:
+    return bool(_REMOTE.fullmatch(os.fsencode(f" - {kind} ")))
+
+
 def is_within(path: str, folders: Iterable[str]) -> bool:
     """By their names alone."""
     return any(x and path.startswith(x) and _below(path, x) is not None for x in folders)

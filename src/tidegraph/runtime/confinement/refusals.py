@@ -31,8 +31,10 @@ def install(policy: Policy) -> None:
         f"This worker's tasks can use only software and the folders for data ({data}), less "
         "--hide and --checkpoint-dir. To add one, start workers with --data or --read-only."
     )
+    if not policy.mounts:
+        _advice += " They cannot add to a folder that has cluster files, or use what is new there."
     own = {*policy.hidden, *policy.storage, *policy.sockets, os.path.dirname(policy.checkpoints)}
-    own -= set(policy.withheld)
+    own = own.union(policy.gated) - set(policy.withheld)
     settings = tuple(os.path.expanduser(f"~/.{name}") for name in ("fonts", "local", "config"))
     original = os.scandir
 

@@ -2,28 +2,28 @@
 
 To hide a folder one must look it up, which waits for its storage. So before each fork a helper
 tries that first, and leaves a mount namespace in which the folder is hidden. While helpers get no
-answer, executors start from the last such namespace, and never touch the storage. If there is
-none, they withhold all of ``--checkpoint-dir``, which needs no answer if it is a mount point.
+answer, executors start from the last such namespace, and never touch the storage.
 Without mount namespaces, the helper leaves Landlock's rules, which are kept in the same way.
 
-Former storage, and the state's mirror, are not waited for at all. One that does not answer is left
-out, and the worker hides it once it does.
+Storage that hangs and is not hidden so, former storage included, is never left open. Its mount is
+put behind one of the ``gates``. Failing that, executors withhold the folder above it, which needs
+no answer if that is a mount point. Otherwise they wait.
 """
 
 import os
 import select
 import signal
 import socket
+import sys
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.runtime.confinement import Policy, mounts, sole_rules
+from tidegraph.runtime.confinement import Policy, gates, mounts, sole_rules
 from tidegraph.runtime.confinement.kernel import call
-from tidegraph.runtime.confinement.paths import is_real, seeming_names
+from tidegraph.runtime.confinement.paths import is_real, outermost, seeming_names
 
 FORMER_SECONDS: Final = 5.0
 
@@ -37,32 +37,28 @@ class Shelter:
     def __init__(self) -> None:
         self.is_hung = False
         self._is_sheltered = False  # the next executor starts from the kept namespace
-        self._kept: tuple[str, list[int]] = "", []  # a folder, and a namespace that hides it
+        self._kept: tuple[set[str], list[int]] = set(), []  # storage, and a namespace to hide it
         self._rules: tuple[object, set[str], list[int]] = None, set(), []  # see ``_ask_for_rules``
         self._has_rules = False  # for the next executor
         self._waiting: dict[str, socket.socket] = {}  # by folder, for a helper's answer
 
-    def prepare(self, policy: Policy) -> Policy:
-        """Gives what is left to apply, after ``enter``."""
+    def prepare(self, policy: Policy, start: str = "/") -> Policy:
+        """Gives what is left to apply after ``enter``, for an executor that starts there."""
         shown = set(filter(policy.may_show, policy.storage))
         former = shown - {policy.checkpoints}
         silent = {x for x in former if self._ask(x, _look, FORMER_SECONDS) is None}
         self.is_hung = self._is_sheltered = self._has_rules = False
-        if (folder := policy.checkpoints) in shown:
-            if policy.mounts:
-                self._ask_for_namespace(policy)
-            else:
-                self._ask_for_rules(policy, shown - silent)
-            if self._is_sheltered:
-                silent.add(folder)
-            elif self.is_hung and not self._has_rules:
-                above = policy.around_checkpoints()
-                # Under another name it might hold a folder for data, and so be left open.
-                if above and not any(seeming_names([above])):
-                    hidden, withheld = (*policy.hidden, above), (*policy.withheld, above)
-                    policy = replace(policy, hidden=hidden, withheld=withheld)
-                    silent.add(folder)
-        return replace(policy, storage=tuple(shown - silent))
+        if policy.checkpoints in shown:
+            ask = self._ask_for_namespace if policy.mounts else self._ask_for_rules
+            ask(policy, shown - silent)
+        if self.is_hung:
+            silent.add(policy.checkpoints)
+        self._has_rules &= shown <= self._rules[1]
+        policy = replace(policy, storage=tuple(shown - silent))
+        for folder in sorted(silent - self._kept[0] if self._is_sheltered else silent):
+            policy = _do_without_answer(policy, folder, start)
+        self.is_hung |= not silent.isdisjoint(policy.storage)
+        return policy
 
     def enter(self) -> int | None:
         """In a new executor, which must keep none of these descriptors. Gives its rules, if any."""
@@ -75,23 +71,23 @@ class Shelter:
             answer.close()
         return ruleset
 
-    def _ask_for_namespace(self, policy: Policy) -> None:
-        folder = policy.checkpoints
-        if (namespace := self._ask(folder, partial(_hide, policy), _ACTIVE_SECONDS)) is None:
+    def _ask_for_namespace(self, policy: Policy, storage: set[str]) -> None:
+        work = partial(_hide, policy, storage)
+        if (namespace := self._ask(policy.checkpoints, work, _ACTIVE_SECONDS)) is None:
             self.is_hung = True
-            self._is_sheltered = self._kept[0] == folder and bool(self._kept[1])
+            self._is_sheltered = policy.checkpoints in self._kept[0] and bool(self._kept[1])
         else:
             _close(self._kept[1])
-            self._kept = folder, namespace
+            self._kept = storage, namespace
 
     def _ask_for_rules(self, policy: Policy, storage: set[str]) -> None:
-        """Old ones serve only for the same policy and names, and if they left out this storage."""
+        """Old ones serve only for the same policy and names."""
         basis = policy, set(seeming_names([*policy.hidden, *policy.storage, *policy.read_only]))
         work = partial(_make_rules, policy.with_storage(storage))
-        old_basis, left_out, old = self._rules
+        old_basis, _, old = self._rules
         if (rules := self._ask(policy.checkpoints, work, _ACTIVE_SECONDS)) is None:
             self.is_hung = True
-            self._has_rules = bool(old) and old_basis == basis and storage <= left_out
+            self._has_rules = bool(old) and old_basis == basis
         else:
             _close(old)
             self._rules = basis, storage, rules
@@ -110,15 +106,29 @@ class Shelter:
         return answer
 
 
+def _do_without_answer(policy: Policy, folder: str, start: str) -> Policy:
+    above = policy.around(folder)
+    # Under another name it might hold a folder for data, and so be left open.
+    may_withhold = above and not any(seeming_names([above]))
+    places = gates.places_for(folder, [start, sys.prefix]) if policy.has_gates else set()
+    is_forbidden = may_withhold and places == {above} == {policy.around(policy.checkpoints)}
+    if places and not is_forbidden:
+        places.update(policy.gates)
+        return replace(policy, gates=tuple(outermost(places)), gated=(*policy.gated, folder))
+    if may_withhold:
+        return replace(policy, hidden=(*policy.hidden, above), withheld=(*policy.withheld, above))
+    return replace(policy, storage=(*policy.storage, folder))
+
+
 def _look(folder: str) -> list[int]:
     os.path.exists(os.path.realpath(folder))
     return []
 
 
-def _hide(policy: Policy, folder: str) -> list[int]:
+def _hide(policy: Policy, storage: set[str], _: str) -> list[int]:
     os.chdir("/")
-    mounts.enter(["/"], [], replace(policy, hidden=()).with_storage([folder]).covers(), [])
-    return [os.open(Path("/proc/self", name), os.O_RDONLY) for name in mounts.PARTS]
+    mounts.enter(["/"], [], replace(policy, hidden=()).with_storage(storage).covers(), [])
+    return mounts.view()
 
 
 def _make_rules(policy: Policy, folder: str) -> list[int]:

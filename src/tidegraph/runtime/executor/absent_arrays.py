@@ -14,6 +14,7 @@ import math
 import os
 import posixpath
 import re
+import sys
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hooks
@@ -44,6 +45,8 @@ class AbsentArrays:
 
     def forget(self) -> None:
         self._seen, self._found = set(), {}
+        if records := sys.modules.get("tidegraph.graph.writes.append_records"):
+            getattr(records, "whole_until", {}).clear()  # a thread may still be importing it
 
     async def _get(self, original: Any, path: Any, *args: Any, **named: Any) -> Any:
         if (chunk := await original(path, *args, **named)) is None and _may_be_hidden(path):

@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest
 from tidegraph.protocol.begun import BegunFile, Event, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import file_watch, open_files, store_uses, system_uses
+from tidegraph.runtime.executor import file_watch, lost_drafts, open_files, store_uses, system_uses
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
@@ -83,6 +83,9 @@ class BegunFiles:
             with self._at_work():
                 self._teller.ask(Event.ASKS)
 
+    def signature(self) -> str:
+        return lost_drafts.signature(self._running())
+
     def use(self, path: str, use: Use) -> Finish | None:
         """The task is about to. Gives what to call once the file is closed."""
         if (use in _CONCERN_ITS_OWN and not self.run) or (
@@ -95,6 +98,9 @@ class BegunFiles:
             if not self.is_in_batch:
                 return None
             with self._at_work():
+                if use is Use.RUN:
+                    lost_drafts.remove(self._running().graph, self._teller.is_over)
+                    return None
                 if self.left.watched and use not in (*_CONCERN_ITS_OWN, Use.ROOT):
                     self.left.use(path, use)
                 finish = self._write(path, use)

@@ -19,8 +19,10 @@ from collections.abc import Callable, Iterable
 from typing import Any, Final
 
 from tidegraph.graph.recipes import permits
+from tidegraph.graph.recipes.chunk_keys import has_chunk
 from tidegraph.graph.recipes.environment import Unfinished
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.protocol.targets import Box
 
 _GRACE_SECONDS: Final = 1.0  # for a client to take away the fence of a graph that has just ended
 _WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
@@ -44,7 +46,7 @@ class EarlyReads:
     def __init__(self) -> None:
         self.unfinished: tuple[Unfinished, ...] = ()
         self.refused: str | None = None  # in this run, which may have caught the error
-        self._by_target: dict[str, Unfinished] = {}
+        self._by_target: dict[str, list[tuple[Unfinished, Box]]] = {}
         self._by_folder = defaultdict[str, list[str]](list)
 
     def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
@@ -54,25 +56,30 @@ class EarlyReads:
         self._hooks.activate(bool(unfinished))  # first, since its imports are reads too
         self.unfinished, self._by_target, self._by_folder = unfinished, {}, defaultdict(list)
         for write in unfinished:
+            regions = {os.fsdecode(target): [*box] for target, box in write.regions}
             for target in os.fsdecode(zlib.decompress(write.targets)).split("\0"):
-                self._by_target[target] = write
-                self._by_folder[posixpath.dirname(target)].append(target)
+                self._by_target.setdefault(target, []).append((write, regions.get(target, [])))
+                if target not in regions:  # or else this graph's own stores may open that folder
+                    self._by_folder[posixpath.dirname(target)].append(target)
 
     def check(self, address: str) -> None:
         """It is a file, a part of an array, or a folder that is read as one data set."""
         from tidegraph.graph.writes import addresses, durability  # which import numpy
 
         if posixpath.basename(address) not in durability.METADATA:  # that is there already
-            self._refuse([address, *addresses.above(address), *self._by_folder.get(address, ())])
+            inner = self._by_folder.get(address, ())
+            self._refuse([address, *addresses.above(address), *inner], address)
 
-    def _refuse(self, candidates: Iterable[str]) -> None:
+    def _refuse(self, candidates: Iterable[str], part: str | None = None) -> None:
         deadline = time.monotonic() + _GRACE_SECONDS
         for target in candidates:
-            while (write := self._by_target.get(target)) and _may_go_on(write, target):
-                if time.monotonic() > deadline or self.refused:
-                    self.refused = target
-                    raise EarlyRead(target)
-                time.sleep(0.02)
+            for write, box in self._by_target.get(target, ()):
+                is_met = not (box and part) or has_chunk(box, part[len(target) + 1 :])
+                while is_met and _may_go_on(write, target):
+                    if time.monotonic() > deadline or self.refused:
+                        self.refused = target
+                        raise EarlyRead(target)
+                    time.sleep(0.02)
 
     def _refuse_absent(self, candidates: Iterable[str]) -> None:
         self._refuse(x for x in candidates if x in self._by_target and not os.path.lexists(x))

@@ -22,7 +22,7 @@ from xxhash import xxh3_128
 
 from tidegraph.graph.recipes.environment import Environment, installed_versions
 from tidegraph.graph.recipes.sources import Version, version_of
-from tidegraph.runtime.executor import libraries
+from tidegraph.runtime.executor import libraries, shipped
 from tidegraph.version import Installed, versions_of
 
 _OWN_SITES: Final = *site.getsitepackages(), site.getusersitepackages()
@@ -123,7 +123,7 @@ class Edits:
         new, self._names = names - self._names, names
         for module in map(sys.modules.get, new):
             if type(module) is ModuleType and type(file := vars(module).get("__file__")) is str:
-                yield file
+                yield from [file] * (not shipped.holds(file))
 
 
 def _digest(file: str) -> bytes:

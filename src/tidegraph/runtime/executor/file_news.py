@@ -43,6 +43,10 @@ class Teller:
             self._unawaited += 1
             self._channel.send(FileNews(self._run(), event, file, is_awaited=False))
 
+    def is_over(self, other: Run) -> bool:
+        """Waits while that run's worker is silent."""
+        return not self._is_stopped() and self._ask(FileNews(other, Event.IS_MISSED)).is_superseded
+
     def _ask(self, news: FileNews) -> FileNewsHeard:
         heard, _ = self._channel.ask(news)
         assert isinstance(heard, FileNewsHeard)

@@ -17,7 +17,7 @@ from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import file_watch, open_files, store_uses, system_uses
+from tidegraph.runtime.executor import cut_uploads, file_watch, open_files, store_uses, system_uses
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, opening, report
 
 _BY_MODE: Final = {"w": Use.REPLACE, "x": Use.CREATE, "a": Use.UPDATE, "+": Use.UPDATE}
@@ -36,7 +36,7 @@ def watch(watcher: Callable[[str, Use], Finish | None], minds_reads: Callable[[]
         if name in sys.modules:
             setattr(sys.modules[name], alias, watched)
     system_uses.install()
-    for hooks in (_HOOKS, store_uses.HOOKS):
+    for hooks in (_HOOKS, store_uses.HOOKS, cut_uploads.HOOKS):
         Hooks(hooks, everywhere=False).activate(True)
 
 

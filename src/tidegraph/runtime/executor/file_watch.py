@@ -36,6 +36,7 @@ class Use(enum.Enum):
     REDIRECT = enum.auto()  # a program's output to it
     # These have no path.
     MOVE_ON = enum.auto()  # do something that tends to follow a finished write
+    RUN = enum.auto()  # start a program
     FAIL = enum.auto()  # hear that a program has
 
 

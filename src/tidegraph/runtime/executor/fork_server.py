@@ -82,7 +82,8 @@ def serve(requests: socket.socket) -> NoReturn:
             os._exit(0)
         with open(fds.pop(), "rb") as order:
             start, wanted = msgspec.msgpack.decode(order.read(), type=tuple[Start, frozenset[str]])
-        start = msgspec.structs.replace(start, policy=shelter.prepare(start.policy))
+        policy = shelter.prepare(start.policy, os.fsdecode(start.folder))
+        start = msgspec.structs.replace(start, policy=policy)
         if wanted != loaded and not shelter.is_hung:
             preload(loaded := wanted, start.policy)
         _fork_orphan(requests, partial(executor.run, start, Descriptors(*fds), shelter))

@@ -46,6 +46,16 @@ THREAD_LIMITS: Final = (
 )
 """Libraries read these once, as they are loaded."""
 
+READ_ON_IMPORT: Final = (
+    *(b"NPY_", b"NUMPY_", b"SCIPY_", b"OPENBLAS_", b"MKL_", b"OMP_", b"NUMEXPR_", b"PANDAS_"),
+    *(b"ARROW_", b"PYARROW_", b"XARRAY_", b"NUMBA", b"LLVMLITE_", b"PINT_", b"FSSPEC_", b"S3FS_"),
+    *(b"AIOHTTP_", b"SSL_CERT_", b"NUMCODECS_", b"PYTHONTZPATH"),
+)
+"""How the variables begin that those libraries read as they are imported.
+
+Dask's and Zarr's go into their configuration, which comes with each graph.
+"""
+
 preloaded: Final[set[str]] = set()
 """Every module that preloading brought in. A client's own modules may take their places."""
 

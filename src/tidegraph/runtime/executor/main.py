@@ -23,6 +23,7 @@ from tidegraph.runtime.executor import (
     file_uses,
     kernels,
     libraries,
+    shipped,
     unused_draws,
     unwinding,
     variants,
@@ -110,6 +111,9 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     os.set_inheritable(descriptors.lifeline, False)
     faulthandler.enable(2)
     edits.begin(start.installed)
+    shipped.folder = (
+        start.policy.private if os.path.ismount(start.policy.private) else start.shipped
+    )
     channel = Channel(descriptors.socket)
     runner = Runner(channel, Journal(descriptors.journal), start.epoch)
     current.describe = runner.describe

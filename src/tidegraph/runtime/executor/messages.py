@@ -36,6 +36,7 @@ class Variant(NamedTuple):
 
     prefix: str = ""  # as in ``Preamble``
     cores: int = 1  # as in ``Execute``
+    is_bare: bool = False  # the script has set a variable that a preloaded library reads on import
 
 
 USUAL: Final = Variant()
@@ -49,6 +50,7 @@ class Start(Record):
     folder: bytes = b""  # the worker's own, even if a task has removed it
     variant: Variant = USUAL
     installed: Installed = msgspec.field(default_factory=installed)  # as the worker reported it
+    shipped: str = ""  # a folder that it may make if it is not confined, and the worker removes
 
 
 class Descriptors(NamedTuple):
@@ -68,6 +70,7 @@ class Attached(Record):
 class OpenGraph(Record):
     graph: int
     preamble: bytes
+    owner: str = ""  # as in ``Preamble``
 
 
 class CloseGraph(Record):
@@ -162,6 +165,8 @@ class WarmUp(Record):
 
     modules: list[str]
     compiled: list[Compiled]
+    owner: str = ""  # as in ``Preamble``
+    variables: tuple[bytes, ...] = ()  # as in ``Environment``
 
 
 _Order = OpenGraph | CloseGraph | Batch | Rest | SetAside | Look | WarmUp

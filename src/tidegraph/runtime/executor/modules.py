@@ -8,7 +8,6 @@ such as two analysts who each have a ``utils.py``. It is not a sandbox.
 
 import contextlib
 import itertools
-import linecache
 import os
 import pkgutil
 import site
@@ -26,8 +25,7 @@ import msgspec
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import EarlierSource, Version, earlier_source, version_of
 from tidegraph.runtime.confinement import NOWHERE
-from tidegraph.runtime.executor import libraries, module_generators
-from tidegraph.values.segments import write_at
+from tidegraph.runtime.executor import libraries, module_generators, shipped
 
 _KEPT: Final = 8
 _LIBRARY_ROOTS: Final = (
@@ -67,10 +65,8 @@ class Modules:
         self._before: set[str] = set()
         self._displaced: dict[str, ModuleType] = {}
         if archive is not None:
-            fd = os.memfd_create("tidegraph-modules")
-            path = f"/proc/{os.getpid()}/fd/{fd}"
-            weakref.finalize(self, _forget_archive, fd, path)
-            write_at(fd, archive, 0)
+            path, remove = shipped.store(archive)
+            weakref.finalize(self, _forget_archive, path, remove).atexit = False
             self._paths = [path, *folders]
             self._listings[path] = (), _names_in(path) - essential
         taken = essential.union(*(names for _, names in self._listings.values()))
@@ -108,9 +104,12 @@ class Modules:
         found = {n for names in taken for n in names if not self._is_private(n) and self._beats(n)}
         return found | {n for n in sys.modules.keys() & self._homes if not self._is_private(n)}
 
+    def is_edited(self) -> bool:
+        return any(version_of(file) != version for file, version in self._versions.items())
+
     def is_outdated(self) -> bool:
         """Whether the analyst has edited a file since it was imported, or put another ahead."""
-        if any(version_of(file) != version for file, version in self._versions.items()):
+        if self.is_edited():
             return True
         changed = [x for x in self._folders if version_of(x) != self._listings[x][0]]
         if not changed:
@@ -154,6 +153,8 @@ class Modules:
     def _as_it_was(self, spec: ModuleSpec | None, reloaded: ModuleType | None) -> ModuleSpec | None:
         """A task that imports a module again gets what is there now, which it may have written."""
         if not (self._edition and spec and spec.origin and type(spec.loader) is SourceFileLoader):
+            return None
+        if shipped.holds(spec.origin):
             return None
         source = earlier_source(self._edition, spec.origin)
         if source is None:
@@ -251,6 +252,16 @@ class ModuleSwitcher:
         self._active: Modules | None = None
         self.unseen = ""  # the running graph's working folder, if this worker has no such folder
 
+    def has_edited(self) -> bool:
+        """Whether a new process should take over, since some modules cannot be imported twice.
+
+        Graphs that are under way would get their versions there only from an edition.
+        """
+        return any(
+            modules.is_edited() and os.access(environment.edition, os.W_OK)
+            for environment, modules in self._recent.items()
+        )
+
     def open(
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]
     ) -> Modules:
@@ -267,6 +278,7 @@ class ModuleSwitcher:
             own=None,
             cleared=(),
             states=(),
+            variables=(),
         )
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
@@ -274,8 +286,8 @@ class ModuleSwitcher:
                 _forget_listings(folder)
             paths = [os.path.normpath(path) for path in environment.paths]
             paths = [path for path in paths if path not in self._installed]
-            shipped = archive() if environment.modules else None
-            modules = Modules(environment, paths, shipped, self._essential, self._installed)
+            zipped = archive() if environment.modules else None
+            modules = Modules(environment, paths, zipped, self._essential, self._installed)
         modules.refresh()
         if modules is self._active and not modules.rivals():
             self._move_to(modules.cwd)  # leaving and entering again would change nothing else
@@ -344,8 +356,6 @@ def _forget_listings(path: str) -> None:
         del zips[archive]
 
 
-def _forget_archive(fd: int, path: str) -> None:
-    """The next archive may get the same descriptor, and so the same path."""
+def _forget_archive(path: str, remove: Callable[[], None]) -> None:
     _forget_listings(path)
-    linecache.clearcache()
-    os.close(fd)
+    remove()

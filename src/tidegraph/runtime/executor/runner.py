@@ -14,18 +14,23 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.graph.recipes import cached_copies, fencing, listings, module_caches, unlisted
-from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
+from tidegraph.graph.recipes.environment import (
+    MODULES_BLOB,
+    VALUES_BLOB,
+    Environment,
+    unpack_preamble,
+)
 from tidegraph.graph.recipes.frozen import SUBMITTED
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
-from tidegraph.graph.recipes.texts import Texts
+from tidegraph.graph.recipes.texts import Texts, failed_imports
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import FINGERPRINTS_BLOB, UNDER_WAY, CacheWrites, Look
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
-from tidegraph.runtime.confinement import refusals
-from tidegraph.runtime.executor import heap, mounts
+from tidegraph.runtime.confinement import caches, refusals
+from tidegraph.runtime.executor import heap, mounts, shipped
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
@@ -70,6 +75,7 @@ from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
 from tidegraph.runtime.executor.settings import Settings
+from tidegraph.runtime.executor.shared_names import SharedNames
 from tidegraph.runtime.executor.unseen_paths import UnseenPathError, UnseenPaths
 from tidegraph.runtime.executor.variants import Imports
 from tidegraph.runtime.executor.warming import Warmth
@@ -126,7 +132,8 @@ class Runner:
         self._late = False  # as in ``Batch``
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
-        self._replay = Replay()
+        self._names = SharedNames()
+        self._replay = Replay(lambda: self._pull(self._graph.id, VALUES_BLOB), self._names.drawn)
         self._settings = Settings()
         self._imports = Imports()
         self._gathered: dict[int, Any] = {}  # ``Bundles``, by the name that stands for them
@@ -165,7 +172,8 @@ class Runner:
                 self._batch_at = clock()
                 self._unseen.doubt(message.doubts)
                 failure = self._run(message)
-                self._unseen.doubt([])
+                self._unseen.end_batch()
+                failed_imports.clear()
                 self._files.end_batch(has_raised=failure is not None)
                 cached_copies.exchange = None
                 self._handed.close()  # now, or the worker could not reuse what it frees next
@@ -179,8 +187,13 @@ class Runner:
                 else:
                     channel.send(failure)
             elif type(message) is OpenGraph:
+                caches.enter(message.owner)
                 has_imported = self._assignment or warmth.is_warmed
-                if has_imported and not self._outdated and edits.outdated():
+                if (
+                    has_imported
+                    and not self._outdated
+                    and (edits.outdated() or self._switcher.has_edited())
+                ):
                     return  # before its batch has begun, so no task is blamed
                 self._graphs[message.graph] = _Graph(message.graph, message.preamble)
             elif type(message) is CloseGraph:
@@ -196,6 +209,7 @@ class Runner:
                 gc.collect(1)
                 heap.trim()
             elif type(message) is WarmUp:
+                caches.enter(message.owner)
                 if not warmth.warm_up(message):
                     return
                 if news := warmth.news():
@@ -291,6 +305,8 @@ class Runner:
                     raise UnseenPathError(self._unseen.reason)
                 if early_reads.refused:
                     raise EarlyRead(early_reads.refused)
+                if self._names.written:
+                    self._names.end_run()
                 if files.run:
                     files.end_run()
                 stage, self._recipe = _ENCODING, recipe
@@ -388,6 +404,7 @@ class Runner:
         opened = self._graph.opened
         notices.after_failure()
         streams.forget()
+        self._names.forget()
         self._files.fail(error)
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
@@ -444,16 +461,16 @@ class Runner:
             interpreter = Interpreter(
                 preamble, lambda blob: self._pull(name, blob), lambda: self._task, self._await_lease
             )
-            if environment.fences and environment.fences.by_folder:
-                unlisted.install()
-            if environment.fences and environment.fences.has_zarr:
-                from tidegraph.graph.writes import zarr_fences  # which imports numpy
-
-                zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
-        self._replay.switch(graph.environment.states, graph.opened[1])
+        self._replay.switch(graph.environment.states, graph.opened[1], graph.id)
         self._settings.switch(graph.environment.settings, graph.opened[1])
+        if (fences := graph.environment.fences) and fences.by_folder:
+            unlisted.install()
+        if fences and fences.has_zarr:
+            from tidegraph.graph.writes import zarr_fences  # which imports numpy
+
+            zarr_fences.install()
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
         self._logs.switch(graph.environment.logs)
         if graph.environment.cleared:
@@ -463,7 +480,8 @@ class Runner:
         self._imports.check(graph.environment.own)
         self._early_reads.switch(graph.environment.unfinished)
         fences, ask = graph.environment.fences, self._files.require_current
-        fencing.switch(fences, self._await_lease, self._late, lambda: self._task, ask)
+        sign = self._files.signature
+        fencing.switch(fences, self._await_lease, self._late, lambda: self._task, ask, sign)
         return graph.opened[0]
 
     def _pull(self, graph: int, blob: int) -> bytes | bytearray | memoryview:
@@ -482,13 +500,16 @@ class Runner:
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 
     def minds_reads(self) -> object:
-        return self._files.minds_reads() or self._early_reads.unfinished
+        return self._files.minds_reads() or self._early_reads.unfinished or self._names.written
 
     def use_file(self, path: str, use: Use) -> Finish | None:
         """As ``file_uses`` wants it."""
         if use is Use.READ and self._early_reads.unfinished:
             self._early_reads.check(path)
-        return self._files.use(path, use)
+        if shipped.holds(path) and use in (Use.REPLACE, Use.CREATE, Use.UPDATE, Use.FILL, Use.ROOT):
+            raise PermissionError(f"{path} is among shipped modules, where nothing would be kept")
+        finish = self._files.use(path, use)
+        return self._names.use(path, use, finish) if self._names.drawn else finish
 
     def running(self) -> tuple[str, int]:
         """As ``values.makers`` wants it."""

@@ -214,6 +214,7 @@ def _run(command: Any, folder: Any) -> None:
     for number, (path, use) in enumerate(words):
         is_inner = _MOST_WORDS <= number < len(words) - _MOST_WORDS
         report(path, Use.LIST if "*" in path else Use.LOOK if is_inner else use)
+    report_address("", Use.RUN)
 
 
 def _words(text: str, redirection: str = "") -> Iterator[tuple[str, Use]]:

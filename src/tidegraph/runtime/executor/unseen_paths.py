@@ -13,7 +13,7 @@ from typing import Final
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.confinement.paths import is_within
-from tidegraph.runtime.executor import path_uses
+from tidegraph.runtime.executor import due_mounts, path_uses
 from tidegraph.runtime.executor.foresight import Listings, names_in
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.path_uses import Outcome
@@ -36,16 +36,21 @@ class UnseenPaths:
         self.reason = ""  # why the run under way must not succeed
         self._lacks_mount = self._is_watching_closely = False
         self._points: list[str] = []
+        self._due: list[str] = []
         self._listings, self._is_seen, self._lacking_cwd = listings, is_seen, lacking_cwd
         path_uses.watch(self._judge)
-        os.register_at_fork(after_in_child=lambda: self.doubt([]))
+        os.register_at_fork(after_in_child=self.end_batch)
 
     def doubt(self, points: list[str]) -> None:
         """Where this worker may lack a mount. Others can be asked only during a batch."""
+        self._due = due_mounts.lacking()
         self._points = points
-        if points and not self._is_watching_closely:
+        if (points or self._due) and not self._is_watching_closely:
             self._is_watching_closely = True
             path_uses.watch_closely(self._judge)
+
+    def end_batch(self) -> None:
+        self._points, self._due = [], []
 
     def end_run(self) -> Unseen:
         """Of one that has failed."""
@@ -54,19 +59,20 @@ class UnseenPaths:
 
     def _judge(self, named: str, outcome: Outcome) -> None:
         may_be_refused = outcome in (Outcome.REFUSED, Outcome.GIVEN)
-        if not (may_be_refused or self._points) or not path_uses.is_tasks():
+        if not (may_be_refused or self._points or self._due) or not path_uses.is_tasks():
             return
         path = os.path.realpath(os.path.join(self._lacking_cwd(), named))
         if _NO_DATA.search(path):
             return
         if may_be_refused and (advice := refusals.advice_for(path)):
             self.reason = f"this task went on without {path}, which it may not read. {advice}"
-        for point in self._points:
-            if self._lacks(point, path, outcome):
-                self._lacks_mount = True
-                self.reason = f"this worker cannot see {path}: it lacks the mount {point}"
-                if outcome is not Outcome.MISSING:  # or the call has an error of its own
-                    raise UnseenPathError(self.reason)
+        lacked = [point for point in self._points if self._lacks(point, path, outcome)]
+        self._lacks_mount |= bool(lacked)  # which another worker has
+        lacked += [x for x in self._due if is_within(path, [x]) and not names_in(x)]
+        if lacked:
+            self.reason = f"this worker cannot see {path}: it lacks the mount {lacked[0]}"
+            if outcome is not Outcome.MISSING:  # or the call has an error of its own
+                raise UnseenPathError(self.reason)
 
     def _lacks(self, point: str, path: str, outcome: Outcome) -> bool:
         """A doubt alone is not enough: this may be the file server, or have a copy."""

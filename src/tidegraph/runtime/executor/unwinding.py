@@ -47,6 +47,10 @@ def install(beginning: Callable[[], None]) -> None:
     signal.signal(_SIGNAL, begin)
 
 
+def has_begun() -> bool:
+    return _has_begun
+
+
 def end_if_begun() -> None:
     if _has_begun:
         os.kill(os.getpid(), signal.SIGKILL)  # and the worker then kills its subprocesses

@@ -6,6 +6,7 @@ into it. It runs the worker's copy of Tidegraph, so that both ends of the socket
 
 The fork server's libraries have one thread, and numba's limit cannot be raised once it is loaded.
 So a task with several cores has a Python that was started with that many, as in a serial run.
+Likewise a script gets one if it has set a variable that those libraries read as they are imported.
 """
 
 import importlib
@@ -51,7 +52,7 @@ def become(start: Start, descriptors: Descriptors) -> NoReturn:
     for fd in (order, descriptors.socket, descriptors.journal, descriptors.lifeline):
         os.set_inheritable(fd, True)
     os.write(descriptors.socket, MARK + pack(msgspec.msgpack.Encoder(), Ready()))
-    prefix, cores = start.variant
+    prefix, cores, _ = start.variant
     if cores > 1:
         os.environ.update(dict.fromkeys(THREAD_LIMITS, str(cores)), MKL_DYNAMIC="FALSE")
     try:

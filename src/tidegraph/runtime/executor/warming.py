@@ -7,12 +7,14 @@ Only names pass from one to the other, so it gets nothing that a script has made
 import contextlib
 import importlib
 import json
+import os
 import sys
 import time
 from collections.abc import Iterator
 from types import ModuleType
 from typing import Any
 
+from tidegraph.graph.recipes import surroundings
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import kernels, libraries
 from tidegraph.runtime.executor.edits import SITES, edits
@@ -39,12 +41,16 @@ class Warmth:
     def warm_up(self, order: WarmUp) -> bool:
         """False if a library was upgraded meanwhile. Other errors are left for a task to meet."""
         self.is_warmed, began = True, time.monotonic()
+        variables = surroundings.unlisted(order.variables)
+        before = {name: os.environ.get(name) for name in variables}
+        surroundings.assign(variables)
         for module in order.modules:
             with contextlib.suppress(Exception):
                 importlib.import_module(module)
         for module, name, types in order.compiled:
             with contextlib.suppress(Exception):
                 vars(sys.modules[module])[name].compile(kernels.decoded(json.loads(types)))
+        surroundings.assign(before)
         try:
             edits.look(age=time.monotonic() - began)
         except ImportError:

@@ -24,13 +24,14 @@ from tidegraph.net.connections import Listener
 from tidegraph.net.mux.transports import Multiplexer
 from tidegraph.net.sockets import is_proxy_for, split_address
 from tidegraph.net.stream.sessions import Sessions
-from tidegraph.protocol.control import Save
+from tidegraph.protocol.control import Ping, Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     CancelRequested,
     DeleteFiles,
     DeletePacks,
     Dismiss,
+    Durable,
     Expel,
     ForgetGraph,
     Probe,
@@ -38,7 +39,8 @@ from tidegraph.protocol.scheduler_io import (
     SchedulerInstruction,
     SchedulerStimulus,
     Shelve,
-    Sync,
+    SpoolFailed,
+    SyncScope,
     ToClient,
     ToWorker,
     WakeAt,
@@ -64,6 +66,7 @@ from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
 from tidegraph.runtime.scheduler.state.mirror import NoMirror
+from tidegraph.runtime.scheduler.state.overtaking import Overtaking
 from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
 from tidegraph.runtime.scheduler.state.room import kept_free
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
@@ -204,6 +207,8 @@ class Driver:
         self._started = time.monotonic()
         self._steps = 0
         self._postponer = Postponer(self.core)
+        self._overtaking = Overtaking(self.core)
+        self._durably_heard: dict[int, float] = {}  # by worker, as of the last durable tick
         self._turn_due = False
         self._gather_until = 0.0
         self._wake_at = math.inf
@@ -247,10 +252,15 @@ class Driver:
             await self.disk.keep_up()
         await self.disk.keep_up(fully=True)
         for entry in entries:
-            if not entry.whole:
-                self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
-            else:
+            if entry.whole:
                 self.jobs.resume(graphs[entry.id])
+            elif stakes.has_kept_values(self.core, entry.id):
+                logger.warning("graph %d keeps its values, but cannot make them again", entry.id)
+                graphs[entry.id].broken = graphs[entry.id].is_bare = True
+                if calls := stakes.unkept_calls(self.core, entry.id):
+                    self.inbox.post(SpoolFailed(entry.id, calls))
+            else:
+                self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
 
     def open(self) -> None:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.
@@ -403,7 +413,9 @@ class Driver:
 
     def _turn(self) -> None:
         self._turn_due = False
-        if self.stopped.done() or self._paused or not self.state.may_step():
+        if self.stopped.done() or self._paused:
+            return
+        if not self.state.may_step(self._overtaking.barriers > 0, self._has_drains):
             return
         if self._steps and self.logged.rotate_if_due(self._now()):
             # A fork is slow, and so is the step after it. Look at the sockets in between.
@@ -435,18 +447,48 @@ class Driver:
             except Exception:
                 logger.exception("a query failed")
 
+    def _has_drains(self) -> bool:
+        return any(worker.is_draining() for worker in self.members.workers.values())
+
     def _step(self, now: float, stimuli: list[SchedulerStimulus]) -> None:
         if now >= self._wake_at:
             self._wake_at = math.inf
         self._steps += 1
+        is_tick = now >= self.core.tick_at
         instructions = self.logged.step(now, stimuli)
         if instructions and type(timer := instructions[-1]) is WakeAt:
             self._wake_at = timer.time
-        if instructions and type(instructions[0]) is Sync:
-            self.state.hold()
-        self.state.in_turn(partial(self._carry_out, instructions))
+        if is_tick and not self.state.lapse:
+            heard = {number: w.heard for number, w in self.core.workers.items()}
+            self.state.once_synced(partial(setattr, self, "_durably_heard", heard))
+        self._dispatch(instructions)
         self.turns.review()
         self.files.review()
+
+    def _dispatch(self, instructions: list[SchedulerInstruction]) -> None:
+        """Carry out each part of a step as soon as what it rests on is durable."""
+        state, overtaking = self.state, self._overtaking
+        scope = next((x for x in instructions[:2] if type(x) is SyncScope), None)
+        is_late = state.is_stalled or state.is_overdue()
+        if not (scope or is_late or state.is_holding()):
+            self._carry_out(instructions)
+            return
+        is_barrier = state.is_stalled or (scope is not None and scope.everything)
+        early, has_more = overtaking.add(instructions, is_barrier)
+        if scope or (is_late and has_more):
+            state.hold()
+        if state.is_stalled:
+            early = overtaking.rescue()
+        self._carry_out(list(map(self._limit_lease, early)) if is_late else list(early))
+        state.in_turn(lambda: self._carry_out(overtaking.take()))
+        if scope and scope.graphs:
+            state.in_turn(partial(self.inbox.post, Durable(scope.graphs)))
+
+    def _limit_lease(self, orders: ToWorker) -> ToWorker:
+        """A worker forgets the reports that it made before its lease began."""
+        heard = self._durably_heard.get(orders.worker, 0.0)
+        limited = [Ping(x.sent, heard, x.needed) if type(x) is Ping else x for x in orders.messages]
+        return ToWorker(orders.worker, limited)
 
     def _carry_out(self, instructions: list[SchedulerInstruction]) -> None:
         # A session may have ended while the stimulus that says so is still in the inbox.

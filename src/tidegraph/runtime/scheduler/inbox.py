@@ -22,7 +22,7 @@ Action = Callable[[], None]
 class Inbox:
     def __init__(self, wake: Action, takes_notes: bool = False) -> None:
         self._takes_notes = takes_notes
-        self._wake = wake
+        self.wake = wake
         self._waiting: deque[tuple[Any, int]] = deque()
         self._cost = 0
 
@@ -38,7 +38,7 @@ class Inbox:
     def post(self, item: SchedulerStimulus | Action, cost: int = MESSAGE_COST) -> None:
         """Queue a stimulus, or an action to take once the core has seen everything before it."""
         if not self._waiting:
-            self._wake()
+            self.wake()
         self._waiting.append((item, cost))
         self._cost += cost
 
@@ -46,7 +46,7 @@ class Inbox:
         """Queue something for the state's log. Being free, it stays with what is posted next."""
         if self._takes_notes:
             if not self._waiting:
-                self._wake()
+                self.wake()
             self._waiting.append((note, 0))
 
     def take(self) -> tuple[list[SchedulerStimulus], list[Note], list[Action]]:

@@ -80,7 +80,7 @@ async def scheduler(
             lease = recovered.core.settings.lease if recovered else config.settings.lease
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
-            config = _with_settings(config, durable=True, lease=lease)
+            config = _with_settings(config, durable=True, overtaking=True, lease=lease)
         folders, problem = None, ""
         try:
             folders = await _checkpoint_folders(config, cluster, recovered, roll)

@@ -11,6 +11,8 @@ import asyncio
 import contextlib
 import functools
 import os
+import secrets
+import tempfile
 from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
 from typing import Any, Final, Protocol
@@ -31,6 +33,7 @@ from tidegraph.protocol.begun import (
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.wire import CacheWrites, Draw, Look, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
+from tidegraph.runtime.executor import shipped
 from tidegraph.runtime.executor.journal import Journal, clock
 from tidegraph.runtime.executor.messages import (
     USUAL,
@@ -144,8 +147,10 @@ class Executor:
         self._inherited: int | None = None if variant == USUAL else 0
         self._idle_size = 0.0, 0  # when it was read, and the bytes
         self.journal = Journal.create()
+        name = f"{pool.folder}/tidegraph-shipped-{secrets.token_hex(8)}"
+        self._shipped = "" if pool.start.policy.protects_paths else name
         try:
-            start = msgspec.structs.replace(pool.start, variant=variant)
+            start = msgspec.structs.replace(pool.start, variant=variant, shipped=self._shipped)
             fork = functools.partial(pool.server.fork, start)
             self.child = Child(self.journal.fd, fork, self._received, self._wrote, self._gone)
         except OSError:
@@ -168,11 +173,11 @@ class Executor:
         packed = pack(self._encoder, batch)
         self._send_with(packed, self.handover.begin_batch(self.client, batch.spares))
 
-    def open_graph(self, graph: int, preamble: bytes) -> None:
+    def open_graph(self, graph: int, preamble: bytes, owner: str = "") -> None:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
             self._graphs.add(graph)
-            self.send(OpenGraph(graph, preamble))
+            self.send(OpenGraph(graph, preamble, owner))
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:
@@ -340,6 +345,8 @@ class Executor:
     def _gone(self, status: int) -> None:
         if self._writer and not self._pool.closed:
             self._pool.blobs.files.died(self._writer)
+        if self._shipped:
+            shipped.remove(self._shipped)
         self.holder.executor_gone(self, status)
         self._pool.forget(self)
         self.handover.end_batch()
@@ -386,6 +393,7 @@ class ExecutorPool:
         slots: int = 1,
     ) -> None:
         self._slots = slots
+        self.folder = os.path.realpath(spill_dir or tempfile.gettempdir())
         self.start = Start(segments.epoch, policy)
         self.segments = segments
         self.blobs = blobs
@@ -442,7 +450,7 @@ class ExecutorPool:
                     self.kernels.compile_ahead()
 
     def note_imports(self, executor: Executor, news: Imported) -> None:
-        if executor.variant.prefix:
+        if executor.variant.prefix or executor.variant.is_bare:
             return
         self.server.note_imports(news.libraries)
         if script := self._scripts.get(executor.client):
@@ -505,7 +513,7 @@ class ExecutorPool:
             self._living.add(executor := Executor(self, self))
             executor.client, executor.warmed_after = NEXT_SCRIPT, script
             executor.used = True  # so if an import hangs or crashes, no task is held up or blamed
-            executor.send(order)
+            executor.send(msgspec.structs.replace(order, variables=script.variables))
             self.put_back(executor)
 
     def _take_warm(self, client: int) -> Executor | None:

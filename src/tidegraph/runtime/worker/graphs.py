@@ -1,11 +1,18 @@
 """What a worker keeps for each graph besides values: its preamble, its owner and its blobs."""
 
+import contextlib
+import os
 import weakref
 from array import array
 from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
+import msgspec
+
+from tidegraph.errors import PythonMismatch
+from tidegraph.graph.recipes import surroundings
+from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import FileNews
 from tidegraph.protocol.wire import (
     MISSING,
@@ -18,6 +25,7 @@ from tidegraph.protocol.wire import (
     PullBlob,
 )
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.executor.libraries import READ_ON_IMPORT
 from tidegraph.runtime.executor.messages import BLOB_STAMP
 from tidegraph.runtime.worker.begun import FileReports
 from tidegraph.runtime.worker.cache_writes import CacheNews
@@ -38,11 +46,20 @@ class TooBig(str):
     size: int
 
 
+def _configures_imports(preamble: Preamble) -> bool:
+    with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
+        entries = unpack_preamble(preamble.data)[1].variables
+        variables = surroundings.unlisted(x for x in entries if x.startswith(READ_ON_IMPORT))
+        return any(os.environ.get(name) != value for name, value in variables.items())
+    return False
+
+
 class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
         self.owner, self.borrows = preamble.owner, preamble.borrows
         self.prefix = preamble.prefix
+        self.is_bare = not self.prefix and _configures_imports(preamble)  # as in ``Variant``
         self.submitted = clock() - preamble.age
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``
         self.replicas: set[int] = set()

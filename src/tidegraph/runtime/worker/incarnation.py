@@ -278,7 +278,7 @@ class Incarnation:
                 known = self._graphs.setdefault(message.graph, Graph(message))
                 known.late |= message.late
                 if message.retried > known.retried:  # its user may have mended what it reads
-                    known.retried = message.retried
+                    known.retried, known.preamble = message.retried, message.data
                     self._executors.drop_graph(message.graph)
             case wire.Synced():
                 self._dialer.mark = message.mark
@@ -364,9 +364,9 @@ class Incarnation:
         graph = self._graphs[execute.graph]
         slot = self._slots[execute.slot]
         self._batches[execute.slot] = execute
-        before, variant = slot.serving, Variant(graph.prefix, execute.cores)
+        before, variant = slot.serving, Variant(graph.prefix, execute.cores, graph.is_bare)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
-        slot.execute(execute, self._recipes, *about)
+        slot.execute(execute, self._recipes, *about, graph.owner)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.serving != before and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory

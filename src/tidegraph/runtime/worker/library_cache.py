@@ -12,7 +12,8 @@ import time
 from pathlib import Path
 from typing import Final
 
-PREFIX: Final = "tidegraph-cache-"
+from tidegraph.runtime.confinement.caches import PREFIX
+
 _YOUNG_SECONDS: Final = 60.0  # its worker may have yet to lock it
 
 

@@ -149,6 +149,10 @@ class _Worker:
         if self._policy.protects_paths and self._roster - self._analysts:
             self._guard(guarding.sweep(lambda: self.holdings.pids() if self.holdings else []))
         self._roster = self._analysts
+        if self._analysts and not self._protection.has_analysts:
+            self._protection.has_analysts = True
+            if self._gaps and self._policy.protects_paths and not self._policy.mounts:
+                self._protect_again()
         for server, principal in list(self._servers.items()):
             if not self._is_welcome(principal):
                 server.hang_up()

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import logging
 import os
 import sys
 from collections.abc import Iterable
@@ -14,10 +15,12 @@ from tidegraph.net.auth import issuing
 from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_folder
 from tidegraph.protocol.wire import NOT_CONFINED, Welcome
 from tidegraph.runtime.confinement import Policy, probe
-from tidegraph.runtime.confinement.paths import is_within, real_path
+from tidegraph.runtime.confinement.paths import is_within, outermost, real_path
 from tidegraph.runtime.worker.allowance import allow, busiest, links_among, named
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.library_cache import LibraryCache
+
+logger = logging.getLogger(__name__)
 
 # Landlock does not govern sockets, and these would start a process for a task, unconfined.
 _LAUNCHERS: Final = (
@@ -30,12 +33,14 @@ class Protection:
     """Make this before the worker has threads."""
 
     def __init__(self, config: WorkerConfig) -> None:
+        self.has_analysts = False  # until then, every task is an administrator's
         self._config = config
         self._real = functools.cache(real_path)  # once, before a task can move a link
         self._storage: set[str] = set()  # every folder of checkpoints that there has been
         self._allowed, self._gaps = Policy(), [NOT_CONFINED]
         self._lists: list[Path] = []  # of issued files
         self._needed: set[str] = set()
+        self._sealing: set[str] = set()  # credentials that have been warned of
         self._cache: LibraryCache | None = None
         if config.confine:
             self._allowed, self._gaps = probe()
@@ -71,6 +76,14 @@ class Protection:
         packs = welcome.checkpoint_dir
         self._storage |= {packs or welcome.storage_setting, *welcome.former_storage} - {""}
         exposed = {path for path in hidden | self._storage if not self._can_hide(path)}
+        if self.has_analysts:  # so credentials are hidden, though their folders then take no file
+            credentials = {*map(self._real, named([*files, *map(private_folder, files)])), *issued}
+            credentials = {path for path in credentials if not self._is_needed(path)}
+            if sealing := exposed & credentials - self._sealing:
+                self._sealing |= sealing
+                folders = ", ".join(sorted(set(map(os.path.dirname, outermost(sealing)))))
+                logger.warning("Tasks cannot add files to %s, which has credentials", folders)
+            exposed = {path for path in exposed if not is_within(path, credentials)}
         gaps += self._gap("reach", (x for x in exposed if x in self._storage or os.path.exists(x)))
         sockets = [path.format(user=os.geteuid()) for path in _LAUNCHERS]
         if not policy.mounts and (found := list(filter(os.path.exists, sockets))):
@@ -114,7 +127,10 @@ class Protection:
     def _can_hide(self, path: str) -> bool:
         if not self._allowed.mounts and is_within(path, self._needed.intersection(busiest())):
             return False
-        return not any(is_within(x, [path]) for x in (*self._needed, sys.prefix))
+        return not self._is_needed(path)
+
+    def _is_needed(self, path: str) -> bool:
+        return any(is_within(x, [path]) for x in (*self._needed, sys.prefix))
 
     def _gap(self, verb: str, paths: Iterable[str]) -> list[str]:
         why = "it holds" if self._allowed.mounts else "no mount namespace, and it holds or is in"

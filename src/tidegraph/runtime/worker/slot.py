@@ -153,6 +153,7 @@ class Slot:
         submitted: float = math.inf,
         borrows: bool = False,
         variant: Variant = USUAL,
+        owner: str = "",
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
@@ -163,7 +164,7 @@ class Slot:
         is_suited = executor.client == client and executor.variant == variant
         if (executor.retired or not is_suited) and not (executor := self._take(client, variant)):
             return
-        executor.open_graph(graph, preamble)
+        executor.open_graph(graph, preamble, owner)
         executor.handover.borrows = borrows
         wanted = set(chain.from_iterable(inputs))
         wanted.update(*execute.gathers.values())

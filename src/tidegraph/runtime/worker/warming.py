@@ -1,7 +1,7 @@
 """What a script's executors imported and compiled, so that its user's next script starts warm.
 
 When a script ends, new executors repeat that and wait. They are confined like any other, and serve
-only that user, and only a script that has itself imported all the same packages.
+only that user, and only a script that has imported the same packages and set the same variables.
 """
 
 import contextlib
@@ -28,8 +28,10 @@ class Script:
         self._modules: dict[str, None] = {}  # in order
         self._compiled: dict[Compiled, None] = {}
         self._room = _MOST_CHARACTERS
+        self.variables: tuple[bytes, ...] = ()  # which libraries may read as they are imported
         with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
-            names = unpack_preamble(first.data)[1].packages
+            environment = unpack_preamble(first.data)[1]
+            names, self.variables = environment.packages, environment.variables
             self._packages = frozenset(names[:_MOST_CHARACTERS].split())
 
     def note(self, news: Imported) -> None:
@@ -45,11 +47,12 @@ class Script:
 
     def warm_up(self) -> WarmUp | None:
         if self._compiled or len(self._modules) >= _WORTHWHILE_MODULES:
-            return WarmUp(list(self._modules), list(self._compiled))
+            return WarmUp(list(self._modules), list(self._compiled), self._user)
         return None
 
     def may_follow(self, earlier: "Script") -> bool:
-        return self._user == earlier._user and self._packages >= earlier._needed
+        is_alike = (self._user, self.variables) == (earlier._user, earlier.variables)
+        return is_alike and self._packages >= earlier._needed
 
     def _admits(self, module: str, characters: int) -> bool:
         """A package that only a task imported may have been set up by that task beforehand."""

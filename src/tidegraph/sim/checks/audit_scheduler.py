@@ -224,6 +224,8 @@ def _audit_claims(g: Graph) -> None:
 
 
 def _audit_parked(s: Cluster, g: Graph, task: int) -> None:
+    if g.repairs.is_finishing(task):
+        return
     if task in g.repairs.parked:
         check(s.silent or s.reachability_changed, "nobody is silent, yet this is parked:", task)
         return
@@ -232,7 +234,7 @@ def _audit_parked(s: Cluster, g: Graph, task: int) -> None:
             if (g, task) in watchers:
                 coming = not source.running or source.state[output] != DONE
                 awaited = output in source.copies.awaited or source.lending.withheld
-                held_up = source.repairs.fenced or source.lending.doubted or awaited
+                held_up = source.repairs.fenced or source.is_in_doubt or awaited
                 doomed = output in source.lending.dropped and output in source.repairs.reviews
                 check(coming or held_up or doomed, "an import is there for", task)
                 return

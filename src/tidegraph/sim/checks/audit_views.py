@@ -19,6 +19,7 @@ def audit_views(scheduler: JudgedScheduler) -> None:
         told = witness.statuses.get(worker.worker, Status.ACTIVE).name.lower()
         fitting = [told, "late"] * (worker.worker not in witness.unlinked)
         fitting += ["isolated"] * witness.may_be_isolated(worker.worker)
+        fitting += ["blind"] * witness.may_be_blind(worker.worker)
         fitting += ["unsteady"] * witness.may_be_unsteady(worker.worker)
         fitting += ["slow"] * (worker.worker in witness.trickling)
         fitting += ["silent"] * (not witness.is_answering(worker.worker))

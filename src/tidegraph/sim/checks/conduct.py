@@ -121,9 +121,11 @@ class Conduct:
         batches = ((x.slot, x.batch) for x in self._worker.executors)
         return {slot: x.order.assignments[x.next] for slot, x in batches if x and x.running}
 
-    def is_finishing(self, graph: int) -> bool:
-        """Whether one of its cancelled runs is executing, and has been left to."""
-        return any(self.finishing.get(run) == graph for run in self._running().values())
+    def tasks_finishing(self, graph: int) -> list[int]:
+        """Those in a batch with one of its cancelled runs, which has been left to finish."""
+        slots = [n for n, run in self._running().items() if self.finishing.get(run) == graph]
+        batches = (self._worker.executors[slot].batch for slot in slots)
+        return [task for batch in batches if batch for task in batch.order.tasks]
 
     def awaits_a_run(self, ticket: int) -> bool:
         """Whether its graph has one that is left to finish, or is unwinding."""
@@ -323,9 +325,12 @@ class Conduct:
             innocent = {*report.peers} - self._failed_peers - self._silent_peers - worker.peers_gone
             check(not innocent, "peers are accused, and have never failed:", innocent)
         elif type(report) is control.Stopped:
-            names = self._cancelled.pop(report.ticket, ())
+            names = self._cancelled.get(report.ticket, ())
+            if not report.but:
+                self._cancelled.pop(report.ticket, None)
             batches = [executor.batch for executor in worker.executors if executor.batch]
-            left = [x for b in batches for x in b.order.assignments[b.next : b.allowed]]
+            rows = ((b.order, n) for b in batches for n in range(b.next, b.allowed))
+            left = [order.assignments[n] for order, n in rows if order.tasks[n] not in report.but]
             check(set(left).isdisjoint(names), "said to have stopped, but executing:", report)
         elif type(report) is control.Inventory:
             stored = worker.store.memory.keys() | worker.store.disk.keys()

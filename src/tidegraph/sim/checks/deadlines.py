@@ -50,7 +50,7 @@ class Deadlines:
 def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
     witness = scheduler.witness
     for worker in scheduler.members():
-        signs = witness.pongs[worker.id], scheduler.restarts
+        signs = witness.pongs[worker.id], witness.unheard[worker.id], scheduler.restarts
         yield _SILENCE, "dismissing a silent worker", (worker.id, signs)
         if worker.id in witness.unlinked and not (worker.alive or worker.up.holds):
             yield _SOON, "dismissing a worker whose process is gone", worker.id
@@ -64,11 +64,12 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
         is_over = job.has_failed and not witness.has_runs(job.graph)
         if job.cancelled or is_over or (job.spool_failed and not job.has_failed):
             yield _AT_ONCE, "removing a graph that has failed", job.plan
-        if unread and (job.closed or job.retired):
+        if unread and (not witness.has_runs(job.graph) if job.retired else job.closed):
             yield _AT_ONCE, "removing a graph that has ended", job.plan
         g = scheduler.core.graphs.get(job.graph)
         is_assigned = any(job.graph in x.runs.values() for x in scheduler.ledgers.values())
-        if g and g.is_failing and not (is_assigned or witness.has_runs(job.graph)):
+        has_effects = not job.plan.harmless or job.plan.writes or job.plan.at_most_once
+        if g and g.is_failing and not (has_effects and (is_assigned or witness.has_runs(g.id))):
             yield _AT_ONCE, "reporting a failure", job.plan
         is_owed = any(x.tickets for x in scheduler.ledgers.values())
         if g and g.follows_unwinding() and not is_owed:

@@ -11,12 +11,26 @@ from tidegraph.sim.model.timeline import check
 
 _CRASHES_FORGIVEN: Final = 2
 _MISMATCHES_FORGIVEN: Final = 8
+_MOST_BLIND: Final = 3
 _TIMES_FULL: Final = 10
 
 
 def check_failure(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
     for one in (failure, *failure.others):
         check(_is_justified(scheduler, job, one), "an unjustified failure of", job.plan, one)
+
+
+def check_drops(scheduler: JudgedScheduler, job: Job, failures: list[GraphFailed]) -> None:
+    """A persisted task is lost for good by its own failure, or for want of such an input."""
+    witness = scheduler.witness
+    witness.irrevocable = "a loss for good"
+    for failure in failures:
+        if job.dropped.keys().isdisjoint(job.plan.inputs[failure.task]):
+            origin, inputs = failure.origin, job.plan.inputs[failure.task]
+            is_near = origin.task in inputs or witness.has_unread_packs(job)  # or ended a trial
+            is_own = failure.ending is Ending.SOURCE_LOST and origin.graph == job.graph
+            cause = origin if is_own and is_near else failure
+            check(_is_justified(scheduler, job, cause), "an unjustified loss in", job.plan, failure)
 
 
 def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
@@ -26,7 +40,9 @@ def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed)
     check_failure(scheduler, job, failure)
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
-    for task, inputs in enumerate(plan.inputs) if plan.keep_going else ():
+    wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
+    goes_on = plan.keep_going and not any(_is_justified(scheduler, job, x) for x in wants)
+    for task, inputs in enumerate(plan.inputs) if goes_on else ():
         if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
             stopped.add(task)
         ran = task in history.fingerprints or task in stopped or task in plan.exchanges
@@ -41,6 +57,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     losses = scheduler.losses(job.graph)
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
+    failures += job.unseen[task] and job.unseen[task] * _many_lack_a_mount(scheduler)
     history = scheduler.witness.histories[job.graph]
     if failure.ending is Ending.SOURCE_LOST and plan.publishes:
         sources = [world.jobs[source.name] for source in plan.publishes]
@@ -103,12 +120,17 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             full = full or (world.disk_filled and _suits_only_full_workers(scheduler, history))
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
+        case Ending.CANCELLED if job.retired and not any(x.needs_source for x in history.importers):
+            return True
         case Ending.CANCELLED:
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
             )
         case Ending.UNREADABLE:
             return scheduler.witness.has_unread_packs(world.jobs[plan.imports[task][0].name])
+        case Ending.SOURCE_LOST if failure.cause:
+            lent_ones = filter(None, map(plan.imports.get, [task, *plan.inputs[task]]))
+            return any(output in world.jobs[source.name].dropped for source, output in lent_ones)
         case Ending.SOURCE_LOST:
             source = world.jobs[plan.imports[task][0].name]
             lost = source.removed and (source.failure is not None or job.orphan)
@@ -116,6 +138,13 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             read = history.has_yet_to_read(task)
             return (lost and (read or lossy or history.changed)) or plan.trespassing
     return False
+
+
+def _many_lack_a_mount(scheduler: JudgedScheduler) -> bool:
+    witness = scheduler.witness
+    staying = [x for x in scheduler.ledgers if witness.statuses.get(x) != Status.DRAINING]
+    blind = sum(map(witness.may_be_blind, scheduler.workers))
+    return 2 * blind > len(staying) or blind > _MOST_BLIND
 
 
 def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bool:

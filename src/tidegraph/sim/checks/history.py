@@ -52,6 +52,10 @@ class History:
             size <= INLINE_BYTES and task not in self._read and not plan.persist
         )
 
+    @property
+    def needs_source(self) -> bool:
+        return not (self.job.removed or self.job.leaving)
+
     def is_for_detached(self) -> bool:
         return bool(self.job.plan.keep_seconds) or any(x.is_for_detached() for x in self.importers)
 

@@ -36,6 +36,13 @@ class Oracle:
         if final:
             self._settled.update({k: v for k, v in choices.items() if k[0] is not plan})
 
+    def check_remains(self, job: Job, outputs: list[Datum | None]) -> None:
+        """What is left of a persisted graph is just what its user was first given."""
+        plan, serial = job.plan, self._run_serially(job.plan, self._lent)
+        tasks = sorted(plan.outputs - job.dropped.keys())
+        expected = [None if plan.sizes[task] == NONE_SIZE else serial[task] for task in tasks]
+        check([x and x.content for x in outputs] == expected, "wrong outputs are left of", plan)
+
     def check_loan(self, output: Datum) -> None:
         """All that is ever read from persisted graphs must fit one run, whoever reads it.
 

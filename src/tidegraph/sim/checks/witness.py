@@ -36,6 +36,9 @@ _MOST_UNANSWERED: Final = 5
 _FAILED_COPIES: Final = 10  # after which a detached job no longer waits for one
 _PAUSE_PINGS: Final = 3  # unanswered in a row
 _UNSTEADY_PINGS: Final = 20
+_BLIND_PINGS: Final = 61
+_SLOW_PINGS: Final = 122
+_SLOW_DISK_SECONDS: Final = 2.0
 _FAILED_TRIES: Final = 3  # of links, to a worker or from it, before it may be isolated
 _PASSED_TRIES: Final = 12  # in a row, after which it may no longer be
 _LAST_PING: Final = 16  # unanswered, besides the one that greets a new worker
@@ -74,8 +77,10 @@ class Witness:
         self._unread: set[tuple[int, int]] = set()  # those of them that did not come
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
         self._pings: Counter[int] = Counter()
+        self._blind: dict[int, int] = {}  # each worker's pings, when it last lacked a mount
         self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
-        self.trickling: set[int] = set()  # workers that took part in a slow fetch or spill
+        self.unheard: Counter[int] = Counter()  # unanswered pings, while nobody answered any
+        self.trickling: dict[int, int] = {}  # each worker's pings, at its last slow fetch or spill
         self._tries: defaultdict[tuple[int, str], list[bool]] = defaultdict(list)  # of links
         self._admitted: list[History] = []  # in this step
         self._scheduler = scheduler
@@ -105,13 +110,33 @@ class Witness:
 
     def may_be_isolated(self, worker: int) -> bool:
         """Whether it seems sick, or has failed enough tries of its links and not passed since."""
+        if self.may_be_blind(worker):
+            return True
         return self._may_be_sick(worker) or any(
             tries.count(False) >= _FAILED_TRIES and not all(tries[-_PASSED_TRIES:])
             for tries in (self._tries[worker, "from"], self._tries[worker, "to"])
         )
 
+    def may_be_blind(self, worker: int) -> bool:
+        return self._pings[worker] <= self._blind.get(worker, -NEVER) + _BLIND_PINGS
+
     def _may_be_sick(self, worker: int) -> bool:
-        return self.may_be_unsteady(worker) or worker in self.trickling
+        is_slow = self._pings[worker] <= self.trickling.get(worker, -NEVER) + _SLOW_PINGS
+        return is_slow or self.may_be_unsteady(worker)
+
+    def _note_trickles(self, workers: list[int]) -> None:
+        self.trickling.update((worker, self._pings[worker]) for worker in workers)
+
+    def _may_be_cut_off(self) -> bool:
+        """Whether several machines are all silent, and may hold what cannot be made again."""
+        members = self._scheduler.members()
+        if any(
+            self._unanswered[w.id] < _PAUSE_PINGS and w.id not in self.unlinked for w in members
+        ):
+            return False
+        plans = (h.job.plan for h in self.histories.values() if not h.job.removed)
+        is_at_stake = any(x.persist or x.keep_seconds or x.at_most_once for x in plans)
+        return is_at_stake and len({w.machine.host for w in members}) > 1
 
     def may_be_unsteady(self, worker: int) -> bool:
         """Whether it has fallen silent twice, and not long ago."""
@@ -191,6 +216,8 @@ class Witness:
                         if task in report.passed_on:
                             self.copies[name].discard(worker)
                             self._dropped.add(name)
+            case control.Failed(failure=control.Failure.RAISED, amount=unseen) if unseen:
+                self._blind[worker] = self._pings[worker]
             case control.Failed(graph, failure=failure) if failure != control.Failure.TOO_BIG:
                 history = self.histories[graph]
                 counts = history.raised if failure in _OWN_FAULTS else history.crashed
@@ -202,7 +229,7 @@ class Witness:
             case control.Copied():
                 for name in filter(ledger.values.__contains__, report.assignments):
                     self.copies[name].add(worker)
-                    self._restoring.pop(name, None)
+                    self._unread.discard((name, self._restoring.pop(name, 0)))
             case control.Dropped():
                 for name in filter(ledger.values.__contains__, report.assignments):
                     self._refusals[name] += worker not in self.copies[name]
@@ -216,6 +243,10 @@ class Witness:
                     self.note_report(worker, part)
             case control.Saved(_, pack, ok, left_out):
                 self._packs[pack] = [x for x in self._packs[pack][0] if x not in left_out], ok
+            case control.Stopped(_, ticket, but) if but:
+                ended = [x for x, n in self._tickets.items() if n == ticket and x in self.runs]
+                for name in [x for x in ended if self.runs[x][1] not in but]:
+                    del self._tickets[name]
             case control.Inventory():
                 self._note_inventory(worker, report)
             case control.Pong(sent=sent):
@@ -223,13 +254,13 @@ class Witness:
                     self.irrevocable = "the end of a silence"
                 self.heard[worker] = sent
                 self.pongs[worker] += 1
-                self._unanswered[worker] = 0
-                self.trickling.update([worker] * (report.disk_lag > 0))
+                self._unanswered[worker] = self.unheard[worker] = 0
+                self._note_trickles([worker] * (report.disk_lag > _SLOW_DISK_SECONDS))
                 for peer, reached in report.links_tried.items():
                     self._tries[worker, "from"].append(reached)
                     self._tries[peer, "to"].append(reached)
             case control.Flow(trickles=trickles) if trickles:
-                self.trickling.update([worker, *trickles])
+                self._note_trickles([worker, *trickles])
             case control.StatusChanged(status):
                 self.note_status(worker, status)
 
@@ -351,7 +382,9 @@ class Witness:
                 self._pauses[worker].append(0)
             if self._unanswered[worker] >= _PAUSE_PINGS:
                 self._pauses[worker][-1] = self._pings[worker]
-            patient = self._unanswered[worker] <= _LAST_PING + (not self.pongs[worker])
+            self.unheard[worker] += self._may_be_cut_off()
+            counted = self._unanswered[worker] - self.unheard[worker]
+            patient = counted <= _LAST_PING + (not self.pongs[worker])
             check(patient, "a silent worker has outlived its lease:", worker)
             self.leases[worker] = order.heard + self._scheduler.world.conditions.scheduler.lease
         elif type(order) is control.Replicate:
@@ -405,7 +438,9 @@ class Witness:
             away = self.unlinked | self.returning
             linked = (x for x in order.workers if not (x in away or self._may_be_sick(x)))
             missed = [self._unanswered[x] for x in linked]
-            quiet = self._may_be_sick(worker) or all(x >= _FEWEST_UNANSWERED for x in missed)
+            is_all = self._scheduler.ledgers.keys() <= {worker, *order.workers} | away
+            quiet = all(x >= _FEWEST_UNANSWERED for x in missed)
+            quiet |= is_all and self._may_be_sick(worker)  # it is to stop fetching
             check(quiet, "a worker that answers is said to be silent:", order)
         elif type(order) is control.Drain:
             self.note_status(worker, control.Status.DRAINING)
@@ -426,7 +461,7 @@ class Witness:
         for name in runs:
             job, task = self.histories[graph].job, self.runs[name][1]
             if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
-                is_asked = job.closed or job.retired or job.cancelled
+                is_asked = job.closed or job.cancelled
                 is_asked |= job.leaving and not job.has_failed  # it has expired
                 check(is_asked, "a run that may have effects is stopped unasked:", name)
                 check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
@@ -463,6 +498,11 @@ class Witness:
 
     def _excuse_strays(self, graph: int) -> None:
         """It goes on without some workers, which may have runs that a power cut has forgotten."""
+        if not (
+            self._scheduler.world.tally["restarts that lost steps"]
+            and self.histories[graph].job.plan.speculate
+        ):
+            return
         for worker in self.returning - self._known_silent:
             runs, ledger = (
                 self._scheduler.workers[worker].core.runs,

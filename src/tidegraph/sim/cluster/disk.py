@@ -15,7 +15,7 @@ from tidegraph.sim.model.plans import Job
 _RECORDS: Final = ("witness", "ledgers", "sessions", "spools")
 _JOB_RECORDS: Final = (
     "spooled arrived_at uploads granted lent failure removed closed retired orphan sought_early "
-    "tentative"
+    "tentative dropped"
 )
 
 

@@ -268,14 +268,15 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
         return []
     if g.is_failing or g.follows_unwinding():  # ``deadlines`` sees that neither lasts needlessly
         return []
-    if any(w.conduct.is_finishing(g.id) for w in _working(world)):
-        return []  # known issue H78
+    finishing = {task for w in _working(world) for task in w.conduct.tasks_finishing(g.id)}
+    for task in reversed(range(max(finishing, default=-1) + 1)):
+        finishing.update(plan.inputs[task] * (task in finishing))
     roots_held = _may_hold_roots(world, g)
 
     def exists(task: int) -> bool:
         if task in g.lending.links:
             source, output = g.lending.imports[task]
-            held_up = source.lending.doubted or output in source.copies.awaited
+            held_up = source.is_in_doubt or output in source.copies.awaited
             held_up = held_up or (source.lending.withheld and not source.reported)
             return source.running and source.state[output] == DONE and not held_up
         return g.state[task] == DONE
@@ -286,6 +287,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
         if g.state[task] < DONE
         and task not in g.lending.imports
         and task not in g.setback.failures
+        and task not in finishing
         and not (roots_held and g.state[task] == ROOT)
         and all(map(exists, plan.inputs[task]))
     ]

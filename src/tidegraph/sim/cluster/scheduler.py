@@ -13,7 +13,7 @@ from tidegraph.protocol.names import NONE_SIZE, split_graph_id
 from tidegraph.sim.checks.audit_scheduler import audit_scheduler
 from tidegraph.sim.checks.audit_views import audit_views
 from tidegraph.sim.checks.deadlines import ROUNDS_PER_LEASE, Deadlines, scheduler_duties
-from tidegraph.sim.checks.failures import check_failure, check_suspension
+from tidegraph.sim.checks.failures import check_drops, check_failure, check_suspension
 from tidegraph.sim.checks.judged import JudgedScheduler
 from tidegraph.sim.checks.oracle import Oracle
 from tidegraph.sim.checks.shares import Shares
@@ -277,7 +277,7 @@ class Scheduler(JudgedScheduler):
         self._cuts[graph] = held[-1], safe
 
     def perform(self, instructions: list[io.SchedulerInstruction]) -> None:
-        gone, failing = [], []
+        gone, failing, dropped = [], [], {}
         if len(self._graphs) != len(self.core.graphs):
             gone = [self.jobs[x] for x in self._graphs if x not in self.core.graphs]
         for job in gone:
@@ -287,6 +287,9 @@ class Scheduler(JudgedScheduler):
             if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
                 failing.append(g)
             job.has_failed = g.failure is not None
+            if len(g.lending.dropped) > len(job.dropped):
+                dropped[g.id] = list(filter(None, g.lending.dropped.values()))[len(job.dropped) :]
+                job.dropped.update((failure.task, failure) for failure in dropped[g.id])
             if report is not None and report.suspension > len(job.suspensions):
                 self.world.lossy |= any(type(x) is io.Dismiss for x in instructions)
                 check_suspension(self, job, report)
@@ -326,6 +329,8 @@ class Scheduler(JudgedScheduler):
             job.leaving = False
         if len(self._graphs) != len(self.core.graphs):
             self._judge_removals()
+        for graph, failures in dropped.items():
+            check_drops(self, self.jobs[graph], failures)
         for g in failing:  # now, since its cause may have passed by the time that its runs end
             self._judge_cause(g)
             if (job := self.jobs[g.id]).justified:
@@ -411,7 +416,10 @@ class Scheduler(JudgedScheduler):
             None if size == NONE_SIZE else job.results[name]
             for name, size in zip(names, sizes, strict=True)
         ]
-        self._oracle.check_run(job, values)
+        if job.dropped:
+            self._oracle.check_remains(job, values)
+        else:
+            self._oracle.check_run(job, values)
         if job.plan.persist or job.plan.keep_seconds:
             for value in filter(None, values):
                 self._oracle.check_loan(value)
@@ -447,6 +455,8 @@ class Scheduler(JudgedScheduler):
             check(g.failure == told, "a suspended graph ends with another failure:", g.failure)
         elif job.justified != g.failure:
             check_failure(self, job, g.failure)
+            is_persisted = job.plan.persist and self.witness.histories[g.id].announced
+            check(not is_persisted or g.failure.task < 0, "one task fails all of", job.plan)
             job.justified = g.failure
 
     def _expel(self, client: ClientNode, reason: str) -> None:

@@ -11,7 +11,7 @@ from tidegraph.sim.model.plans import READER, Plan
 def publish(world: World, rng: Random, client: Client, source: Plan, needed_until: float) -> None:
     if source not in client.persisted():
         return
-    outputs = rng.sample(sorted(source.outputs), rng.randint(1, len(source.outputs)))
+    outputs = sorted(rng.sample(sorted(source.outputs), rng.randint(1, len(source.outputs))))
     plan = Plan(f"dataset of {source.name}", [[]], [0.001], [8], [0], publishes={source: outputs})
     plan.keep_seconds, plan.versions = rng.choice((2.0, 20.0)), source.versions
     client.submit(plan)

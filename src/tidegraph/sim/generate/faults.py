@@ -66,6 +66,9 @@ class Nemesis:
         if "scattered" in workload.features:
             self._kinds += [cut_from_peers] * len(self._kinds)
             self._left += 2
+        if "mounts" in workload.features:
+            self._kinds += [lose_mount] * len(self._kinds)
+            self._left += 2
         if world.conditions.scheduler.durable:
             self._kinds += rng.choices((crash_scheduler, cut_schedulers_power), (1, 2), k=3)
             self._left += 1
@@ -286,6 +289,11 @@ def corrupt_transfers(nemesis: Nemesis, world: World, rng: Random, victim: Worke
 
 def kill_executor(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
     rng.choice(victim.executors).kill(crash=True)
+
+
+def lose_mount(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
+    victim.unseen = rng.choice((control.Unseen.BY_A_READER, control.Unseen.ONLY_HERE))
+    nemesis.later(nemesis.spell(), setattr, victim, "unseen", 0)
 
 
 def damage_spills(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:

@@ -59,6 +59,7 @@ _USERS: Final = ("ada", "bo", "cy")
 _SLOW_SECONDS: Final = 12.0
 _MOST_SLOW_TASKS: Final = 40
 _EXCHANGE_CHANCE: Final = 0.2
+_LACK_CHANCE: Final = 0.08
 _RETRY_CHANCE: Final = 0.12
 _FOREVER: Final = 1 << 30
 
@@ -109,6 +110,9 @@ class Workload:
             self._workers = max(self._workers, 6)
             self._seconds = max(self._seconds, min(5.0, 150 / self._tasks))
         self._machines = 0
+        lacking = Random(hash(rng.getstate()[1]) + 2)
+        if lacking.random() < _LACK_CHANCE and not self.theme:
+            self.features.append("mounts")
         self.plans: list[Plan] = []
         self._weights = {user: rng.choice((0.5, 1.0, 1.0, 3.0)) for user in _USERS}
         if self.theme == "shares":

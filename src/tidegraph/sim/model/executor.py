@@ -29,6 +29,7 @@ class Host(Protocol):
     executors: "list[Executor]"
     alive: bool
     dismissed: bool
+    unseen: int
     lease_until: float
 
     def clock(self) -> float: ...
@@ -242,10 +243,11 @@ class Executor:
         if task in plan.leaks or task in plan.appetite:
             self.leaked += plan.leaks.get(task, 0)
             self._worker.sample_soon()
-        if task in plan.raises and job.raised[task] < plan.raises[task]:
-            job.raised[task] += 1
+        unseen = self._worker.unseen if self._worker.unseen and plan.is_load(task) else 0
+        if unseen or (task in plan.raises and job.raised[task] < plan.raises[task]):
+            (job.unseen if unseen else job.raised)[task] += 1
             values[name] = Datum(plan, task, 0, [], 0, _EXCEPTION_BYTES)
-            self._end(batch, name)
+            self._end(batch, name, unseen)
             return False
 
         inputs = [values[x] for x in order.inputs[index] if x and values[x].size != NONE_SIZE]
@@ -300,7 +302,7 @@ class Executor:
             if skipped or current or unit.start > batch.reported:
                 self._report(batch, unit.start, skipped, current=current)
 
-    def _end(self, batch: Batch, raised: int) -> None:
+    def _end(self, batch: Batch, raised: int, unseen: int = 0) -> None:
         if batch is not self.batch:
             return
         self.batch, self.idle_since = None, self._world.timeline.now
@@ -314,7 +316,8 @@ class Executor:
         if raised:
             self._worker.store.memory[raised] = batch.values[raised]
         skipped = order.assignments[batch.next : batch.allowed]
-        self._report(batch, whole, skipped, raised=raised, undone=order.assignments[whole:finished])
+        undone = order.assignments[whole:finished]
+        self._report(batch, whole, skipped, raised=raised, undone=undone, unseen=unseen)
 
     def _report(self, batch: Batch, finished: int, skipped: list[int], **more: Any) -> None:
         """Tell of the runs before this position."""

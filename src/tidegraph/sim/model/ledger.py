@@ -57,6 +57,8 @@ class Ledger:
         elif type(report) is control.Unreachable:
             for returned in report.returned:
                 self.note_report(returned)
+        elif type(report) is control.Stopped and report.but:
+            return
         elif type(report) is control.Retracted or type(report) is control.Stopped:
             self.tickets.discard(report.ticket)
         elif type(report) is control.Saved:

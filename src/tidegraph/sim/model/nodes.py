@@ -94,6 +94,7 @@ class WorkerNode(Driver):
 
         self.troubled = False  # a fault has given the scheduler cause to think it dead
         self.dismissed = False
+        self.unseen = 0  # the ``Unseen`` with which its loads fail, while it lacks a mount
         self.draining = False
         self.nonsense: control.WorkerMessage | None = None  # its last words, if they were garbled
         self.refusing = False  # answers the scheduler, but fails every transfer

@@ -65,6 +65,11 @@ class Plan:
     def __repr__(self) -> str:
         return self.name
 
+    def is_load(self, task: int) -> bool:
+        """Whether it is known to do nothing but read a file."""
+        has_effects = not self.harmless or task in self.writes or task in self.at_most_once
+        return not (has_effects or self.inputs[task] or task in self.imports)
+
     def flags(self) -> bytes:
         return bytes(
             OUTPUT * (task in self.outputs)
@@ -151,6 +156,7 @@ class Job:
         self.passed_on: set[int] = set()  # values that were never stored
         self.lent: set[int] = set()  # values given to another graph's task, or kept once done
         self.failure: GraphFailed | None = None
+        self.dropped: dict[int, GraphFailed] = {}  # persisted, and lost for good
         self.suspensions: list[GraphFailed] = []
         self.is_suspended = False
         self.has_failed = False  # for good, though it may stay until its runs have finished
@@ -168,6 +174,7 @@ class Job:
         # In executors.
         self.starts = [0] * len(plan.inputs)
         self.raised: Counter[int] = Counter()
+        self.unseen: Counter[int] = Counter()  # it raised for want of a mount
         self.crashed: Counter[int] = Counter()
         self.overran: Counter[int] = Counter()
         self.outgrew: Counter[int] = Counter()  # the largest worker that it rightly found too small

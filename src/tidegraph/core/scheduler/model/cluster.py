@@ -9,6 +9,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, Unwinding, User, Worker
 from tidegraph.core.scheduler.model.plan import Pool
 from tidegraph.core.scheduler.model.results import Batch
+from tidegraph.core.scheduler.model.tasks import AHEAD
 from tidegraph.core.scheduler.tuning import ARRIVAL_SECONDS, TICKS_PER_LEASE
 from tidegraph.protocol.control import (
     Assign,
@@ -20,6 +21,7 @@ from tidegraph.protocol.control import (
     SchedulerMessage,
 )
 from tidegraph.protocol.jobs import CallFailed, Ending, GraphFailed, JobMessage
+from tidegraph.protocol.names import OUTPUT
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerSettings
 from tidegraph.protocol.views import DeathView
 
@@ -45,6 +47,8 @@ class Dataset:
 class Cluster:
     # The simulator substitutes a subclass that counts each move.
     state_column = StateColumn
+    must_hold_all = False  # beside ``must_sync``: see ``SyncScope.everything``
+    begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 
     def __init__(self, settings: SchedulerSettings) -> None:
         self.settings = settings
@@ -125,9 +129,16 @@ class Cluster:
         if self.is_on_hold:
             self.resume_at = self.now + ARRIVAL_SECONDS
 
+    def await_sync(self, g: Graph) -> None:
+        """Its runs would wait for the disk, and so would every later run of their workers."""
+        if self.settings.overtaking:
+            g.unsynced += 1
+            self.begun += (g.id,)
+
     def next_ticket(self) -> int:
         self.last_ticket += 1
-        self.must_sync |= not self.last_ticket % (1 << 15)  # a restart skips twice as many
+        if not self.last_ticket % (1 << 15):  # a restart skips twice as many
+            self.must_sync = self.must_hold_all = True
         return self.last_ticket
 
     def outbox(self, worker: int) -> list[SchedulerMessage]:
@@ -206,21 +217,38 @@ class Cluster:
     ) -> None:
         """Doom a graph. The gate ignores it from now on, and it is removed as soon as can be.
 
-        Among separate calls, only the task that is named is doomed. A suspended graph has failed
-        already, and keeps that cause. Of one that is on trial, only the trial fails.
+        Among separate calls, and once a graph is persisted, only the task that is named is doomed,
+        with what waits for it. A suspended graph has failed already, and keeps that cause. Of one
+        that is on trial, only the trial fails.
         """
         failure = GraphFailed(g.id, ending, task, assignment, amount, cause)
         if g.submit.separate and g.running and task >= 0 and task not in g.lending.imports:
-            if task not in g.lending.dropped:
-                g.lending.dropped[task] = failure
-                self.tell_client(g.client, CallFailed(g.id, failure))
-                self.schedule_review(g, task)
+            self.drop(g, failure)
         elif g.trial.unread and task >= 0 and g.failure is None:
             g.trial.failure = g.trial.failure or failure
             self.changed[g.id] = g
+        elif g.is_persisted and task in g.lending.links:
+            self.drop_readers(g, failure)
+        elif g.is_persisted and task >= 0:
+            self.drop(g, failure)
         elif g.failure is None:
             g.failure = g.setback.summary() if g.setback.is_suspended else failure
             self.changed[g.id] = g
+
+    def drop(self, g: Graph, failure: GraphFailed) -> None:
+        """Its task will never have a value again. See ``repair.review``."""
+        if (task := failure.task) not in g.lending.dropped:
+            g.lending.dropped[task] = failure
+            self.must_sync |= not g.submit.separate
+            if g.flags[task] & OUTPUT or task in g.lending.released:
+                self.tell_client(g.client, CallFailed(g.id, failure))
+            self.schedule_review(g, task)
+
+    def drop_readers(self, g: Graph, failure: GraphFailed) -> None:
+        """Those that wait for its task. One that could start has the old value."""
+        for task in g.readers_of(failure.task):
+            if g.state[task] <= AHEAD:
+                self.drop(g, GraphFailed(g.id, Ending.SOURCE_LOST, task, cause=failure.origin))
 
     def sources(self, g: Graph, task: int) -> list[int]:
         """Workers that have a finished task's value, and are answering. The sick come last."""

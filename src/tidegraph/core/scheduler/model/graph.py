@@ -85,6 +85,7 @@ class Repairs:
     # The changed values that those come from, each with the height at which its part begins.
     changed: list[tuple[int, int]] = field(default_factory=list)
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
+    finishing: dict[int, set[int]] = field(default_factory=dict)  # by ticket: all that it awaits
 
     @property
     def pending(self) -> bool:
@@ -92,8 +93,16 @@ class Repairs:
 
     @property
     def fenced(self) -> bool:
-        """During a rollback nothing is assigned, announced or imported."""
+        """Nothing is assigned or imported until it is known which cancelled runs go on."""
+        return bool(self.rollback) or len(self.stopping) > len(self.finishing)
+
+    @property
+    def undoing(self) -> bool:
+        """Nothing is announced until those have ended too."""
         return bool(self.rollback or self.stopping)
+
+    def is_finishing(self, task: int) -> bool:
+        return any(task in tasks for tasks in self.finishing.values())
 
 
 @dataclass(eq=False)
@@ -128,6 +137,7 @@ class Setback:
     failures: dict[int, GraphFailed] = field(default_factory=dict)  # by the task that waits
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
+    lacks_room: bool = False  # so it is to make way as it is suspended
     is_halted: bool = False  # its workers have been told
     is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
@@ -165,10 +175,13 @@ class Lending:
     retired: bool = False  # no further graph will import from it
     pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
+    dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
+    # Shared values that have changed in the remaking that is under way. See ``safety.rollback``.
+    changed: list[int] = field(default_factory=list)
+    remade: list[int] = field(default_factory=list)  # outputs that have been made since
     # Of separate calls. See ``safety.calls``.
     withdrawn: set[int] = field(default_factory=set)  # to be cancelled, unless they have started
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
-    dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
 
 
 @dataclass(eq=False)
@@ -232,6 +245,8 @@ class Tally:
 
 
 class Graph:
+    unsynced = 0  # how many of its start and retries have yet to reach the disk
+
     def __init__(self, submit: Submit, user: User, client: int, state: StateColumn) -> None:
         self.id = submit.graph
         self.submit = submit
@@ -313,7 +328,18 @@ class Graph:
         """Whether it may be called done. A detached job is not, until its results are safe."""
         safe = self.reported or not (self.submit.keep_seconds or self.copies.awaited)
         lacking = self.tally.outputs_left or self.lending.pruned or self.setback.failures
-        return self.running and not lacking and safe
+        return self.running and not lacking and safe and not self.shelf.problem
+
+    @property
+    def is_persisted(self) -> bool:
+        """Its user has all its outputs, and each is sealed. So each can be lost by itself."""
+        is_sealed = self.reported and len(self.lending.sealed) == len(self.outputs)
+        return is_sealed and self.submit.persist and not self.submit.separate
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether it is yet to be known which of its outputs, and of their files, will stand."""
+        return bool(self.lending.doubted or (self.lending.changed and self.has_effects))
 
     @property
     def has_work(self) -> bool:
@@ -328,6 +354,11 @@ class Graph:
     def is_failing(self) -> bool:
         """It has failed, and its client is yet to be told. See ``safety.stopping``."""
         return self.setback.report is None and bool(self.setback.is_suspended or self.failure)
+
+    @property
+    def is_let_go(self) -> bool:
+        """Its client has dropped it, but has neither cancelled it nor left."""
+        return self.lending.retired and bool(self.client) and not self.setback.is_cancelled
 
     @property
     def manner_of_undoing(self) -> Manner:
@@ -410,6 +441,9 @@ class Graph:
         """Whether a run is known to leave nothing behind, however far it has come."""
         return self.harmless and not self.flags[task] & SIDE_EFFECTS
 
+    def may_be_having_effects(self, task: int) -> bool:
+        return AHEAD <= self.state[task] <= ASSIGNED and not self.may_be_stopped(task)
+
     def timeout(self, task: int) -> float:
         return self.attempts.timeouts.get(task, self.submit.timeout)
 
@@ -423,6 +457,7 @@ class Graph:
         awaits_client = self.collecting or self.unattended or self.tentative
         return (
             awaits_client
+            or self.unsynced > 0
             or self.deferred
             or self.setback.is_suspended
             or self.unaccounted

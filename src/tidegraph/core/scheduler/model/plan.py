@@ -64,6 +64,21 @@ class Queues:
     roots_allowed: int = 0  # however far behind the oldest active task is
     weigh_lead_at: float = 0.0
 
+    def set_aside(self, stretch: range) -> None:
+        """List it under a number that is no worker's."""
+        if stretch:
+            self.stretches[-stretch.stop] = stretch
+
+    def take_out(self, position: int) -> None:
+        """This root is not to be dealt."""
+        self.roots_taken += 1
+        self.set_aside(range(self.dealt, position + 1))
+        self.dealt = max(self.dealt, position + 1)
+        owner = next(x for x, stretch in self.stretches.items() if position in stretch)
+        stretch = self.stretches.pop(owner)
+        self.set_aside(range(stretch.start, position))
+        self.set_aside(range(position + 1, stretch.stop))
+
 
 @dataclass(eq=False)
 class Crew:

@@ -373,6 +373,14 @@ def fill(
 ) -> bool:
     """Give a worker a block, if the graph has anything for it."""
     block, queues = Block(s, w, g, seeds, most, prompt), g.queues
+    if (collector := g.user.share.collector) and cores.must_stand_back(s, g):
+        s.pool.held_back = True
+        if collector == g.id:
+            _take_needy(block)
+        if block.tasks:
+            g.user.share.collector = 0
+            block.send()
+        return bool(block.tasks)
     if joins := queues.joins.pop(w.id, None):
         queues.count += len(joins)
         block.take_ready(joins)
@@ -404,7 +412,7 @@ def fill(
 
 def _take_needy(block: Block) -> None:
     s, w, g = block.s, block.w, block.g
-    left = resources.spare(s, w) if w.resources else {}
+    left = cores.spare(s, w, g) if w.resources else {}
     for index, heap in list(g.queues.needy.items()):
         need = g.submit.needs[index]
         while heap:
@@ -414,7 +422,7 @@ def _take_needy(block: Block) -> None:
                 g.queues.count -= 1
                 continue
             fits = g.attempts.needs_memory.get(task, 0) <= w.memory_limit
-            fits = fits and resources.covers(left, need) and reserving.allows(s, w, g, index)
+            fits = fits and cores.fits(s, w, g, index, left)
             if fits and cores.allows(s, w, g, task, block.tasks):
                 block.take_ready(only := [task])
                 if not only:

@@ -2,6 +2,9 @@
 
 They queue for slots as for any resource, so a worker has no more of them than it could run at once.
 Everywhere else a run counts as one slot. This gives the *rest*, to those who must not overlook it.
+
+But no graph waits long behind those. It may then count on a worker's last free slot, or on an extra
+one, as it could behind plain tasks. Under a cap, its user's other tasks stand back for it instead.
 """
 
 from collections import Counter
@@ -12,10 +15,11 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, READY
-from tidegraph.core.scheduler.policy import reserving, resources, suiting
+from tidegraph.core.scheduler.policy import guests, reserving, resources, suiting
+from tidegraph.core.scheduler.tuning import STARVED_SECONDS
 from tidegraph.protocol.control import Running
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.resources import cores_in, covers
+from tidegraph.protocol.resources import SLOTS, cores_in, covers
 
 
 def of(g: Graph, task: int) -> int:
@@ -43,6 +47,34 @@ def by_user(running: list[tuple[Worker, Graph, Running]]) -> Counter[User]:
     return Counter(g.user for _, g, run in running for _ in range(of(g, run.task)))
 
 
+def _has_long_waited(s: Cluster, g: Graph) -> bool:
+    return s.now > g.queues.needy_since + STARVED_SECONDS
+
+
+def _is_starved(s: Cluster, g: Graph) -> bool:
+    return _has_long_waited(s, g) and not any(_rest(g, worker) for worker in g.queues.equipped)
+
+
+def with_all_slots(w: Worker, left: dict[str, float]) -> dict[str, float]:
+    return left | {SLOTS: w.resources.get(SLOTS, 0.0)}
+
+
+def spare(s: Cluster, w: Worker, g: Graph) -> dict[str, float]:
+    """The worker's resources that this graph may have."""
+    left = resources.spare(s, w)
+    is_guest = guests.slots(s, w, g.user) > g.user.runs.get(w.id, 0)
+    if is_guest or (left.get(SLOTS, 0) > 0 and _is_starved(s, g)):
+        return with_all_slots(w, left)
+    return left
+
+
+def fits(s: Cluster, w: Worker, g: Graph, index: int, left: dict[str, float]) -> bool:
+    """Whether what is left covers this one of its needs, and is not kept for another."""
+    need = g.submit.needs[index]
+    is_due = need.keys() == {SLOTS} and _is_starved(s, g)
+    return covers(left, need) and (is_due or reserving.allows(s, w, g, index))
+
+
 def allows(s: Cluster, w: Worker, g: Graph, task: int, block: Iterable[int]) -> bool:
     """Not beyond its user's cap, nor to wait for slots here while another worker has enough."""
     if (count := of(g, task)) == 1:
@@ -64,9 +96,7 @@ def _unused(s: Cluster, w: Worker) -> int:
 
 
 def _could_take(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
-    index = g.needs[task]
-    is_equipped = covers(resources.spare(s, w), g.submit.needs[index])
-    return is_equipped and suiting.could_run(w, g, task) and reserving.allows(s, w, g, index)
+    return suiting.could_run(w, g, task) and fits(s, w, g, g.needs[task], spare(s, w, g))
 
 
 def bill(g: Graph, results: Results) -> None:
@@ -76,10 +106,35 @@ def bill(g: Graph, results: Results) -> None:
     g.share.clock += micros
 
 
+def _choose_collectors(s: Cluster) -> None:
+    """For each capped user, the graph that is to have the slots which come free under the cap."""
+    chosen: dict[User, int] = {}
+    wanting = [g for g in s.runnable.values() if 0 < g.user.slot_cap < s.slots and not g.halted]
+    top = {g.user: g.submit.priority for g in sorted(wanting, key=lambda g: g.submit.priority)}
+    for g in sorted(wanting, key=lambda g: g.queues.needy_since):
+        if _has_long_waited(s, g) and g.submit.priority == top[g.user]:
+            wide = [task for task in suiting.particular(g) if of(g, task) > 1]
+            if any(_could_take(s, w, g, x) for x in wide for w in s.accepting.values()):
+                chosen.setdefault(g.user, g.id)
+    for user in s.users.values():
+        user.share.collector = chosen.get(user, 0)
+
+
+def must_stand_back(s: Cluster, g: Graph) -> bool:
+    """For its user's collector. One with no runs does not wait for others' to end."""
+    collector, user = s.graphs.get(g.user.share.collector), g.user
+    wanted = [of(collector, x) for x in suiting.particular(collector)] if collector else []
+    is_collected = user.slots + rest_of(s, user) + max(wanted, default=0) <= user.slot_cap
+    return bool(wanted) and (is_collected or any(load.runs for load in g.loads.values()))
+
+
 def tick(s: Cluster) -> None:
     """Forget the workers that have no such task now, and fail tasks that are over a cap."""
     s.pool.widened = {x for x in s.pool.widened if x in s.workers and rest_on(s, s.workers[x])}
+    _choose_collectors(s)
     for g in s.graphs.values():
+        if _is_starved(s, g):
+            resources.wake(s, g)
         for index, heap in g.queues.needy.items():
             if 0 < g.user.slot_cap < cores_in(g.submit.needs[index]):
                 for task in [task for task in heap if g.state[task] == READY]:

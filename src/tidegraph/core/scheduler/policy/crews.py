@@ -31,6 +31,7 @@ from tidegraph.core.scheduler.policy import (
     suiting,
     windows,
 )
+from tidegraph.core.scheduler.safety import commands
 
 _TIER: Final = 1e14  # more than any two clocks differ by
 
@@ -43,6 +44,17 @@ def tick(s: Cluster) -> None:
     runs = (run for _, _, run in s.running()) if len(s.runnable) > 1 else ()
     if any(run.seconds > tuning.LUMPY_SECONDS for run in runs):
         s.pool.lumpy_until = s.now + tuning.STARVED_SECONDS
+        _take_back_queues(s)
+
+
+def _take_back_queues(s: Cluster) -> None:
+    """Or a user who is a machine short would wait for two long runs in each slot."""
+    users = dict.fromkeys(g.user for g in s.runnable.values())
+    per_weight = s.slots / sum([user.weight for user in users])
+    lacking = max([min(per_weight * x.weight, x.slot_cap or s.slots) - x.slots for x in users])
+    for w in s.accepting.values() if len(users) > 1 and not s.pool.idle else ():
+        if w.slots <= lacking and w.slots < w.load.runs - w.load.ahead and windows.is_stalled(s, w):
+            commands.retract(s, w, whole=True, sparing=True)
 
 
 def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
@@ -50,8 +62,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     _find_shares(s)
     if len(s.runnable) < 2:
         return [(g, True) for g in s.runnable.values()]
-    is_stalled = s.now > w.progress_at + tuning.LUMPY_SECONDS
-    if is_stalled and s.now < s.pool.lumpy_until and not windows.has_idle_slot(s, w):
+    if s.now < s.pool.lumpy_until and windows.is_stalled(s, w) and not windows.has_idle_slot(s, w):
         return []  # a place behind a long run is no share
     me = w.id
     known = [

@@ -26,7 +26,7 @@ def reconsider(s: Cluster, g: Graph) -> None:
     """Something has happened to a persisted graph."""
     if g.lending.retired:
         cuts.let_all_go(s, g)
-    if g.cuts.history < 0 and not (g.tally.outputs_left or g.repairs.fenced):
+    if g.cuts.history < 0 and not (g.tally.outputs_left or g.repairs.undoing):
         _on_complete(s, g)
     if g.cuts.insured and g.cuts.fallbacks and _is_safe(g):
         for earlier in _fallbacks(s, g):

@@ -137,8 +137,10 @@ def _would_help(s: Cluster, needy: Graph, victim: _Run) -> bool:
     for task in suiting.particular(needy):
         if suiting.could_run(w, needy, task):
             need = needy.submit.needs[needy.needs[task]] if task in needy.needs else {}
-            if resources.covers(resources.spare(s, w), need):
+            if resources.covers(left := resources.spare(s, w), need):
                 return w.id not in s.pool.idle
+            if not _is_stoppable(victim) and resources.covers(cores.with_all_slots(w, left), need):
+                return True
             if s.pool.reserved.get(w.id, (0, 0))[0] == needy.id and held.keys() & need.keys():
                 return True
     return False

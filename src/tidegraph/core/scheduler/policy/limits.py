@@ -284,6 +284,7 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     if s.pool.full_ticks < PATIENT_TICKS:
         return
     graphs = list(filter(commands.may_be_ended, s.graphs.values()))
+    graphs = commands.short_of_room(s, s.workers[full[0]], graphs)
     if any(g.tally.outputs_left for g in graphs):
         s.pool.full_ticks = 0
         if room.make_way(s, graphs):

@@ -11,7 +11,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.policy import blocks, environments, limits, stretches
+from tidegraph.core.scheduler.policy import blocks, environments, limits, stretches, windows
 
 
 def serve(s: Cluster) -> Iterator[Worker]:
@@ -54,6 +54,7 @@ def _give(s: Cluster, w: Worker, g: Graph) -> bool:
     # Once the step's budget is spent, even an idle worker may be seconds from its turn.
     is_deep = (w.load.runs > 2 * w.slots or s.budget <= 0) and user.runs.get(w.id, 0) < 2 * w.slots
     is_moving = s.now < w.progress_at + s.tick_seconds + pool.window_micros / 2e6
+    is_moving &= not (pool.guests and windows.is_stalled(s, w))
     is_usable = w.environment in g.queues.environments and not (w.lag or w.id in pool.vacating)
     is_within_share = user.slots < max(w.slots, g.crew.share * s.slots)
     if not (is_deep and (is_moving or not w.load.runs) and is_usable and is_within_share):

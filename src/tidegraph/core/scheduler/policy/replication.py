@@ -192,7 +192,7 @@ def top_up(s: Cluster, g: Graph) -> None:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
     if s.settings.storage and (stranded := _on_leaving_workers(s, g)) is not None:
         _save_stranded(s, g, stranded)
-    if g.copies.backed_up and (s.silent or g.cuts.tripled) and not s.returning:
+    if g.copies.backed_up and (s.silent or g.cuts.tripled):
         _outlast_silences(s, g)
     if g.copies.backed_up and g.cuts.spread != _layout(s, g):
         _spread_over_machines(s, g)
@@ -209,7 +209,13 @@ def _outlast_silences(s: Cluster, g: Graph) -> None:
             g.cuts.tripled.remove(task)
     silent = [x for x in s.silent if s.workers[x].silent_ticks > SILENT_TICKS and x in g.loads]
     tasks = held(g, irreplaceable(g)) if silent else columns.ints([])
-    tasks = tasks[g.want_backups(tasks) & (backups(g, tasks) == 1)]
+    tasks = tasks[g.want_backups(tasks)]
+    trios = [view(column).take(tasks) for column in (g.holder, first, second)]
+    for task in tasks[np.isin(np.abs(trios), silent).sum(axis=0) == 2].tolist():
+        if first[task] and second[task]:
+            worker = next(x for x in (abs(first[task]), abs(second[task])) if x in silent)
+            commands.stop_counting_on(s, g, task, worker)
+    tasks = tasks[backups(g, tasks) == 1]
     pairs = view(g.holder).take(tasks), view(first).take(tasks) + view(second).take(tasks)
     is_lone = np.isin(pairs, silent).any(axis=0) & np.isin(pairs, [*s.accepting]).any(axis=0)
     if len(s.accepting) > 1 and len(tasks := tasks[is_lone]):

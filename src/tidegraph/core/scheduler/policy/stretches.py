@@ -72,13 +72,7 @@ def has_piled_up(s: Cluster, w: Worker, g: Graph) -> bool:
 
 def give_up(g: Graph, worker: int) -> None:
     """Whoever joins next may have all of this worker's stretch."""
-    _set_aside(g, g.queues.stretches.pop(worker, range(0)))
-
-
-def _set_aside(g: Graph, stretch: range) -> None:
-    """List it under a number that is no worker's."""
-    if stretch:
-        g.queues.stretches[-stretch.stop] = stretch
+    g.queues.set_aside(g.queues.stretches.pop(worker, range(0)))
 
 
 def _deal(s: Cluster, w: Worker, g: Graph, available: int) -> None:
@@ -194,6 +188,6 @@ def _deal_from_the_front(s: Cluster, w: Worker, g: Graph, available: int) -> Non
     end = _best_edge(g, front.start, front.start + tuning.FAMILY, front.stop)
     queues.stretches[w.id] = range(front.start, end)
     if lowest:
-        _set_aside(g, queues.stretches.pop(lowest)[end - front.start :])
+        g.queues.set_aside(queues.stretches.pop(lowest)[end - front.start :])
     else:
         queues.dealt = end

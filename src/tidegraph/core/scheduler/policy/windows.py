@@ -118,6 +118,12 @@ def load_on_slots(s: Cluster, w: Worker, asking: Graph | None = None) -> Load:
     return load
 
 
+def is_stalled(s: Cluster, w: Worker) -> bool:
+    """Whether its queue stands behind long runs. What guests finish beside those moves nothing."""
+    long = sum([run.seconds > tuning.LUMPY_SECONDS for run in w.running]) if s.pool.guests else 0
+    return long >= w.slots or s.now > w.progress_at + tuning.LUMPY_SECONDS
+
+
 def has_idle_slot(s: Cluster, w: Worker) -> bool:
     if w.id in s.pool.idle or not s.pool.merging:
         return w.id in s.pool.idle

@@ -14,7 +14,7 @@ from tidegraph.core.scheduler.model.tasks import AHEAD, DONE, RESTORING
 from tidegraph.core.scheduler.safety import imports, keeping, repair
 from tidegraph.core.scheduler.safety.ingest import require
 from tidegraph.protocol.control import Halt
-from tidegraph.protocol.jobs import KEPT, CallFailed, Ending, Find, Forget, Found, Made, Withdraw
+from tidegraph.protocol.jobs import KEPT, Ending, Find, Forget, Found, Made, Withdraw
 from tidegraph.protocol.names import CHUNK_ITEMS, INLINE, MOST_CALLS, NO_WORKER
 
 
@@ -45,8 +45,6 @@ def report_again(s: Cluster, g: Graph) -> None:
     dropped, outputs = g.lending.dropped, g.outputs if g.running else ()
     ended = [task for task in outputs if g.fingerprint[task] and task not in dropped]
     _report(s, g, [task for task in ended if not g.flags[task] & INLINE or _is_uploaded(g, task)])
-    for failure in filter(None, dropped.values()):
-        s.tell_client(g.client, CallFailed(g.id, failure))
 
 
 def _is_uploaded(g: Graph, task: int) -> bool:

@@ -30,6 +30,7 @@ from tidegraph.core.scheduler.safety.keeping import (
     is_fresh,
     may_be_ended,
     may_write_off,
+    short_of_room,
 )
 from tidegraph.core.scheduler.safety.membership import drain
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
@@ -71,6 +72,7 @@ __all__ = [
     "may_write_off",
     "on_too_big",
     "pin",
+    "short_of_room",
     "suspended",
     "unpin",
     "unrepeatable",
@@ -229,6 +231,13 @@ def rely_on_leavers(s: Cluster, g: Graph, tasks: Ints) -> None:
     for task in tasks[view(s.responsive).take(view(g.holder).take(tasks)) == 0].tolist():
         if g.holder[task] in s.workers and not keeping.may_leave(s, g, task):
             copies.rely_on_a_leaver(s, g, task)
+
+
+def stop_counting_on(s: Cluster, g: Graph, task: int, worker: int) -> None:
+    """List a silent worker's backup as a cache, so that another can take its place."""
+    assert worker in s.silent
+    column = next(x for x in g.copies.backups if abs(x[task]) == worker)
+    g.copies.caches.setdefault(task, {})[worker], column[task] = column[task] > 0, NO_WORKER
 
 
 def rely_on_backup(s: Cluster, g: Graph, task: int, worker: int) -> None:

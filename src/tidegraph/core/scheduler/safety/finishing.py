@@ -125,7 +125,8 @@ def _see_to_unusual(
             copies.pin(g, task)  # it is collected hours later, when it may not be made the same
         if old_fingerprint:
             repeated.add(task)
-            is_tried = g.trial.unread and (task in g.lending.sealed or g.is_shared(task))
+            would_undo = g.trial.unread and g.is_shared(task) and not g.is_persisted
+            is_tried = would_undo or (g.trial.unread and task in g.lending.sealed)
             if is_tried and g.fingerprint[task] != old_fingerprint:  # nothing else must go for it
                 g.fingerprint[task] = old_fingerprint
                 g.trial.changed.append(task)
@@ -146,13 +147,15 @@ def _see_to_unusual(
 def on_output(s: Cluster, g: Graph, task: int) -> None:
     lending = g.lending
     g.tally.outputs_left -= 1
+    if lending.changed:
+        lending.remade.append(task)
     if not g.tally.outputs_left:
         s.changed[g.id] = g
     if task in lending.doubted:
         fingerprint, origin = lending.doubted.pop(task)
         if fingerprint != g.fingerprint[task]:
             s.fail(g, Ending.UNSTABLE, task, cause=GraphFailed(g.id, Ending.UNSTABLE, origin))
-        elif not lending.doubted:
+        if not lending.doubted:
             imports.wake_watchers(s, g, list(lending.watchers))
     if lending.watchers:
         imports.wake_watchers(s, g, [task])

@@ -70,9 +70,11 @@ def is_moot(s: Cluster, w: Worker | None, message: WorkerMessage) -> bool:
     g = live_graph(s, message.graph)
     if g is None or not g.running:
         return True
+    is_of_values = isinstance(message, Copied | Dropped)
     return not any(
-        0 <= t < len(g.state) and g.assignment[t] == a and g.is_at(t, w.id)
+        g.assignment[t] == a and g.is_at(t, w.id) and (is_of_values or g.state[t] <= ASSIGNED)
         for t, a in zip(message.tasks, message.assignments, strict=False)
+        if 0 <= t < len(g.state)
     )
 
 

@@ -40,7 +40,7 @@ def importable(source: Graph, task: int) -> bool:
             or task in source.lending.sealed
             or source.setback.is_suspended
         )
-        and not (source.repairs.fenced or source.lending.doubted or source.failure)
+        and not (source.repairs.fenced or source.is_in_doubt or source.failure)
         and not source.trial.failure
     )
 
@@ -73,9 +73,11 @@ def on_source_removed(s: Cluster, g: Graph, source: Graph) -> None:
     lost = [x for x in sorted(g.lending.claiming) if g.lending.imports[x][0] is source]
     if g.submit.separate and g.running:
         for call in [call for x in lost for call in g.readers_of(x) if g.state[call] < DONE]:
-            s.fail(g, Ending.SOURCE_LOST, call)
+            if not g.may_be_having_effects(call):  # it finishes, or comes back and fails then
+                s.fail(g, Ending.SOURCE_LOST, call)
     elif lost:
-        s.fail(g, Ending.SOURCE_LOST, lost[0])
+        for x in lost:
+            s.fail(g, Ending.SOURCE_LOST, x)
     elif g.submit.publication:
         s.fail(g, Ending.SOURCE_LOST)
 

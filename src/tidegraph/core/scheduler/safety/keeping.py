@@ -79,11 +79,25 @@ def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
 
 def may_lose_second_copies(s: Cluster, g: Graph, w: Worker, size: int) -> bool:
     """On a full worker, where its user's take so much. A dataset's do not go for strangers."""
-    if size < _REAL_ROOM * w.memory_limit:
+    if not is_real_room(w, size):
         return False
-    busy = (x for x in s.graphs.values() if x.has_work)
-    is_published = any(x.submit.publication for x in g.lending.importers.values())
-    return not is_published or any(x.user is g.user or g.id in x.lending.sources for x in busy)
+    if not any(x.submit.publication for x in g.lending.importers.values()):
+        return True
+    busy = [x for x in s.graphs.values() if x.has_work]
+    own = [x for x in busy if x.user is g.user or g.id in x.lending.sources]
+    if any(is_real_room(w, x.tally.held_bytes) for x in busy if x not in own):
+        return False
+    return bool(short_of_room(s, w, own))
+
+
+def is_real_room(w: Worker, size: int) -> bool:
+    return size >= _REAL_ROOM * w.memory_limit
+
+
+def short_of_room(s: Cluster, w: Worker, graphs: list[Graph]) -> list[Graph]:
+    """All but those that hold next to nothing of such a worker's memory, and are executing."""
+    executing = {g for _, g, _ in s.running()}
+    return [g for g in graphs if is_real_room(w, g.tally.held_bytes) or g not in executing]
 
 
 def may_leave(s: Cluster, g: Graph, task: int) -> bool:
@@ -135,6 +149,10 @@ def may_be_ended(g: Graph) -> bool:
 
 def end_for_room(s: Cluster, g: Graph, ending: Ending, amount: int) -> None:
     assert may_be_ended(g)
+    if g.setback.failures:  # those are what its user needs to hear
+        g.setback.is_suspended = g.setback.lacks_room = True
+        s.changed[g.id] = g
+        return
     for task in _unfinished_calls(g) if g.submit.separate else [-1]:
         s.fail(g, ending, task, amount=amount)
 
@@ -155,4 +173,5 @@ def _unfinished_calls(g: Graph) -> list[int]:
         task
         for task in calls
         if g.state[task] != DONE and g.flags[task] & OUTPUT and task not in g.lending.dropped
+        if not g.may_be_having_effects(task)
     ]

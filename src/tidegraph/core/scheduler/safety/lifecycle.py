@@ -19,6 +19,7 @@ from tidegraph.core.scheduler.safety import (
     pruning,
     publishing,
     repair,
+    rollback,
     shelving,
     stopping,
     suspending,
@@ -30,6 +31,7 @@ from tidegraph.protocol.control import DropGraph
 from tidegraph.protocol.jobs import (
     Admitted,
     Attach,
+    CallFailed,
     Close,
     Ending,
     GraphFailed,
@@ -45,6 +47,7 @@ from tidegraph.protocol.names import (
     LONGEST_TIMEOUT,
     MOST_INPUTS,
     NO_WORKER,
+    OUTPUT,
     SMALL_GRAPH,
     split_graph_id,
 )
@@ -246,6 +249,7 @@ def _start(s: Cluster, g: Graph) -> None:
         ingest.queue_roots(g)
         s.repairing[g.id] = g
     g.running = s.must_sync = True
+    s.await_sync(g)
     g.tally.outputs_left = len(g.outputs)
     s.unblocked[g.id] = g
     if g.submit.persist:
@@ -277,6 +281,8 @@ def on_locate(s: Cluster, g: Graph, locate: Locate) -> None:
 def _announce_again(s: Cluster, g: Graph) -> None:
     if g.submit.separate:
         calls.report_again(s, g)
+    for failure in filter(None, g.lending.dropped.values()):
+        s.tell_client(g.client, CallFailed(g.id, failure))
     if g.setback.report is not None:
         s.tell_client(g.client, g.setback.report)
     s.detached.pop(g.id, None)  # it is being collected, so its time starts again when announced
@@ -298,6 +304,7 @@ def close(s: Cluster, g: Graph) -> None:
     elif not g.closed and g.failure is None:
         pruning.begin(s, g)
     g.closed = True
+    g.setback.is_cancelled |= not g.lending.retired
     _retire(s, g)
 
 
@@ -335,7 +342,12 @@ def settle(s: Cluster) -> None:
             continue
         if g.trial.unread and g.failure is None:
             trials.settle(s, g)
+        if g.lending.changed and not (g.tally.outputs_left or g.repairs.pending):
+            rollback.on_remade(s, g)
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
+            if g.failure is None and g.is_let_go and stopping.has_effects_under_way(g):
+                g.closed = True
+                s.fail(g, Ending.CANCELLED)
             if g.failure is None or not stopping.let_finish(s, g):
                 _remove(s, g)
         elif s.is_on_hold:
@@ -344,7 +356,7 @@ def settle(s: Cluster) -> None:
             continue  # until ``restart.go_on``, when all who could take a copy are here
         elif g.setback.failures:
             suspending.settle(s, g)
-        elif g.running and not g.tally.outputs_left and not g.repairs.fenced and g.announce:
+        elif g.running and not g.tally.outputs_left and not g.repairs.undoing and g.announce:
             _announce(s, g)
     s.changed = postponed
 
@@ -382,7 +394,8 @@ def _announce(s: Cluster, g: Graph) -> None:
         g.lending.sealed.update(g.outputs)
     g.collecting = bool(g.client) and not g.submit.persist
     outputs = view(g.outputs)
-    for offset in range(0, len(outputs), CHUNK_ITEMS):
+    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]  # not the dropped ones
+    for offset in range(0, len(outputs) or 1, CHUNK_ITEMS):
         tasks = outputs[offset : offset + CHUNK_ITEMS]
         assert (view(g.state).take(tasks) == DONE).all(), "an output that does not exist"
         assignments, sizes = (view(column).take(tasks) for column in (g.assignment, g.size))
@@ -420,6 +433,8 @@ def _is_at_risk(s: Cluster, g: Graph) -> bool:
 
 def _remove(s: Cluster, g: Graph) -> None:
     stopping.interrupt(s, g)
+    has_failed = g.failure is not None and g.failure.ending is not Ending.CANCELLED
+    is_cancelled = g.setback.is_cancelled and not (g.reported or has_failed)
     for table in (s.graphs, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
         table.pop(g.id, None)
     for table in (s.runnable, s.cutting):  # policy's
@@ -438,6 +453,8 @@ def _remove(s: Cluster, g: Graph) -> None:
     for source in g.lending.sources.values():
         del source.lending.importers[g.id]
         s.changed[source.id] = source
+        if is_cancelled and source.lending.retired and not source.lending.importers:
+            source.setback.is_cancelled = True
         if source.lending.watchers:
             source.lending.watchers = {
                 output: others

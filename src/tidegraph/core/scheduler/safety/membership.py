@@ -1,14 +1,15 @@
 """Workers joining, falling silent, draining and dying.
 
 A lease is counted in ticks that the scheduler itself has lived through. However long the
-scheduler was stalled, that is one tick, so its own pauses never kill a worker.
+scheduler was stalled, that is one tick, so its own pauses never kill a worker. Nor need its
+own link: while it hears nobody, nothing could run again anyway, so leases may stand still.
 """
 
 from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.safety import repair, rollback, stopping
+from tidegraph.core.scheduler.safety import keeping, repair, rollback, stopping
 from tidegraph.core.scheduler.tuning import SILENT_TICKS, TICKS_PER_LEASE
 from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
@@ -33,6 +34,7 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
     s.responsive.append(1)
     s.leaving.append(0)
     s.counters["workers joined"] += 1
+    s.must_hold_all = True
     s.must_sync = True
     s.outbox(w.id).append(Ping(s.now, w.heard))
     _reassess(s, w)
@@ -67,6 +69,7 @@ def _reassess(s: Cluster, w: Worker) -> None:
 def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     silence, w.silent_ticks = w.silent_ticks, 0
     s.must_sync |= silence > SILENT_TICKS  # see ``restart``
+    s.must_hold_all |= silence > SILENT_TICKS
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
     w.gathering, w.disk = pong.gathering, pong.disk
@@ -134,6 +137,7 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     """End an incarnation. Nothing here depends on how much it held."""
     del s.workers[w.id]
     s.returning.pop(w.id, None)
+    s.must_hold_all = True
     s.must_sync = True
     unsent = {m.assignment for m in s.to_workers.pop(w.id, ()) if type(m) is Grant}
     s.gone.append(w.id)
@@ -176,9 +180,18 @@ def broadcast_deaths(s: Cluster) -> None:
             s.outbox(w.id).append(gone)
 
 
+def _should_wait(s: Cluster) -> bool:
+    """Whether every machine is silent, and giving them up would lose data for good."""
+    if len(s.silent) < len(s.workers) or s.returning:
+        return False
+    machines = {w.peer.host for w in s.workers.values()}
+    return len(machines) > 1 and any(map(keeping.holds_irreplaceable, s.graphs.values()))
+
+
 def tick(s: Cluster) -> None:
+    waits = _should_wait(s)
     for w in list(s.workers.values()):
-        w.silent_ticks += 1
+        w.silent_ticks += not (waits and w.silent_ticks > SILENT_TICKS)
         # The first tick may come just after the worker spoke, so it does not count.
         if w.silent_ticks > TICKS_PER_LEASE + 1:
             dismiss(s, w, "its lease expired")

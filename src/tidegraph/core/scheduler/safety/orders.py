@@ -80,6 +80,7 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
     ahead = (_mark_by_numpy if bulk else _mark_by_loop)(g, w.id, s.last_assignment + 1, block)
     if g.any_flags & SIDE_EFFECTS and any(g.fingerprint[x] for x in block):
         s.must_sync = True  # a write may be about to replace one that the log has as done
+        s.must_hold_all = True
     s.introduce(w, g)
     message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [])
     message.user = g.user.name
@@ -106,7 +107,7 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
     else:
         s.blank_orders.setdefault(g.id, []).append((w, message))
     s.outbox(w.id).append(message)
-    if not w.load.runs:
+    if not (w.load.runs or w.id in s.pool.unreported):  # or has one that is left to finish
         w.progress_at = s.now
     s.charge(w, g, len(block), ahead, sum(block.values()))
 

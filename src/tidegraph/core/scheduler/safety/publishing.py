@@ -92,6 +92,14 @@ def listed(s: Cluster) -> dict[tuple[str, str], Dataset]:
     return {key: x for key, x in s.datasets.items() if x.graph in s.graphs or x.graph in s.detached}
 
 
+def chunks_lost(g: Graph | None) -> set[bool]:
+    """For each of a dataset's chunks, whether it is lost for good."""
+    if g is None or g.submit.publication is None:
+        return {True}
+    outputs = g.submit.publication.outputs
+    return {t in x.lending.dropped for x in g.lending.sources.values() for t in outputs[x.id]}
+
+
 def is_lent(source: Graph, outputs: Iterable[int], may_read: Callable[[Publication], bool]) -> bool:
     """Whether each of these is in some dataset that the asker may read."""
     unlent = set(outputs)

@@ -108,18 +108,22 @@ def review(s: Cluster, g: Graph, task: int) -> None:
 
 
 def _drop(s: Cluster, g: Graph, task: int) -> None:
-    """Stop a call that has failed or been cancelled, free its value, and fail its importers."""
+    """Stop a task that has failed or been cancelled, free its value, and fail its readers."""
     unsave(s, g, task)
     if g.state[task] < DONE:
-        _skip(s, g, task)
-    if g.state[task] == DONE:
+        abandon(s, g, task)
+        g.tally.outputs_left += bool(g.flags[task] & OUTPUT)
+    elif g.state[task] == DONE:
         forget(s, g, task)
     if g.flags[task] & OUTPUT:
         g.flags[task] &= ~OUTPUT
         g.needed[task] -= 1
         g.tally.outputs_left -= 1
     g.lending.released.discard(task)
-    imports.wake_watchers(s, g, [task])
+    if failure := g.lending.dropped[task]:
+        s.drop_readers(g, failure)
+    was_doubted = g.lending.doubted.pop(task, None)
+    imports.wake_watchers(s, g, list(g.lending.watchers) if was_doubted else [task])
 
 
 def _skip(s: Cluster, g: Graph, task: int) -> None:
@@ -129,7 +133,8 @@ def _skip(s: Cluster, g: Graph, task: int) -> None:
         if g.holder[task] in s.workers and g.harmless:
             s.outbox(g.holder[task]).append(Cancel(g.id, s.next_ticket(), [g.assignment[task]]))
         elif g.holder[task] in s.workers:
-            s.cancel(g.holder[task], g, [g.assignment[task]], Manner.UNWIND)
+            manner = Manner.FINISH if g.is_let_go or g.lending.dropped.get(task) else Manner.UNWIND
+            s.cancel(g.holder[task], g, [g.assignment[task]], manner)
         unassign(s, g, task)
     elif state[task] == PARKED:
         state[task] = TO_UNCHECKED[PARKED]
@@ -162,6 +167,7 @@ def abandon(s: Cluster, g: Graph, task: int) -> None:
     _skip(s, g, task)
     g.state[task] = TO_ABSENT[DONE]
     g.repairs.unneeded += [task, *g.inputs_of(task)]
+    s.repairing[g.id] = g
     for x in g.inputs_of(task):
         if g.state[x] < DONE:
             s.schedule_review(g, x)
@@ -174,7 +180,7 @@ def _record_loss(s: Cluster, worker: int, values: int = 0, runs: int = 0) -> Non
 
 
 def _check_inputs(s: Cluster, g: Graph, task: int) -> None:
-    if task in g.setback.failures:
+    if task in g.setback.failures or (g.repairs.finishing and g.repairs.is_finishing(task)):
         g.state[task] = TO_PARKED[g.state[task]]
         return
     if task in g.lending.withdrawn and g.flags[task] & INLINE:
@@ -252,7 +258,7 @@ def _park_for_imports(s: Cluster, g: Graph, task: int) -> bool:
     for source, x in reversed(g.imported_inputs(task)):
         if source.running and source.flags[x] & (OUTPUT | INLINE) != OUTPUT:
             failure = source.lending.dropped.get(x)
-            s.fail(g, Ending.SOURCE_LOST, task, cause=failure and (failure.cause or failure))
+            s.fail(g, Ending.SOURCE_LOST, task, cause=failure and failure.origin)
         elif source.running and source.state[x] == DONE and source.holder[x] not in s.workers:
             review(s, source, x)
         if not imports.importable(source, x):

@@ -9,8 +9,9 @@ What the workers have *said* is not lost, since each says its recent reports aga
 ``Inventory``. So a run that this state lists goes on, and counts if it has finished meanwhile.
 
 Until every worker has returned or been dismissed, one of them could be running a write that this
-state knows nothing of. So graphs that may have effects wait for that. The others go on once workers
-have stopped arriving, and take the rest for silent. What those miss, their inventories make good.
+state knows nothing of. So graphs that may have effects, or may not speculate, wait for that. The
+others go on once workers have stopped arriving, and take the rest for silent. What those miss,
+their inventories make good.
 
 No graph waits for a worker that this state has as silent. It has been given nothing since, because
 the end of a silence waits for a ``Sync``.
@@ -59,6 +60,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.last_ticket += _SKIPPED_TICKETS
     s.restart_ticket = s.last_ticket
     s.must_sync = True
+    s.must_hold_all = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
     s.drains_at = s.resume_at = NEVER
     away, s.returning = s.returning, {worker: {} for worker in s.workers}
@@ -69,10 +71,11 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     detached = _detached_and_their_sources(s)
     for g in s.graphs.values():
         g.unattended = g.id not in detached and bool(g.client)
-        is_known = g.running and g.fully_arrived and g.harmless
+        is_known = g.running and g.fully_arrived and g.harmless and g.submit.speculate
         g.unaccounted = not is_known or bool(g.any_flags & SIDE_EFFECTS)
         g.copies.saving, g.shelf.writing, g.shelf.retry_at = {}, False, 0.0
         g.copies.awaited_since = g.heard_at = s.now
+        g.unsynced = 0
         g.attempts.asking = []  # they ask again
         for barrier in g.barriers.values():
             barrier.briefed = set()
@@ -121,6 +124,7 @@ def on_inventory(s: Cluster, w: Worker, inventory: Inventory) -> None:
     s.counters["workers that returned with reports missing"] += not trusted
     s.note_arrival()
     expected = s.returning.pop(w.id)
+    s.must_hold_all |= w.is_accounted
     s.must_sync, w.is_accounted = s.must_sync or w.is_accounted, False
     w.heard, w.silent_ticks, w.retraction = max(w.heard, inventory.sent), 0, 0
     w.peers_known = max(inventory.peers, default=0)

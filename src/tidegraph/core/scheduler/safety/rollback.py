@@ -1,7 +1,10 @@
 """Undoing what was made from a value that came out differently when it was recomputed.
 
 The graph is fenced in constant time, so that nothing wrong can be assigned or announced. Then the
-walk goes on in slices, and the fence stays until every cancelled run is known to have stopped.
+walk goes on in slices, and the fence stays until it is known which cancelled runs go on.
+
+A persisted graph's outputs are each judged by their own fingerprints, so it first makes only those
+that it lacks. If one differs, it is lost, and the others stay as they are, with what they wrote.
 """
 
 import numpy as np
@@ -13,14 +16,16 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, RESTORING
 from tidegraph.core.scheduler.safety import copies, imports, repair
 from tidegraph.core.scheduler.tuning import MAX_MISMATCHES
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import BARRIER, NONE_SIZE, SIDE_EFFECTS
 
 
 def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
     s.must_sync = True  # or writes made from the new value could be taken for those of the old
+    s.must_hold_all = True
     if task in g.lending.sealed:
-        s.fail(g, Ending.UNSTABLE, task)
+        causes = (GraphFailed(g.id, Ending.UNSTABLE, x) for x in g.lending.changed)
+        s.fail(g, Ending.UNSTABLE, task, cause=next(causes, None))
     elif g.is_shared(task):
         s.counters["fingerprint mismatches"] += 1
         count = g.attempts.mismatches[task] = g.attempts.mismatches.get(task, 0) + 1
@@ -29,9 +34,30 @@ def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
         # Undoing its readers may call for other released values, which may differ in turn. That
         # ends because each is pinned the first time, and so is never recomputed without a fault.
         copies.pin(g, task)
-        g.repairs.changed.append((len(g.repairs.rollback), task))
-        g.repairs.rollback += g.readers_of(task)
-        s.repairing[g.id] = g
+        if g.is_persisted:
+            g.lending.changed.append(task)
+        else:
+            _begin(s, g, task)
+
+
+def _begin(s: Cluster, g: Graph, task: int) -> None:
+    g.repairs.changed.append((len(g.repairs.rollback), task))
+    g.repairs.rollback += g.readers_of(task)
+    s.repairing[g.id] = g
+
+
+def on_remade(s: Cluster, g: Graph) -> None:
+    """Outputs that came out as before may be mere receipts, for files that now differ."""
+    changed, g.lending.changed = g.lending.changed, []
+    pending = [x for x in g.lending.remade if g.has_effects and x not in g.lending.dropped]
+    behind, g.lending.remade = set(pending), []
+    while pending:
+        inputs = [x for x in g.inputs_of(pending.pop()) if x not in behind]
+        behind.update(inputs)
+        pending += inputs
+    for task in filter(behind.__contains__, reversed(changed)):
+        _begin(s, g, task)
+    imports.wake_watchers(s, g, list(g.lending.watchers))
 
 
 def unrepeatable(g: Graph) -> int:
@@ -115,6 +141,9 @@ def walk(s: Cluster, g: Graph, budget: int) -> int:
 
 def reconsider_fence(s: Cluster, g: Graph) -> None:
     """If a rollback has just ended, resume everything that it held up."""
+    for ticket in sorted(g.repairs.finishing.keys() - g.repairs.stopping.keys()):
+        for task in sorted(g.repairs.finishing.pop(ticket)):
+            s.schedule_review(g, task)
     if g.failure is not None:
         s.changed[g.id] = g
     elif not g.repairs.fenced:

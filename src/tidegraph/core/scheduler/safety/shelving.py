@@ -44,7 +44,7 @@ def begin(s: Cluster, g: Graph) -> None:
 def _is_at_rest(s: Cluster, g: Graph) -> bool:
     """Every output exists, and no run is left that could come out differently or fail."""
     idle = g.running and not g.tally.outputs_left and g.tally.done == len(g.state)
-    return idle and not g.repairs.fenced
+    return idle and not g.repairs.undoing
 
 
 def _assignments(g: Graph) -> bytes:

@@ -8,12 +8,15 @@ repeat, or the report of its graph's failure. So to a client a graph has failed 
 its effects is under way. Other runs are simply killed.
 """
 
+from bisect import bisect_left
+
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, PARKED, READY, ROOT
 from tidegraph.core.scheduler.safety import copies, repair
+from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.protocol.control import Cancel, Halt, Manner
 from tidegraph.protocol.jobs import Ending, Failing, Pause
 from tidegraph.protocol.names import SIDE_EFFECTS
@@ -31,6 +34,11 @@ def has_effects_under_way(g: Graph) -> bool:
     if g.repairs.stopping or not g.harmless:
         return True
     return bool((view(g.flags).take(_assigned(g)) & SIDE_EFFECTS).any())
+
+
+def calls_under_way(g: Graph) -> list[int] | None:
+    """Of a paused batch, the only ones that a cancellation may have to wait for."""
+    return _assigned(g).tolist() if g.unattended and g.submit.separate and g.running else None
 
 
 def halt(s: Cluster, g: Graph) -> None:
@@ -64,9 +72,31 @@ def cancel_runs(s: Cluster, g: Graph, manner: Manner) -> None:
         repair.unassign(s, g, task)
 
 
+def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
+    """Have only these tasks wait for this ticket's answer, and not their whole graph.
+
+    So do those behind them that must run again, since they may prepare what those runs write to.
+    """
+    if g.failure or g.repairs.rollback or not all(0 <= task < g.spooled for task in tasks):
+        return
+    held = g.repairs.finishing[ticket] = set(pending := list(tasks))
+    while pending:
+        behind = [x for x in g.inputs_of(pending.pop()) if g.state[x] != DONE and x not in held]
+        held.update(behind)
+        pending += behind
+    for task in sorted(held):
+        if g.state[task] == ROOT:
+            g.queues.take_out(bisect_left(g.roots, task))
+        if g.state[task] in (ROOT, READY):
+            g.state[task] = TO_UNCHECKED[g.state[task]]
+        if g.state[task] < PARKED:
+            repair.review(s, g, task)
+
+
 def let_finish(s: Cluster, g: Graph) -> bool:
     """Whether a graph that has failed for good must stay for its runs. It keeps nothing else."""
-    if g.closed or g.setback.is_cancelled or not (g.is_failing and has_effects_under_way(g)):
+    is_awaited = g.is_failing and not (g.closed or g.setback.is_cancelled)
+    if not ((is_awaited or g.is_let_go) and has_effects_under_way(g)):
         return False
     if any(load.runs for load in g.loads.values()):
         cancel_runs(s, g, Manner.FINISH)
@@ -77,7 +107,8 @@ def let_finish(s: Cluster, g: Graph) -> bool:
 
 
 def tell_of_wait(s: Cluster, g: Graph) -> None:
-    s.tell_client(g.client, Failing(g.id, g.failure or g.setback.summary()))
+    if not g.closed:
+        s.tell_client(g.client, Failing(g.id, g.failure or g.setback.summary()))
 
 
 def cancel(s: Cluster, g: Graph) -> None:

@@ -7,6 +7,7 @@ tried by several workers, until something has long waited for it. See also ``tri
 """
 
 from array import array
+from bisect import bisect_left, bisect_right
 from typing import Final
 
 import numpy as np
@@ -175,11 +176,18 @@ def _is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
         return g.needed[task] == g.copies.kept[task] + (task in g.copies.pinned)
     told = g.submit.separate or (g.submit.persist and g.reported)
     read = g.needed[task] > 1 + g.copies.kept[task] + (task in g.copies.pinned)
-    published = (x.submit.publication for x in g.lending.importers.values())
-    standing = sum([x.outputs[g.id].count(task) for x in published if x])  # claims of no reader's
-    asked = g.lending.claims.get(task, 0) > standing or task in g.lending.watchers
-    asked |= g.copies.sought.get(task, -NEVER) >= s.now - _ASKING_SECONDS
+    asked = _has_reader(g, task) or g.copies.sought.get(task, -NEVER) >= s.now - _ASKING_SECONDS
     return told and g.flags[task] & (OUTPUT | INLINE) == OUTPUT and not (read or asked)
+
+
+def _has_reader(g: Graph, task: int) -> bool:
+    """Datasets claim an output too, and so do failed graphs that may be retried."""
+    importers = g.lending.importers.values()
+    if not any(x.lending.claiming and not x.setback.is_suspended for x in importers):
+        return False
+    published = [x.submit.publication.outputs[g.id] for x in importers if x.submit.publication]
+    standing = sum([bisect_right(x, task) - bisect_left(x, task) for x in published])
+    return g.lending.claims.get(task, 0) > standing
 
 
 def _give_up(s: Cluster, g: Graph, task: int) -> None:

@@ -89,6 +89,9 @@ def _suspend(s: Cluster, g: Graph) -> None:
     setback.expires = s.now + g.submit.retry_seconds
     s.tell_client(g.client, setback.report)
     stopping.cancel_runs(s, g, Manner.KILL)
+    if setback.lacks_room:
+        setback.lacks_room = False
+        free_room(s, g)
     imports.wake_watchers(s, g, list(g.lending.watchers))
     own = [x for x in suspended(s) if x.client == g.client and not x.submit.keep_seconds]
     for oldest in own[:-_MOST_SUSPENDED]:
@@ -120,6 +123,7 @@ def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
         return
     s.counters["graphs retried"] += 1
     s.must_sync = True
+    s.await_sync(g)
     for task in sorted(setback.failures, reverse=True):
         s.schedule_review(g, task)
     g.attempts.failures.clear()

@@ -35,10 +35,10 @@ def _undo(s: Cluster, g: Graph, cause: GraphFailed) -> None:
     trial, state = g.trial, view(g.state)
     unmade = [*trial.changed, *(state < DONE).nonzero()[0].tolist()]
     unread, changed, trial.unread, trial.changed = trial.unread, trial.changed, {}, []
-    trial.failure = None
-    if any(g.flags[task] & OUTPUT and task not in unread for task in unmade):
-        s.fail(g, cause.ending, cause.task, cause.assignment, cause.amount, cause.cause)
-        return
+    trial.failure, g.lending.changed, g.lending.remade = None, [], []
+    for task in unmade:
+        if g.flags[task] & OUTPUT and task not in unread:  # it has no pack to go back to
+            s.drop(g, GraphFailed(g.id, Ending.SOURCE_LOST, task, cause=cause.origin))
     s.counters["trials undone"] += 1
     stopping.cancel_runs(s, g, g.manner_of_undoing)
     for task in reversed((state < DONE).nonzero()[0].tolist()):

@@ -9,6 +9,7 @@ import concurrent.futures
 import contextlib
 import logging
 import math
+import os
 import sqlite3
 import time
 import zlib
@@ -54,6 +55,7 @@ _PRUNE: Final = f"""
 
 _T = TypeVar("_T")
 _COMPRESSED: Final = b"x"  # as zlib begins. Earlier releases stored summaries bare
+_WRITE_VERSION_AT: Final = 18
 _BAD_ROW: Final = msgspec.DecodeError, zlib.error, UnicodeDecodeError
 _FAILURES: Final = sqlite3.Error, OSError, *_BAD_ROW
 
@@ -132,6 +134,7 @@ class Archive:
         """Do it in one transaction, and again in a new file if this one proves to be damaged."""
         try:
             if self._database is None:
+                _check_version(self._path)
                 self._database = sqlite3.connect(self._path)
                 self._database.text_factory = bytes.decode  # whose error can be told from others
                 self._database.executescript(_SCHEMA)
@@ -142,7 +145,12 @@ class Archive:
         except _FAILURES as error:
             self._disconnect()
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-            is_damaged = code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+            # Our statements are fixed, so a plain error is of a changed format or name.
+            is_damaged = code in (
+                sqlite3.SQLITE_CORRUPT,
+                sqlite3.SQLITE_NOTADB,
+                sqlite3.SQLITE_ERROR,
+            )
             is_soon = time.monotonic() < self._renewed_at + _RENEWAL_SECONDS
             if is_soon or not (is_damaged or isinstance(error, _BAD_ROW)):
                 raise
@@ -174,6 +182,13 @@ class Archive:
             if not self._failing:
                 logger.error("cannot write the history of jobs to %s: %s", self._path, error)
             self._failing = True
+
+
+def _check_version(path: Path) -> None:
+    """SQLite takes a file with an unknown version for one that is merely read-only."""
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        if os.pread(file.fileno(), 1, _WRITE_VERSION_AT) > b"\2":
+            raise msgspec.DecodeError("its version is unknown")
 
 
 def _conclude(database: sqlite3.Connection, origin: int, graph: int, ending: str) -> None:

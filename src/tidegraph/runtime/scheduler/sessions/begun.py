@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tidegraph.core.begun import BegunCore
 from tidegraph.core.scheduler import SchedulerCore, views
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.protocol.begun import BegunFile, Event, FileEntry, FileNews, Heirs, Run, SetAside
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import client_of
@@ -18,7 +19,7 @@ from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.writer import NoState
 
-_QUESTIONS: Final = Event.ENTERS, Event.MEETS, Event.PAUSES
+_QUESTIONS: Final = Event.ENTERS, Event.MEETS, Event.PAUSES, Event.IS_MISSED
 
 
 class BegunFiles:
@@ -53,7 +54,7 @@ class BegunFiles:
         if self._editions_at != self._core.now:
             self._editions, self._editions_at = {}, self._core.now
         if user not in self._editions:
-            self._editions[user] = self._files.edition(user)
+            self._editions[user] = self._files.edition(user, has_looked=bool(self._editions))
         heirs = self._files.heirs_among(user, assign.graph, enumerate(assign.tasks, assign.first))
         edition = self._editions[user]
         return [Heirs(assign.graph, heirs, edition)] if heirs or edition else []
@@ -133,6 +134,14 @@ class _World:
         latest = self._core.graphs[run.graph].assignment[run.task]
         return views.holder_of(self._core, run.graph, run.task, latest) is None
 
+    def has_ended(self, run: Run) -> bool | None:
+        g = self._core.graphs.get(run.graph)
+        if g is None or self._is_over(run) or g.assignment[run.task] < run.assignment:
+            return False
+        if g.assignment[run.task] > run.assignment or g.state[run.task] not in (AHEAD, ASSIGNED):
+            return True
+        return False if self.is_in_touch(g.holder[run.task]) else None
+
     def may_be_retried(self, entry: FileEntry) -> bool:
         if entry.call and client_of(entry.run.graph) in self._core.clients:
             return True
@@ -142,7 +151,9 @@ class _World:
         return g.submitted_at if (g := self._core.graphs.get(graph)) else math.inf
 
     def is_attended(self, graph: int) -> bool:
-        if (g := self._core.graphs[graph]).submit.keep_seconds or not g.client:
+        if (g := self._core.graphs[graph]).is_let_go and g.repairs.stopping:
+            return False
+        if g.submit.keep_seconds or not g.client:
             return True
         client = self._client(g.client)
         return client is not None and client.stream.link is not None

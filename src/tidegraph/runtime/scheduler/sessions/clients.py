@@ -126,6 +126,8 @@ class ClientSession(Party):
                 case Structure():
                     size = len(message.input_counts) + len(message.inputs)
                     self._tell_core(message, MESSAGE_COST + size // _BYTES_PER_COST)
+                case Preamble() if message.retried:
+                    self._amend(message)
                 case Preamble() | RecipeChunk() | BlobPiece():
                     self._spool(message)
                 case Close() | Marks() | Retry() if self._is_anothers(message.graph):
@@ -235,6 +237,12 @@ class ClientSession(Party):
             context.inbox.post(partial(context.jobs.retried, data))
         elif data is not None and data.user == self.user:  # it has lost its turn meanwhile
             context.inbox.post(CancelRequested(data.id))
+
+    def _amend(self, message: Preamble) -> None:
+        data = self._context.graphs.get(message.graph)
+        if data and data.user == self.user and not (data.broken or self._is_anothers(data.id)):
+            data.add(message)
+            self._context.inbox.note(message)
 
     def _spool(self, message: Preamble | RecipeChunk | BlobPiece) -> None:
         if split_graph_id(message.graph)[0] != self.id:

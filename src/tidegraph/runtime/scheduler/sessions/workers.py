@@ -26,14 +26,17 @@ from tidegraph.protocol.control import (
     Goodbye,
     Grant,
     Replicate,
+    Returned,
     SchedulerMessage,
+    Status,
+    StatusChanged,
     TaskReport,
     Unreachable,
     WorkerMessage,
 )
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.resources import checked_resources
-from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
+from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, SpoolFailed, WorkerExited
 from tidegraph.protocol.wire import (
     FINGERPRINTS_BLOB,
     Activity,
@@ -114,7 +117,7 @@ class WorkerSession(Party):
         self.hello = hello
         self.gaps: list[str] = []  # in its tasks' confinement
         self.counters: dict[str, int] = {}
-        self._dismissed = self._has_drained = False
+        self._dismissed = self._is_leaving = self._has_drained = False
         self._last_words: list[WorkerMessage] = []  # what to conclude if it is killed
         self._spoken_at = 0.0
         self._served: set[int] = set()  # the clients that it may have executors for
@@ -131,6 +134,12 @@ class WorkerSession(Party):
         self._doubts: list[str] | None = None if self.id in context.core.returning else []
         context.mounts.note(self.id, hello.mounts)
 
+    def is_draining(self) -> bool:
+        """The core may not have heard yet."""
+        known = self._context.core.workers.get(self.id)
+        is_leaving = self._is_leaving or (known is not None and known.status == Status.DRAINING)
+        return is_leaving and not self._has_drained and self.stream.link is not None
+
     # From the worker.
 
     def received(self, payloads: list[Payload]) -> None:
@@ -146,6 +155,8 @@ class WorkerSession(Party):
                     cost += len(message.tasks)
                 elif kind in _FOR_CORE:
                     cost += _tasks_in(message)
+                    if kind is StatusChanged and message.status == Status.DRAINING:
+                        self._is_leaving = True
                 else:
                     self._handle(message)
                     continue
@@ -157,6 +168,8 @@ class WorkerSession(Party):
                 reports, cost = [], 0
         if reports:
             inbox.post(FromWorker(self.id, reports), cost)
+        if self._is_leaving:
+            inbox.wake()  # even if it stands still
 
     def _handle(self, message: Record) -> None:
         match message:
@@ -196,6 +209,9 @@ class WorkerSession(Party):
                 looks.pass_on(self._context, self, message)
             case PullBlob() if message.blob == FINGERPRINTS_BLOB:
                 self.send([fingerprints.piece(self._context.core, message)])
+            case PullBlob() if (data := self._context.graphs.get(message.graph)) and data.is_bare:
+                self._context.inbox.post(SpoolFailed(data.id))
+                self.send([missing_piece(message)])
             case PullBlob():
                 self.pull(message)
             case RelayPull():
@@ -278,6 +294,9 @@ class WorkerSession(Party):
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
                 assert data is not None, "the core used a graph after ForgetGraph"
+                if data.is_bare and type(message) is Assign:
+                    self._refuse(message)
+                    continue
                 retried = views.times_retried(self._context.core, data.id)
                 if retried > data.preamble.retried:
                     data.preamble = msgspec.structs.replace(data.preamble, retried=retried)
@@ -314,6 +333,12 @@ class WorkerSession(Party):
                 outgoing += self.news_of(self._context.state.mark)
             outgoing.append(message)
         self._send_in_turn(outgoing)
+
+    def _refuse(self, assign: Assign) -> None:
+        """For want of its recipes. No run is left for the core to wait for."""
+        names = list(range(assign.first, assign.first + len(assign.tasks)))
+        self._context.inbox.post(FromWorker(self.id, [Returned(assign.graph, assign.tasks, names)]))
+        self._context.inbox.post(SpoolFailed(assign.graph, assign.tasks))
 
     def client_ended(self, client: int) -> None:
         if client in self._served:

@@ -15,3 +15,6 @@ def fill(core: SchedulerCore) -> None:
         vars(g.cuts).setdefault("tripled", set())
         vars(g).setdefault("trial", Trial())
         vars(g.lending).setdefault("withdrawn", set())
+        vars(g.lending).setdefault("changed", [])
+        vars(g.lending).setdefault("remade", [])
+        vars(g.repairs).setdefault("finishing", {})

@@ -1,8 +1,9 @@
 """Keep graphs' data from filling the state's disk.
 
 A snapshot needs room before it frees any, so a state that filled its own disk could never be saved
-again. A graph whose data does not fit is therefore left *unsaved*: it runs as usual, but a restart
-would fail it, and no detached job may rest on it. A later snapshot takes it in, if there is room.
+again. A graph whose data does not fit is therefore left *unsaved*: it runs as usual, but no
+detached job may rest on it. After a restart it has only the values that it had reported, and fails
+if a task must run. A later snapshot takes it in, if there is room.
 
 A confirmed job cannot be left unsaved. It fails if its results outgrow the disk before it is done.
 """

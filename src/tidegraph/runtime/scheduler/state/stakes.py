@@ -1,7 +1,7 @@
 """What would be lost if the scheduler ran ahead of its state, and then ended."""
 
 from tidegraph.core.scheduler import SchedulerCore, views
-from tidegraph.protocol.names import AT_MOST_ONCE
+from tidegraph.protocol.names import AT_MOST_ONCE, INLINE
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
 
@@ -36,6 +36,19 @@ def with_sources(core: SchedulerCore, jobs: list[int]) -> set[int]:
 def has_unrepeatable_work(core: SchedulerCore) -> bool:
     """Then even plain steps matter: workers forget its reports, and drop its values."""
     return any(g.any_flags & AT_MOST_ONCE and g.tally.outputs_left for g in core.graphs.values())
+
+
+def has_kept_values(core: SchedulerCore, graph: int) -> bool:
+    """Whether it may have reported values that can be read with none of its user data."""
+    if (g := core.graphs.get(graph)) is None or g.submit.keep_seconds or not g.running:
+        return False
+    return g.submit.persist and (g.reported or g.submit.separate)
+
+
+def unkept_calls(core: SchedulerCore, graph: int) -> list[int]:
+    """Those that are unfinished, or whose values were uploaded."""
+    g = core.graphs[graph]
+    return [task for task in g.outputs if g.flags[task] & INLINE] if g.submit.separate else []
 
 
 def may_fail_for_room(core: SchedulerCore, graph: int) -> bool:

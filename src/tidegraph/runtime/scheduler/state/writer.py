@@ -62,6 +62,7 @@ from tidegraph.runtime.scheduler.storage.graphs import Graphs
 logger = logging.getLogger(__name__)
 
 _SYNC_SECONDS: Final = 0.05  # between syncs that nothing waits for
+_MOST_LAG: Final = 0.8  # of a lease, after which workers' leases run out: see ``is_overdue``
 _CHECK_SECONDS: Final = 0.5  # for which it is trusted that no successor has come
 _MOST_UNSYNCED: Final = 64 << 20
 _REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this long to replay
@@ -88,6 +89,7 @@ class NoState:
     mark: Mark | None = None  # of the last step that something waited for
     lapse = ""  # why the steps are not durable
     problem = ""  # with the last snapshot
+    is_stalled = False  # so that a step is taken only for a drain
 
     def append(self, notes: list[Note], now: float, digest: int, stimuli: bytes) -> None:
         """Log a step that the core has just taken."""
@@ -106,7 +108,15 @@ class NoState:
         """Likewise, but as soon as can be, and without waiting for a disk that has failed."""
         action()
 
-    def may_step(self) -> bool:
+    def is_holding(self) -> bool:
+        """Whether ``in_turn`` would wait."""
+        return False
+
+    def is_overdue(self) -> bool:
+        """Whether a step of over a tick ago is not durable, as workers take a new lease to mean."""
+        return False
+
+    def may_step(self, is_barred: bool, has_drains: Callable[[], bool]) -> bool:
         """False while the disk is too far behind, and once a successor has come."""
         return True
 
@@ -211,7 +221,6 @@ class StateWriter(NoState):
         self._held: deque[tuple[int, Action]] = deque()
         self._unhurried: deque[tuple[int, Action]] = deque()
         self._hurried: deque[tuple[int, Action]] = deque()
-        self._stalled = False
 
     async def begin(self) -> None:
         """A resumed state needs no snapshot before work goes on, and gets one at the first tick."""
@@ -234,15 +243,21 @@ class StateWriter(NoState):
 
     # Steps.
 
-    def may_step(self) -> bool:
-        self._step_began = now = time.monotonic()
-        # Workers take a ping to mean that the steps of two ticks ago are durable. Besides, pings
-        # that were held back would go unanswered, and a stall counts against nobody.
-        self._stalled = now > min(self._syncing_from, self._unsynced_from) + self._core.tick_seconds
-        if self._stalled:
+    def may_step(self, is_barred: bool, has_drains: Callable[[], bool]) -> bool:
+        self._step_began = time.monotonic()
+        if is_overdue := self.is_overdue():
             self._sync()
-        self._stalled |= self.stands_still() or bool(self._moving)
-        return not (self._stalled or self.is_superseded())
+        # Workers that had no pings or no lease would be blamed, and a stall counts against nobody.
+        is_futile = is_barred or self._lag() > _MOST_LAG * self._core.settings.lease
+        self.is_stalled = (is_overdue and is_futile) or self.stands_still() or bool(self._moving)
+        must_wait = self.is_stalled and (self._moving or not has_drains())
+        return not (must_wait or self.is_superseded())
+
+    def is_overdue(self) -> bool:
+        return self._lag() > self._core.tick_seconds
+
+    def _lag(self) -> float:
+        return self._step_began - min(self._syncing_from, self._unsynced_from)
 
     def stands_still(self) -> bool:
         at_stake = self._left_behind and self._precious and not self._moving
@@ -347,8 +362,9 @@ class StateWriter(NoState):
 
     def shortage(self) -> str:
         unsaved = (n for n, entry in self.ledger.graphs.items() if not entry.whole)
-        if count := sum(graph in self._core.graphs for graph in unsaved):
-            return f"no room in {self._root} for {count} graphs, which a restart would fail"
+        living = filter(None, map(self._graphs.get, self._core.graphs.keys() & unsaved))
+        if count := sum(not data.is_bare for data in living):
+            return f"no room in {self._root} for {count} graphs, which a restart may fail"
         return ""
 
     def _write(self, data: bytes) -> None:
@@ -369,6 +385,9 @@ class StateWriter(NoState):
         self._awaited = self._steps
         self._held.append((self._steps, _nothing))
         self._sync()
+
+    def is_holding(self) -> bool:
+        return bool(self._held)
 
     def in_turn(self, action: Action) -> None:
         if self._held:
@@ -430,7 +449,7 @@ class StateWriter(NoState):
                 self._sync()
             elif self._synced < self._steps:
                 self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
-            if self._stalled:
+            if self.is_stalled:
                 self._wake()
 
         self._on_disk(sync, synced).add_done_callback(finished)
@@ -486,7 +505,7 @@ class StateWriter(NoState):
     def tick(self) -> None:
         self._folder.awake_until = time.monotonic() + self._core.settings.lease / 3
         self._tell_impatient()
-        now, slow = time.monotonic(), self._stalled and not self.stands_still()
+        now, slow = time.monotonic(), self.is_stalled and not self.stands_still()
         if self._snapshot is not None or self._closed:
             return
         if (now < self._retry_at or slow) and not self._moving:

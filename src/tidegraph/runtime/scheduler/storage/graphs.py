@@ -63,6 +63,7 @@ class GraphData:
         self._readers: list[Callable[[], UserData] | None] = []
         self.unconfirmed = False  # it is new, and its client has not been told that it is kept
         self.broken = False  # a spool has failed, and the core has been told
+        self.is_bare = False  # a restart has lost all this, but not the graph's values
 
     @property
     def size(self) -> int:
@@ -83,6 +84,9 @@ class GraphData:
                 self.key_blobs.append(message.blob)
         elif isinstance(message, Description):
             self.description, read = message, functools.partial(replace, message)
+        elif message.retried and len(message.data) + len(self.preamble.data) <= ITEM_BYTES:
+            self.preamble = replace(self.preamble, data=message.data + self.preamble.data)
+            read = functools.partial(replace, message)
         elif len(self.recipes) or self.preamble.data or len(message.data) > ITEM_BYTES:
             raise ProtocolError("a preamble is too late or too large")
         elif len(message.prefix) > LONGEST_PREFIX:

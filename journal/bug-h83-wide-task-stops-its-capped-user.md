@@ -1,0 +1,11 @@
+# H83: a wide task stops all its capped user's work
+
+**Found by:** An independent tester.
+
+**How it showed.** A user with a cap of four slots had one long task, and one with `cores=4` that waited for it. Their trivial job was still waiting after 65 s, with seven of eight slots idle.
+
+**Cause.** `blocks.fill` assigns nothing of a user's while `share.collector` is set, and `cores._choose_collectors` sets it at every tick, however long the running tasks last. By reading, that also stops the remaking of that user's datasets for other readers. Collecting needs a time limit.
+
+**Fix.** A graph with no runs does not stand back until the slots have all been collected.
+
+**Test.** `tests/bugs/core/wide_task_stops_its_capped_user.py`.

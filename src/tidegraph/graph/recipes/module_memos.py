@@ -1,0 +1,246 @@
+"""Find, in a module's source, what its functions fill in when they first need it.
+
+Such a value may differ from the script's without harm, since each process fills in its own.
+"""
+
+import ast
+import builtins
+import re
+from collections import defaultdict
+from collections.abc import Container, Iterator
+from typing import Any, Final
+
+from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in, root_of
+from tidegraph.graph.recipes.module_values import is_whole
+
+_FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
+_PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
+_SCRATCH: Final = re.compile(r"scratch|te?mp|work|part", re.IGNORECASE)
+_INPUT: Final = re.compile(
+    r"namelist|nml|input|conf|cfg|param|control|scratch|te?mp(?!era)", re.IGNORECASE
+)
+_OUTPUT: Final = re.compile(r"out|result|summary|report|final|model|checkpoint", re.IGNORECASE)
+_WRITES: Final = re.compile(r"write|save|dump|to_|tofile|copy")
+_READS: Final = re.compile(r"read|load|open|fromfile|genfromtxt|Dataset|File")
+_BUILDERS: Final = frozenset(
+    {*vars(builtins), *vars(str), *vars(dict), "safe_load", "Path", "exists", "DataFrame"}
+    | {"array", "asarray", "astype", "zeros", "ones", "arange", "linspace", "to_dict", "tolist"}
+) - {"exec", "eval", "setattr", "__import__", "getattr", "vars", "globals"}
+_SUBMITS: Final = frozenset(
+    {"delayed", "submit", "gather", "persist", "map_blocks", "dask", "client"}
+)
+_RUNS: Final = frozenset({"run", "call", "check_call", "check_output", "Popen", "system", "popen"})
+
+
+class Memos:
+    def __init__(self) -> None:
+        self._groups: set[frozenset[str]] = set()  # names that are filled in together
+        self.flagged: set[str] = set()  # those of groups that say that this process is set up
+        self.from_pid: set[str] = set()  # globals, such as the name of a scratch file
+
+    def read(self, tree: ast.AST) -> None:
+        functions = defaultdict[str, list[ast.FunctionDef]](list)
+        for node in ast.walk(tree):
+            if isinstance(node, ast.FunctionDef) and not node.name.endswith("init__"):
+                functions[node.name].append(node)
+        containers = set[str]()
+        for node in ast.iter_child_nodes(tree):
+            if isinstance(node, ast.Assign | ast.AnnAssign) and node.value:
+                targets = node.targets if isinstance(node, ast.Assign) else [node.target]
+                names = set(map(name_in, ast.walk(node.value)))
+                sides = (x.elts if type(x) is ast.Tuple else [x] for x in (targets[0], node.value))
+                pairs = zip(*sides, strict=False)
+                containers |= {name_in(k) for k, x in pairs if isinstance(x, ast.Dict | ast.List)}
+                is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
+                if is_scratch or names & {"getpid", *self.from_pid}:
+                    self.from_pid.update(filter(None, map(name_in, targets)))
+        ever_stored = {name for x in ast.walk(tree) for name in _stored([x])}.union(
+            *(x.names for x in ast.walk(tree) if isinstance(x, ast.Global | ast.Nonlocal))
+        )
+        for function in (x for namesakes in functions.values() for x in namesakes):
+            for test, guarded in _guards(function):
+                if ever_stored.isdisjoint(_asked_about(test)):
+                    continue
+                nodes = _reached(guarded, functions)
+                stored = frozenset(_stored(nodes)) & frozenset(
+                    _stored([*nodes, *ast.walk(function)])
+                )
+                if tested := stored.intersection(_asked_about(test)):
+                    self._groups.add(stored)
+                    self.flagged |= tested if _sets_up(test, nodes, functions) else set()
+                    if not _only_loads(nodes, functions, containers):
+                        self.flagged |= _own_to_process(nodes, tested, stored)
+            self._groups.update(frozenset([x]) for x in _buffers(function))
+
+    def __contains__(self, name: object) -> bool:
+        return any(name in group for group in self._groups)
+
+    def unsent(self, described: dict[str, Any], sent: Container[int]) -> set[str]:
+        """To bring half of a group would make it look filled in."""
+        lacking = {name for name, x in described.items() if not is_whole(x, sent)}
+        return set[str]().union(*(x for name in lacking for x in self._groups if name in x))
+
+
+def scratch_files(source: Source) -> Iterator[str]:
+    """The globals that name a file which one call writes, and then reads or gives to a program.
+
+    Not if it may be an output that is checked, or a cache.
+    """
+    for function in (x for x in ast.walk(source.tree) if isinstance(x, ast.FunctionDef)):
+        nodes = source.reached_from(function)
+        if not _SUBMITS.isdisjoint(map(name_in, nodes)):
+            continue  # the script writes it, for tasks to read
+        written, read, passed, tested, removed = (set[str]() for _ in range(5))
+        for call in (x for x in nodes if isinstance(x, ast.Call)):
+            given = [*call.args, *(x.value for x in call.keywords)]
+            paths = {_path_in(x) for x in (getattr(call.func, "value", call.func), *given)}
+            modes = {x.value for x in given if isinstance(x, ast.Constant)}
+            if (called := name_in(call.func)) in _RUNS:
+                texts = (x for x in nodes if isinstance(x, ast.List | ast.JoinedStr | ast.BinOp))
+                passed.update(name_in(x) for text in texts for x in ast.walk(text))
+            elif called in ("exists", "isfile", "is_file"):
+                tested |= paths
+            elif called in ("remove", "unlink"):
+                later = (x for x in nodes if getattr(x, "lineno", 0) > call.lineno)
+                removed |= paths.difference(map(name_in, later))
+            elif _WRITES.match(called) or modes & {"w", "wb", "wt", "w+"}:
+                written |= paths
+            elif _READS.match(called) and not modes & {"a", "ab", "r+"}:
+                read |= paths
+        for name in (written & (read | passed)) | (passed & read & removed):
+            is_kept = (
+                name in tested or "FileNotFoundError" in map(name_in, nodes) or _OUTPUT.search(name)
+            )
+            if name in removed or (not is_kept and _INPUT.search(name)):
+                yield name
+
+
+def _path_in(node: ast.AST) -> str:
+    is_cast = isinstance(node, ast.Call) and name_in(node.func) in ("str", "Path") and node.args
+    return name_in(node.args[0] if isinstance(node, ast.Call) and is_cast else node)
+
+
+def _guards(function: ast.FunctionDef) -> Iterator[tuple[ast.AST, list[Any]]]:
+    """Each question whether something is there, with the code that depends on the answer."""
+    for node in ast.walk(function):
+        if isinstance(node, ast.If):
+            is_exit = isinstance(node.body[-1], ast.Return)
+            yield node.test, function.body if is_exit else node.body + node.orelse
+        elif isinstance(node, ast.Try):
+            yield (
+                node.body[0],
+                function.body if isinstance(node.body[0], ast.Return) else node.handlers,
+            )
+        elif isinstance(node, ast.Assign) and isinstance(node.value, ast.BoolOp | ast.IfExp):
+            yield (
+                next(x for x in ast.iter_child_nodes(node.value) if isinstance(x, ast.expr)),
+                [node],
+            )
+        elif isinstance(node, ast.Attribute) and node.attr in ("get", "setdefault"):
+            yield node.value, function.body
+        elif isinstance(node, ast.Call) and name_in(node.func) == "getattr" and node.args[2:]:
+            yield node.args[1], function.body
+
+
+def _asked_about(test: ast.AST) -> set[Any]:
+    """With the texts, as in ``hasattr(self, "table")``."""
+    return {x.value if isinstance(x, ast.Constant) else name_in(x) for x in ast.walk(test)}
+
+
+def _reached(code: list[Any], functions: dict[str, list[ast.FunctionDef]]) -> list[ast.AST]:
+    """With the module's functions that it calls, and every ``global`` statement."""
+    nodes, called = [x for part in code for x in ast.walk(part)], set[str]()
+    for node in nodes:  # which grows
+        if isinstance(node, ast.Call) and (name := name_in(node.func)) not in called:
+            called.add(name)
+            nodes += (x for function in functions.get(name, ()) for x in ast.walk(function))
+    tops = (x for namesakes in functions.values() for each in namesakes for x in each.body)
+    return nodes + [x for x in tops if isinstance(x, ast.Global | ast.Nonlocal)]
+
+
+def _stored(nodes: list[ast.AST]) -> Iterator[str]:
+    shared = {name for x in nodes if isinstance(x, ast.Global | ast.Nonlocal) for name in x.names}
+    assigned = (x for x in nodes if isinstance(x, ast.Name) and isinstance(x.ctx, ast.Store))
+    local = {x.id for x in assigned} - shared
+    for node in nodes:
+        if isinstance(node, ast.Attribute) and node.attr in _FILLERS:
+            yield from {name_in(node.value)} - local - {""}
+        elif isinstance(getattr(node, "ctx", None), ast.Store) and (
+            not isinstance(node, ast.Name) or node.id in shared
+        ):
+            yield from filter(None, [name_in(node)])
+
+
+def _only_loads(nodes: list[ast.AST], functions: Container[str], containers: set[str]) -> bool:
+    """Whether all that it does is in the module's globals, so that those can stand for it."""
+    unused = {x.value for x in nodes if isinstance(x, ast.Expr)}
+    for node in nodes:
+        if isinstance(node, ast.Call):
+            is_known = (name := name_in(node.func)) in functions or name in SAYERS | _FILLERS
+            if not is_known and (node in unused or not (name in _BUILDERS or _READS.match(name))):
+                return False
+        elif isinstance(node, ast.Attribute | ast.Subscript):
+            is_change = type(node.ctx) is not ast.Load or getattr(node, "attr", "") in _FILLERS
+            if is_change and getattr(node.value, "id", "") not in containers:
+                return False
+        elif isinstance(node, ast.alias | ast.Nonlocal):
+            return False
+    return True
+
+
+def _own_to_process(
+    nodes: list[ast.AST], tested: frozenset[str], stored: frozenset[str]
+) -> set[str]:
+    """Flags, with what would be added to twice when this process sets itself up."""
+    if _PROCESSES_OWN.intersection(map(name_in, nodes)):
+        return set(stored)
+    grown = {name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS}
+    grown |= {name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
+    return grown & stored | flags if (flags := tested.intersection(_raised(nodes))) else set()
+
+
+def _sets_up(test: ast.AST, nodes: list[ast.AST], functions: dict[str, Any]) -> bool:
+    """As in ``if current != wanted: library.configure(wanted)``."""
+    effects = {
+        name_in(x.value.func)
+        for x in nodes
+        if isinstance(x, ast.Expr) and isinstance(x.value, ast.Call)
+    }
+    is_comparison = any(isinstance(x, ast.Eq | ast.NotEq) for x in ast.walk(test))
+    return is_comparison and bool(
+        effects - SAYERS - _FILLERS - {"clear", "cache_clear", *functions}
+    )
+
+
+def _raised(nodes: list[ast.AST]) -> Iterator[str]:
+    """The flags that it sets, unless it only assigns and says so, as a setter does."""
+    called = {name_in(x.func) for x in nodes if isinstance(x, ast.Call)}
+    flags = {x.targets[0] for x in nodes if isinstance(x, ast.Assign) and _is_true(x.value)}
+    changed = {
+        root_of(x)
+        for x in nodes
+        if isinstance(x, ast.Attribute | ast.Subscript) and x not in flags
+        if type(x.ctx) is ast.Store or getattr(x, "attr", "") in _FILLERS - {"add"}
+    }
+    for node in nodes if called - SAYERS - _FILLERS or changed - {"self", "cls"} else ():
+        if isinstance(node, ast.Assign) and _is_true(node.value):
+            yield from map(name_in, node.targets)
+        elif isinstance(node, ast.Attribute) and node.attr == "add":
+            yield name_in(node.value)
+
+
+def _is_true(node: ast.AST) -> bool:
+    return getattr(node, "value", None) is True
+
+
+def _buffers(function: ast.FunctionDef) -> Iterator[str]:
+    """What it writes before it reads, on its way to a result."""
+    nodes = list(ast.walk(function))
+    if "cached_property" in map(name_in, function.decorator_list):
+        yield function.name
+    if any(isinstance(x, ast.Return) and x.value for x in nodes):
+        for node in nodes:
+            if isinstance(node, ast.keyword) and node.arg == "out":
+                yield name_in(node.value)
+            elif isinstance(node, ast.Subscript) and isinstance(node.ctx, ast.Store):
+                yield name_in(node)

@@ -1,0 +1,200 @@
+"""The product's own commands, each on a *machine*: a network namespace on a private bridge."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import psutil
+
+import tidegraph
+from tests.outside.record import Recorder
+
+ROOT = Path(__file__).resolve().parents[2]
+TIDEGRAPH = [sys.executable, "-P", "-m", "tidegraph"]
+USERS = "ada", "bob", "cy"
+
+
+def shell(command: str, prefix=(), text: str | None = None) -> None:
+    subprocess.run([*prefix, "sh", "-ec", command], input=text, text=True, check=True)
+
+
+def send(processes: list[psutil.Process], number: int) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def until(condition, seconds: float) -> bool:
+    deadline = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return bool(met)
+
+
+class Machine:
+    def __init__(self, folder: Path, name: str, number: int):
+        self.folder, self.name, self.ip = folder, name, f"10.77.0.{number}"
+        self.output = folder / "output" / name
+        self.busy = threading.Lock()  # held by the fault that is acting on it
+        self.command, self.process, self.lives = [], None, 0
+        self._holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
+        pid, ours = self._holder.pid, os.readlink("/proc/self/ns/net")
+        assert until(lambda: os.readlink(f"/proc/{pid}/ns/net") != ours, 30)
+        self._enter = ["nsenter", "--target", str(pid), "--net"]
+        shell(f"ip link add v{name} type veth peer name eth0 netns {pid}")
+        shell(f"ip link set v{name} master br0 up")
+        up = f"ip link set lo up; ip addr add {self.ip}/24 dev eth0; ip link set eth0 up"
+        shell(up, self._enter)
+
+    def start(self, *command) -> None:
+        """With no command, the last one again."""
+        self.command, self.lives = list(map(str, command)) or self.command, self.lives + 1
+        own = {"OUTSIDE_PROCESS": f"{self.name}.{self.lives}", "PYTHONPATH": str(ROOT)}
+        own |= {"TMPDIR": str(self.folder / "tmp"), "OMP_NUM_THREADS": "1"}
+        with self.output.open("a") as output:
+            self.process = subprocess.Popen(
+                [*self._enter, *self.command],
+                env=os.environ | own,
+                cwd=self.folder / "data",
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                start_new_session=True,
+            )
+
+    def has_ended(self) -> bool:
+        return self.process is None or self.process.poll() is not None
+
+    def family(self) -> list[psutil.Process]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if not self.has_ended():
+                first = psutil.Process(self.process.pid)
+                return [first, *first.children(recursive=True)]
+        return []
+
+    def kill(self) -> None:
+        send(self.family(), signal.SIGSTOP)
+        send(self.family(), signal.SIGKILL)
+        until(self.has_ended, 30)
+
+    def cut(self, addresses: str = "0.0.0.0/0") -> None:
+        """Drop the packets to and from these, as ``nft`` writes them."""
+        rules = f"""table ip cut {{
+            chain i {{ type filter hook input priority 0; iif eth0 ip saddr {addresses} drop; }}
+            chain o {{ type filter hook output priority 0; oif eth0 ip daddr {addresses} drop; }}
+        }}\n"""
+        shell("nft -f -", self._enter, rules)
+
+    def mend(self) -> None:
+        shell("nft delete table ip cut", self._enter)
+
+    def close(self) -> None:
+        self.kill()
+        self._holder.kill()
+        self._holder.wait()
+
+
+class Cluster:
+    """Make one only in a network namespace of its own."""
+
+    def __init__(self, folder: Path, options):
+        for name in "record", "output", "data", "tmp", "private", "checkpoints", "board":
+            (folder / name).mkdir(parents=True)
+        self.folder, self.options, self.note = folder, options, Recorder(folder, "cluster")
+        self.file, self.logs = folder / "private" / "cluster.json", folder / "private" / "logs"
+        self.machines: list[Machine] = []
+        self._closed = threading.Event()
+        shell("ip link set lo up; ip link add br0 type bridge")
+        shell("ip addr add 10.77.0.1/24 dev br0; ip link set br0 up")
+        self.scheduler = self._machine("s")
+        self.workers = [self._machine(f"w{i}") for i in range(options.workers)]
+        self.clients = [self._machine(f"c{i}") for i in range(options.clients)]
+
+    def _machine(self, name: str) -> Machine:
+        self.machines.append(Machine(self.folder, name, 2 + len(self.machines)))
+        return self.machines[-1]
+
+    def command(self, *words) -> subprocess.CompletedProcess:
+        command = [*TIDEGRAPH, *map(str, words)]
+        command += [] if words[0] == "replay" else ["--cluster-file", str(self.file)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=300)
+
+    def start(self) -> None:
+        options, for_workers = self.options, self.file.with_name("worker.json")
+        flags = ["--listen", f"{self.scheduler.ip}:7786", "--lease", options.lease]
+        flags += ["--checkpoint-dir", self.folder / "checkpoints"] * options.storage
+        flags += ["--direct-connections", 0] * options.multiplexer
+        flags += ["--cluster-file", self.file, "--log-dir", self.logs]
+        self.start_scheduler(*TIDEGRAPH, "scheduler", *flags)
+        assert until(self.file.exists, 30)
+        self.command("worker-file", "-o", for_workers).check_returncode()
+        for user in USERS:
+            file = self.file.with_name(f"{user}.json")
+            self.command("user", "add", user, "-o", file).check_returncode()
+        for worker in self.workers:
+            flags = ["--slots", options.slots, "--memory-limit", options.memory_limit]
+            flags += ["--machine", worker.name, "--no-share-memory", "--read-only", ROOT]
+            flags += ["--cluster-file", for_workers, "--log-dir", self.logs]
+            worker.start(*TIDEGRAPH, "worker", *flags)
+        client = tidegraph.Client(self.file, default=False, progress=False)
+        client.wait_for_workers(len(self.workers), 120)
+        ear = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        ear.bind(str(self.folder / "data" / "ear"))
+        threading.Thread(target=self._hear_tasks, args=(ear,), daemon=True).start()
+        threading.Thread(target=self._watch_workers, args=(client,), daemon=True).start()
+        threading.Thread(target=self._watch_processes, daemon=True).start()
+
+    def start_scheduler(self, *command) -> None:
+        """Returns once it listens."""
+
+        def starts() -> int:
+            output = self.scheduler.output
+            return output.read_text().count("scheduler at ") if output.exists() else 0
+
+        before = starts()
+        self.scheduler.start(*command)
+        until(lambda: starts() > before or self.scheduler.has_ended(), 60)
+
+    def _hear_tasks(self, ear: socket.socket) -> None:
+        note = Recorder(self.folder, "tasks")
+        while True:
+            note(**json.loads(ear.recv(1 << 17)))
+
+    def _watch_workers(self, client: tidegraph.Client) -> None:
+        """Record which machine each worker is on, and when the scheduler is seen to give it up."""
+        names, joined, gone = {x.ip: x.name for x in self.workers}, set(), set()
+        while not self._closed.wait(0.25):
+            try:
+                view = client.status().cluster
+            except tidegraph.ClusterError:
+                continue
+            for x in [*view.workers, *view.deaths]:
+                if x.worker not in joined:
+                    joined.add(x.worker)
+                    self.note("joined", worker=x.worker, machine=names[x.address.split(":")[0]])
+            for x in view.deaths:
+                if x.worker not in gone:
+                    gone.add(x.worker)
+                    when = time.time() - (view.now - x.time)
+                    self.note("gone", t=when, worker=x.worker, reason=x.reason)
+
+    def _watch_processes(self) -> None:
+        while not self._closed.wait(0.5):
+            for machine in self.scheduler, *self.workers:
+                if machine.has_ended() and machine.busy.acquire(blocking=False):
+                    if machine.has_ended() and not self._closed.is_set():
+                        self.note("exited", machine=machine.name, status=machine.process.returncode)
+                        machine.start()
+                    machine.busy.release()
+
+    def close(self) -> None:
+        self._closed.set()
+        for machine in self.machines:
+            machine.close()

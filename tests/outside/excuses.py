@@ -1,0 +1,142 @@
+"""Which errors the documents allow. Each excuse gives its evidence in the record."""
+
+import re
+
+from tests.outside.timeline import ENDINGS, SILENCES, Operation, Timeline
+
+REFUSAL_SECONDS = 5.0  # for which a submission waits for a scheduler
+COPY_SECONDS = 3.0  # to replace a copy, once its loss can be known
+SILENCE_LEASES = 4 / 15  # after which a silent worker's copy is to be replaced
+
+_LOST = re.compile("gave a different value when|dataset .* is lost|the persisted data behind")
+_ONCE = "is marked at_most_once, but a fault"
+
+
+def keys_to_explain(timeline: Timeline) -> set[tuple[str, str]]:
+    """The operations and keys whose stories an excuse would need, from ``tidegraph why``."""
+    found = set()
+    for error in timeline.events["raised"]:
+        source = timeline.source(timeline.ops[error["op"]])
+        if _LOST.search(error["text"]):
+            found |= {(source.name, key) for x in source["keeps"] for key in x["keys"]}
+        elif _ONCE in error["text"] and source.has_tasks("once"):
+            found.add((source.name, error["key"]))
+    return found
+
+
+def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
+    types, text, t, source = error["types"], error["text"], error["t"], timeline.source(op)
+    if "SchedulerUnavailable" in types:
+        faults = timeline.on(["s", op.machine], t - REFUSAL_SECONDS, t)
+        return f"no scheduler in reach: {timeline.tell(*faults)}" if faults else None
+    if "CannotRetry" in types:
+        return _cannot_retry(op, t)
+    if "GraphLost" in types and "turn" in text:
+        faults = timeline.on([op.machine], op.start, t, SILENCES)
+        faults += timeline.on(["s"], op.start, t, ["cut"])
+        faults = [x for x in faults if x.over - x.start >= timeline.lease * 13 / 15]
+        return f"its client was silent for a lease: {timeline.tell(*faults)}" if faults else None
+    if "been freed" in text and op["opens"]:
+        own = [x for x in timeline.events["write"] if x["register"] == op["opens"][0]["register"]]
+        own = [x for x in own if x["t"] < t and timeline.ops[x["op"]].when("return") > op.start]
+        return f"the dataset was replaced as it was opened: by {own[0]['op']}" if own else None
+    if _LOST.search(text) and (source.has_tasks("random") or source.has_tasks("once")):
+        return _every_copy_went(timeline, source, source["story"], t)
+    if "TaskError" not in types:
+        return None
+    if "UnfinishedFile" in types:
+        return _writer_was_hit(timeline, op, error)
+    if _ONCE in text and source["commits"]:
+        deaths = [x for x, gone in timeline.gone.items() if op.when("commits") <= gone <= t + 1]
+        faults = list(filter(None, map(timeline.cause_of_death, deaths)))
+        return (
+            f"a worker died during a commit's graph: {timeline.tell(*faults)}" if faults else None
+        )
+    if _ONCE in text and source.has_tasks("once"):
+        stories = [x for x in source["story"] if x["key"] == error["key"]]
+        return _run_was_lost(timeline, stories) or _every_copy_went(timeline, source, stories, t)
+    if "something killed its process" in text and (source.has_tasks("once") or source["commits"]):
+        return _executors_killed(timeline, source, error, 1)
+    if "crashed its process" in text and "SIGKILL" in text:
+        return _executors_killed(timeline, source, error, 3)
+    return None
+
+
+def _cannot_retry(op: Operation, t: float) -> str | None:
+    """The load never gives cause for the other documented reasons."""
+    if runs := op.unfinished_runs("once", t):
+        return f"an at_most_once task had begun and not finished: {runs[0]['task']}"
+    if op.when("overwritten") < t:
+        return "the target had been written since: by this operation"
+    return None
+
+
+def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | None:
+    ends = {x["token"]: x["t"] for x in op["finish"]}
+    for run in [x for x in op["start"] if f"/{x['task']}" in error["text"]]:
+        end, verbs = ends.get(run["token"], error["t"]), (*ENDINGS, *SILENCES, "crash")
+        for away in timeline.on(["s"], end, end):  # so nobody heard that it had finished
+            end = away.listening or away.over
+        faults = timeline.on([run["machine"]], run["t"], end, verbs)
+        faults += timeline.on(["s"], run["t"], end, ["cut"])
+        if faults or op.when("cancels") < end:
+            why = timeline.tell(*faults) or "a cancellation"
+            return f"it names a lost run's file: {run['task']}, after {why}"
+    return None
+
+
+def _executors_killed(timeline: Timeline, op: Operation, error: dict, times: int) -> str | None:
+    machines = {x["machine"] for x in op["start"] if x["task"] == error["key"]}
+    machines = machines or {x.machine for x in timeline.faults}  # if it did not get so far
+    faults = timeline.on(machines, op.start, error["t"], ["crash"])
+    return f"its executor was killed: {timeline.tell(*faults)}" if len(faults) >= times else None
+
+
+def _run_was_lost(timeline: Timeline, stories: list[dict]) -> str | None:
+    for _, line in [line for story in stories for line in story["lines"]]:
+        lost = re.match(r"worker (\d+) is gone .*: run \d+ is lost", line)
+        fault = lost and timeline.cause_of_death(int(lost[1]))
+        if fault and (fault.verb != "drain" or timeline.on(["s"], fault.start, fault.over)):
+            return f"an at_most_once run went with its worker: {timeline.tell(fault)}"
+    return None
+
+
+def _every_copy_went(timeline: Timeline, op: Operation, stories: list, by: float) -> str | None:
+    """Some value must have been lost, and each loss must have been too quick to prevent."""
+    losses = [loss for story in stories for loss in _losses(timeline, op, story, by)]
+    return (
+        f"every copy went before another could be made: {losses[0]}" if all(losses or [0]) else None
+    )
+
+
+def _losses(timeline: Timeline, op: Operation, story: dict, by: float):
+    """For each time that a value lost its last copy, why that could not be helped, or None."""
+    holders, faults, alone_since, was_copied = set(), [], 0.0, False
+    for t, line in [x for x in story["lines"] if x[0] <= by]:
+        if found := re.match(r"run \d+ finished on worker (\d+)", line):
+            holders, faults, alone_since, was_copied = {int(found[1])}, [], t, False
+        elif found := re.match(r"worker (\d+) holds a copy", line):
+            holders, faults, was_copied = holders | {int(found[1])}, [], True
+        elif found := re.match(
+            r"its value is released on worker (\d+)|worker (\d+) does not", line
+        ):
+            if (worker := int(found[1] or found[2])) in holders:
+                holders, alone_since = holders - {worker}, t
+        elif found := re.match(r"worker (\d+) is gone .*: (a copy|its value there) is lost", line):
+            holders.discard(worker := int(found[1]))
+            fault = timeline.cause_of_death(worker)
+            if fault is None or (fault.machine == "s" and not holders):  # it still had its copy
+                yield None
+                continue
+            faults.append(fault)
+            if holders:
+                noticed = fault.start + (fault.verb in SILENCES) * SILENCE_LEASES * timeline.lease
+                alone_since = max(alone_since, noticed)
+                continue
+            machine, done = timeline.joined[worker]["machine"], op.when("done")
+            went = fault.over if fault.verb == "drain" else fault.start
+            chance = timeline.chance_to_copy(machine, alone_since, went)
+            is_early = not was_copied and alone_since < done < went
+            is_early = is_early and all(timeline.can_copy(machine, x) for x in (alone_since, done))
+            why = f"{story['key']}, by {timeline.tell(*faults)}, with {chance:.1f} s to copy it"
+            yield None if is_early or chance > COPY_SECONDS else why

@@ -1,0 +1,128 @@
+"""Faults at random. Each is recorded as it begins (``fault``) and as it stops acting (``over``)."""
+
+import contextlib
+import itertools
+import random
+import signal
+import threading
+import time
+import traceback
+
+import psutil
+
+from tests.outside.cluster import Cluster, Machine, send, until
+
+WEIGHTS = {
+    "kill_worker": 6,
+    "interrupt_worker": 1,
+    "crash_worker": 2,  # only some of its executors
+    "pause_worker": 3,
+    "cut_worker": 3,
+    "isolate_worker": 2,  # from all but the scheduler
+    "orphan_worker": 1,  # cut off from the scheduler alone
+    "drain_worker": 3,
+    "kill_scheduler": 2,
+    "stop_scheduler": 1,
+    "pause_scheduler": 1,
+    "cut_scheduler": 1,
+    "kill_client": 1,
+    "pause_client": 1,
+    "cut_client": 1,
+}
+_LEASES = 0.07, 0.17, 0.3, 0.3, 0.5, 0.8, 0.97, 1.07, 1.3  # how long a silence lasts
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, seed: int):
+        self.cluster, self.random = cluster, random.Random(seed)
+        self._ending, self._numbers = threading.Event(), itertools.count()
+
+    def run(self, kinds: list[str], seconds: float, gap: float, overlap: int) -> None:
+        """Returns once all are over, and every process has been started again."""
+        cluster, acting, deadline = self.cluster, [], time.monotonic() + seconds
+        roles = {"worker": cluster.workers, "client": cluster.clients}
+        try:
+            while time.monotonic() < deadline:
+                time.sleep(min(self.random.expovariate(1 / gap), 3 * gap))
+                acting = [thread for thread in acting if thread.is_alive()]
+                if not kinds or len(acting) >= overlap:
+                    continue
+                (kind,) = self.random.choices(kinds, [WEIGHTS[kind] for kind in kinds])
+                verb, role = kind.split("_")
+                machine = self.random.choice(roles.get(role, [cluster.scheduler]))
+                if not machine.has_ended() and machine.busy.acquire(blocking=False):
+                    acting.append(threading.Thread(target=self._inflict, args=(verb, machine)))
+                    acting[-1].start()
+        finally:
+            self._ending.set()
+            for thread in acting:
+                thread.join()
+
+    def _inflict(self, verb: str, machine: Machine) -> None:
+        note, number = self.cluster.note, next(self._numbers)
+        note("fault", fault=number, verb=verb, machine=machine.name, life=machine.lives)
+        try:
+            getattr(self, f"_{verb}")(machine)
+            has_ended = verb in ("kill", "interrupt", "drain", "stop")
+            if has_ended and machine is self.cluster.scheduler:
+                note("down", fault=number)
+                self._ending.wait(self.random.choice([0, 0, 1, 3, 9, 20]))
+                note("over", fault=number)
+                self.cluster.start_scheduler()
+                note("listening", fault=number)
+            else:
+                note("over", fault=number)
+                if has_ended:
+                    self._ending.wait(self.random.choice([0, 1, 3]))
+                    machine.start()
+        except Exception:
+            note("harness", text=traceback.format_exc())
+        finally:
+            machine.busy.release()
+
+    def _last(self) -> None:
+        self._ending.wait(self.random.choice(_LEASES) * self.cluster.options.lease)
+
+    def _await_exit(self, machine: Machine) -> None:
+        if not until(machine.has_ended, 45):  # its grace, and "about ten seconds"
+            self.cluster.note("lingered", machine=machine.name)
+            machine.kill()
+
+    def _kill(self, machine: Machine) -> None:
+        machine.kill()
+
+    def _stop(self, machine: Machine, number: int = signal.SIGTERM) -> None:
+        machine.process.send_signal(number)
+        self._await_exit(machine)
+
+    def _interrupt(self, machine: Machine) -> None:
+        # Before that, it may be importing, and would end with Python's own traceback.
+        has_joined = f"[{machine.process.pid}] Joined" in machine.output.read_text(errors="replace")
+        self._stop(machine, signal.SIGINT if has_joined else signal.SIGKILL)
+
+    def _drain(self, machine: Machine) -> None:
+        if self.random.random() < 0.5 or self.cluster.command("drain", machine.ip).returncode:
+            self._stop(machine)
+        else:
+            self._await_exit(machine)
+
+    def _crash(self, machine: Machine) -> None:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            leaves = [x for x in machine.family()[1:] if not x.children()]
+            send(self.random.sample(leaves, min(3, len(leaves))), signal.SIGKILL)
+
+    def _pause(self, machine: Machine) -> None:
+        send(family := machine.family(), signal.SIGSTOP)
+        self._last()
+        send(family, signal.SIGCONT)
+
+    def _cut(self, machine: Machine, *addresses: str) -> None:
+        machine.cut(*addresses)
+        self._last()
+        machine.mend()
+
+    def _isolate(self, machine: Machine) -> None:
+        self._cut(machine, f"!= {self.cluster.scheduler.ip}")
+
+    def _orphan(self, machine: Machine) -> None:
+        self._cut(machine, self.cluster.scheduler.ip)
