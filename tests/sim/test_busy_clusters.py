@@ -69,3 +69,16 @@ def test_failed_tries_count_for_nothing_while_fetches_trickle_all_over(pairs, is
         world.run_for(0.2)
     world.run_for(1.0)
     assert bool(world.scheduler.core.counters["workers isolated"]) == isolated
+
+
+def test_a_stream_of_its_users_small_graphs_does_not_hold_back_a_large_one():
+    """H88."""
+    world, _ = cluster(8)
+    script, small = world.add_client("ada"), []
+    large = world.add_client("ada").submit(flat("large", 3000, 0.01))
+    for _ in range(200):
+        while sum(not job.outcome for job in small) < 21:
+            small.append(script.submit(flat(f"small{len(small)}", 20, 0.05)))
+        world.run_for(0.25)
+    assert large.outcome == "answered"
+    assert {job.outcome for job in small[:-42]} == {"answered"}

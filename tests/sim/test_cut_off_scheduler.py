@@ -1,40 +1,66 @@
-"""A scheduler that hears nobody does not give up what only its workers have."""
+"""Workers that were given up for their silence bring back what cannot be made again."""
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.sim.test_keeping import cluster, draws
 from tests.sim.test_losing_singly import read
 from tidegraph.sim.model.nodes import Machine
 
-ONE_MACHINE = open_bug("J105: the only machine is given up after a lease")
 
-
-def persisted(machines, plan):
+def cut_off(machines, plan, seconds):
     world = cluster(machines)
     job = (client := world.add_client()).submit(plan)
     world.run_for(5.0)
+    for n, worker in enumerate(world.living_workers()):
+        worker.drop_link()
+        world.outside.after(seconds + 3 * n, worker.restore_link)
     return world, client, job
 
 
-@pytest.mark.parametrize("machines", [3, pytest.param(1, marks=ONE_MACHINE)])
-def test_values_outlast_a_long_cut(machines):
-    world, client, job = persisted(machines, draws("kept", persist=True))
-    for n, worker in enumerate(world.living_workers()):
-        worker.drop_link()
-        world.outside.after(100.0 + 3 * n, worker.restore_link)
+def outcomes(world, client, job):
+    return {read(world, client, job, task).outcome for task in job.plan.outputs}
+
+
+def kept(harmless):
+    (plan := draws("kept", persist=True)).harmless = harmless
+    return plan
+
+
+@pytest.mark.parametrize("harmless", [False, True])
+@pytest.mark.parametrize("is_one_heard", [False, True])
+@pytest.mark.parametrize("seconds", [100.0, 1000.0])
+@pytest.mark.parametrize("machines", [3, 1])
+def test_values_outlast_a_long_cut(machines, seconds, is_one_heard, harmless):
+    world, client, job = cut_off(machines, kept(harmless), seconds)
+    if is_one_heard:
+        world.add_worker(Machine("near", "near"))
+    world.run_for(seconds + 20.0)
+    assert outcomes(world, client, job) == {"answered"}
+    assert not any(any(worker.remains.values()) for worker in world.living_workers())
+
+
+@pytest.mark.parametrize("harmless", [False, True])
+def test_a_reader_fails_meanwhile_and_destroys_nothing(harmless):
+    world, client, job = cut_off(2, kept(harmless), 400.0)
+    world.add_worker(Machine("near", "near"))
+    world.run_for(30.0)
+    assert read(world, client, job, min(job.plan.outputs)).outcome == "failed: source_lost"
+    world.run_for(400.0)
+    assert outcomes(world, client, job) == {"answered"}
+
+
+def test_unknown_code_is_not_run_again_unasked_while_its_worker_may_return():
+    world, client, job = cut_off(2, kept(harmless=False), 100.0)
+    world.add_worker(Machine("near", "near"))
     world.run_for(120.0)
-    outcomes = {read(world, client, job, task).outcome for task in job.plan.outputs}
-    expect(outcomes == {"answered"}, f"its readers have {outcomes}")
+    assert outcomes(world, client, job) == {"answered"}
+    assert not world.scheduler.core.counters["tasks recomputed"]
 
 
-def test_machines_that_have_gone_are_given_up_once_another_joins():
-    (plan := draws("kept", persist=True)).random.clear()
-    world, client, job = persisted(3, plan)
-    for worker in world.living_workers():
-        worker.freeze()
-    world.run_for(100.0)
+def test_what_can_be_made_again_does_not_wait_for_machines_that_have_gone():
+    (plan := kept(harmless=False)).random.clear()
+    world, client, job = cut_off(3, plan, 1e6)
     world.add_worker(Machine("new", "new"))
-    world.run_for(15.0)
+    world.run_for(25.0)
     assert len(world.scheduler.members()) == 1
-    assert read(world, client, job, 0).outcome == "answered"
+    assert outcomes(world, client, job) == {"answered"}

@@ -61,6 +61,16 @@ class Held:
         return failure if isinstance(failure, Exception) else None
 
 
+class Lost:
+    """Gives the error of a value that was held. It may turn up, so it is not yet released."""
+
+    def __init__(self, held: Held, error: Callable[[], Exception]) -> None:
+        self.held, self._error = held, error
+
+    def __call__(self) -> Exception:
+        return self._error()
+
+
 class Call:
     __slots__ = (
         "__weakref__",
@@ -103,6 +113,15 @@ class Call:
             if is_failed := self.status == "error":
                 self.status, self.outcome, self.attempt = "pending", None, self.attempt + 1
         return is_failed
+
+    def reinstate(self, graph: Graph, task: int) -> bool:
+        """Give it back this value, if it has failed for the loss of that."""
+        with _lock:
+            lost = self.outcome
+            if not isinstance(lost, Lost) or (lost.held.graph, lost.held.task) != (graph, task):
+                return False
+            self.outcome, self.status = lost.held, "finished"
+        return True
 
     def finish(self, value: bytes | Held) -> None:
         self._settle("finished", value, ("pending",))

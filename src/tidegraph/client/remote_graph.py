@@ -24,6 +24,7 @@ from tidegraph.protocol.jobs import (
     Failing,
     GraphFailed,
     Locate,
+    Made,
     Outputs,
     Retire,
     Retry,
@@ -172,7 +173,15 @@ class RemoteGraph:
         self.session.send(AskSaved(self.session.expect(answered), self.graph))
 
     def received(
-        self, message: Admitted | Outputs | GraphFailed | Failing | CallFailed | Uploaded | Printed
+        self,
+        message: Admitted
+        | Outputs
+        | GraphFailed
+        | Failing
+        | CallFailed
+        | Made
+        | Uploaded
+        | Printed,
     ) -> None:
         if isinstance(message, Uploaded):
             self.blobs.update(zip(message.assignments, message.values, strict=True))
@@ -184,6 +193,9 @@ class RemoteGraph:
             self.upload.admit()
         elif isinstance(message, CallFailed):
             self.lost[message.failure.task] = message.failure
+        elif isinstance(message, Made):  # a lost output has turned up
+            for task in message.tasks:
+                self.lost.pop(task, None)
         elif isinstance(message, Failing):
             self.failing, self.ticks_failing = message.failure, self.ticks_failing + 1
             self.session.note_failure()

@@ -204,6 +204,13 @@ class Drain(Record):
     grace: float
 
 
+class Unwanted(Record):
+    """Answers an ``Offer``: these need be kept no longer."""
+
+    graph: int
+    assignments: list[int]
+
+
 # Worker to scheduler.
 
 
@@ -345,6 +352,13 @@ class Goodbye(Record):
     """The worker has stopped its executors and is exiting."""
 
 
+class Offer(Record):
+    """These values are in its pack ``REMAINS``. Its driver says so until each is ``Unwanted``."""
+
+    graph: int
+    assignments: list[int]
+
+
 class Holdings(Record):
     """What a worker has of one graph, by assignment."""
 
@@ -386,6 +400,7 @@ SchedulerMessage = (
     | Preempt
     | Grant
     | Drain
+    | Unwanted
 )
 
 WorkerMessage = (
@@ -403,6 +418,7 @@ WorkerMessage = (
     | Stopped
     | StatusChanged
     | Goodbye
+    | Offer
     | Inventory
 )
 

@@ -29,7 +29,10 @@ from typing import Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 6
+PROTOCOL_VERSION: Final = 7
+
+REMAINS: Final = 1 << 62
+"""The pack that stands for what a worker's process has left of its former incarnations."""
 
 NO_WORKER: Final = 0
 """The holder of a value that no worker need hold: a ``None``, or an output already uploaded."""

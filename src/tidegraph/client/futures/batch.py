@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Final
 
 from tidegraph.client import finishing
-from tidegraph.client.call_state import Call, Graph, Held, error_behind
+from tidegraph.client.call_state import Call, Graph, Held, Lost, error_behind
 from tidegraph.client.connection import Connection
 from tidegraph.client.endings import explain
 from tidegraph.client.futures.cancelling import Series
@@ -69,6 +69,7 @@ class Batch(RemoteGraph):
         self._names: dict[int, Hashable] = {}  # of tasks that can be read, even once released
         self._raised: dict[int, Blob] = {}  # by those, when they were computed again
         self._held: dict[int, weakref.ref[Call]] = {}
+        self._lost: dict[int, weakref.ref[Call]] = {}  # that were held
         self._handles: set[int] = set()  # tasks with a ``Held``, which may outlive a failure
         self._unwanted: list[int] = []  # that the scheduler has yet to be told of
         self._requests = itertools.count(1)
@@ -174,6 +175,9 @@ class Batch(RemoteGraph):
         for task, assignment, size in zip(made.tasks, made.assignments, made.sizes, strict=True):
             blob = self.blobs.pop(assignment, _NONE)
             if (call := self.pending.pop(task, None)) is None:
+                lost = self._lost.pop(task, None)
+                if lost and (call := lost()) and call.reinstate(self, task):
+                    self._held[task] = lost
                 continue
             call.place = None
             if size == KEPT:
@@ -192,9 +196,13 @@ class Batch(RemoteGraph):
         blob = self.blobs.pop(failed.assignment, None)
         if blob is not None and failed.task in self._names:
             self._raised[failed.task] = blob
+        held = self._value_of(failed.task)
         if (call := self._take(failed.task)) is not None:
             explained = functools.partial(self._explain, failed, call.name, blob)
-            call.fail(functools.cache(explained))  # not now, since it unpickles
+            error = functools.cache(explained)  # not now, since it unpickles
+            call.fail(error if held is None else Lost(held, error))
+            if held is not None:
+                self._lost[failed.task] = weakref.ref(call)
         self._close_if_spent()
 
     def _explain(self, failed: GraphFailed, key: Hashable, blob: Blob | None) -> Exception:
@@ -217,6 +225,7 @@ class Batch(RemoteGraph):
         if task in self.pending or task in self._handles:
             self._take(task)
             self._handles.discard(task)
+            self._lost.pop(task, None)
             if not self._unwanted:
                 self._post(self._send_unwanted)
             self._unwanted.append(task)

@@ -25,6 +25,7 @@ from tidegraph.core.scheduler.safety import (
     lifecycle,
     membership,
     orders,
+    reinstating,
     repair,
     reports,
     restart,
@@ -215,6 +216,8 @@ class SchedulerCore(Cluster):
             self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
+                if g.copies.missing:
+                    self.changed[g.id] = g
                 if g.is_failing and g.has_effects:
                     stopping.tell_of_wait(self, g)
                 if g.setback.failures:
@@ -399,6 +402,7 @@ _WORKER_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Any], None]]] = {
     control.Flow: policy.observe_flow,
     control.Unreachable: reports.on_unreachable,
     control.Saved: storage.on_saved,
+    control.Offer: reinstating.on_offer,
     control.Retracted: _on_retracted,
     control.Stopped: _on_stopped,
     control.StatusChanged: membership.on_status_changed,

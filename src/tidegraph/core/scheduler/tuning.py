@@ -18,6 +18,8 @@ PINNED_TASKS: Final = 200
 PATIENT_TICKS: Final = 10
 """How long a graph may lack room or a worker before it fails, or a detached job retry a copy."""
 RETURN_LEASES: Final = 2
+# A worker that was given up for its silence may still bring back values. See ``reinstating``.
+ABSENCE_TICKS: Final = 40 * TICKS_PER_LEASE
 """For so long, a task that fits only a worker that has gone waits for another like it."""
 ARRIVAL_SECONDS: Final = 1.5
 """After a restart, work goes on once no worker has come for so long. They dial twice a second."""
@@ -282,6 +284,9 @@ SPLIT_PATIENCE_SECONDS: Final = 0.5
 SPLIT_STALL_SECONDS: Final = 3.0
 """Or none of its roots has been taken for so long."""
 STARVED_SECONDS: Final = 10.0
+# A graph is a newcomer for so long. An older one may weigh as much as its user's, divided by this.
+YOUTH_SECONDS: Final = 10.0
+NEWCOMERS_PER_ELDER: Final = 3
 """After so long without a slot, a user is given one. The promise is 30 s."""
 LUMPY_SECONDS: Final = 2.0
 """Beside runs this long, a debt would take too much of the 30 s over which shares must hold."""

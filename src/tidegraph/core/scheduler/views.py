@@ -46,7 +46,7 @@ _REASONS: Final = {
     tasks.ASSIGNED: "it is running or queued on a worker",
     tasks.DONE: "it has finished",
     tasks.ABSENT: "it has run, and its value was released or lost",
-    tasks.RESTORING: "its value was lost, and is being read back from shared storage",
+    tasks.RESTORING: "its value was lost, and is awaited from shared storage or an absent worker",
 }
 
 

@@ -1,7 +1,7 @@
 """One incarnation of a worker: a core, and the driver that does what it says.
 
 Everything that happens in one turn of the event loop goes to the core in one step. When the
-incarnation ends, so does all that it had: executors, values, connections and operations.
+incarnation ends, so do its executors, connections and operations. Its values become ``Remains``.
 """
 
 import asyncio
@@ -30,6 +30,7 @@ from tidegraph.protocol.names import (
     BALLAST_BYTES,
     FIRST_BUNDLE,
     MOST_PARTS,
+    REMAINS,
     Record,
     client_of,
 )
@@ -47,6 +48,7 @@ from tidegraph.runtime.worker.graphs import Blobs, Graph
 from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
 from tidegraph.runtime.worker.profiler import profile
+from tidegraph.runtime.worker.remains import Remains
 from tidegraph.runtime.worker.slicing import Slicer, size_claimed
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
@@ -78,6 +80,7 @@ class Incarnation:
         dialer: Dialer[wire.SchedulerToWorker],
         welcome: wire.Welcome,
         policy: Policy,
+        remains: Remains,
         finished: Callable[[], None],
         broke: Callable[[Exception], None],
     ) -> None:
@@ -117,6 +120,8 @@ class Incarnation:
             welcome.lease,
             config.spare_memory,
         )
+        self._remains = remains
+        remains.enter(self.epoch)
         self._slicer = Slicer(store)
         self._recipes: dict[int, bytes] = {}
         self._graphs: dict[int, Graph] = {}
@@ -184,6 +189,8 @@ class Incarnation:
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
+        for graph, lane in self._core.core.lanes.items():
+            self._remains.keep(graph, self._store.whereabouts(lane.owned))
         self._store.close()
         self._core.close()
         return ended
@@ -306,6 +313,8 @@ class Incarnation:
                 self._start(self._answer_relay(message))
             case control.Replicate():
                 self._graphs[message.graph].replicas.update(message.assignments)
+            case control.Unwanted():
+                self._remains.forget(message.graph, message.assignments)
             case control.DropGraph():
                 self._dropped.add(message.graph)
             case wire.ClientEnded():
@@ -389,6 +398,8 @@ class Incarnation:
             slot.extend_lease(lease.until)
         while self._uploads and self._uploads[0][0] < lease.settled:
             self._uploads.popleft()
+        for offer in self._remains.offers():
+            self._send(offer)
 
     def _fetch(self, fetch: io.Fetch) -> None:
         self._note_work()
@@ -397,6 +408,8 @@ class Incarnation:
         self._fetches[fetch.fetch] = future
 
     def _get(self, fetch: io.Fetch) -> Awaitable[dict[int, Stored]]:
+        if fetch.peer.worker == -REMAINS:
+            return self._remains.restore(int(fetch.peer.address), fetch.values, self._store.pool)
         if fetch.peer.worker < 0:
             return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
         # A slow neighbour on this machine is only busy, and asking twice would make it busier.
@@ -650,7 +663,7 @@ class Incarnation:
             self._sample_memory()
 
     def _sample_memory(self) -> None:
-        own = max(private_bytes(os.getpid()) - self._store.heap_bytes, 0)
+        own = max(private_bytes(os.getpid()) - self._store.heap_bytes - self._remains.heap_bytes, 0)
         spares = self._store.pool.idle_bytes + sum([slot.spare_bytes() for slot in self._slots])
         executors = [slot.private_bytes() for slot in self._slots]
         overhead = own + spares + self._executors.server.private_bytes()
@@ -722,6 +735,7 @@ _NOTED: Final = frozenset(
         control.Replicate,
         control.DropGraph,
         control.Drain,
+        control.Unwanted,
     }
 )
 

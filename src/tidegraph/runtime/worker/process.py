@@ -47,6 +47,7 @@ from tidegraph.runtime.worker.incarnation import Incarnation
 from tidegraph.runtime.worker.log_folder import log_folder
 from tidegraph.runtime.worker.memory import machine_memory
 from tidegraph.runtime.worker.protection import Protection
+from tidegraph.runtime.worker.remains import Remains
 from tidegraph.version import library_versions
 
 logger = logging.getLogger(__name__)
@@ -79,6 +80,7 @@ class _Worker:
         self.holdings: Incarnation | None = None
         self._config = config
         self._protection = Protection(config)
+        self._remains = Remains()
         self._policy = Policy()
         self._storage: set[str] = set()  # that is watched
         self._guards: set[asyncio.Task[None]] = set()
@@ -290,7 +292,7 @@ class _Worker:
             config = replace(self._config, log=log)
             policy, gaps = self._protection.policy(welcome, log.folder)
             holdings = Incarnation(
-                config, self._dialer, welcome, policy, self._drained, self._broke
+                config, self._dialer, welcome, policy, self._remains, self._drained, self._broke
             )
         except OSError as error:
             logger.error("Cannot start a worker: %s", error)

@@ -202,6 +202,11 @@ class Store:
             self._heap_peak = self.heap_bytes
             heap.trim()
 
+    def whereabouts(self, values: Iterable[int]) -> dict[int, Stored | Place]:
+        """Of those that it has. They outlast the store, for as long as the caller keeps them."""
+        found = ((value, self.memory.get(value, self._disk.get(value))) for value in values)
+        return {value: where for value, where in found if where is not None}
+
     def close(self) -> None:
         self._closed = True
         self._writer.cancel()

@@ -270,7 +270,7 @@ def _audit_copies(s: Cluster, g: Graph, values: Holdings, reviews: set[int]) -> 
             continue
         workers = [*filter(None, (abs(first), abs(second))), *copies.caches.get(task, ())]
         if g.state[task] == RESTORING:
-            right = first < 0 and len(workers) == 1 and copies.saved[task]
+            right = first < 0 and len(workers) == 1 and (g.pack_of(task) or task in copies.missing)
         else:
             distinct = len({g.holder[task], *workers}) == 1 + len(workers)
             right = distinct and g.state[task] == DONE and g.holder[task] != NO_WORKER

@@ -50,7 +50,7 @@ class Deadlines:
 def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
     witness = scheduler.witness
     for worker in scheduler.members():
-        signs = witness.pongs[worker.id], witness.unheard[worker.id], scheduler.restarts
+        signs = witness.pongs[worker.id], scheduler.restarts
         yield _SILENCE, "dismissing a silent worker", (worker.id, signs)
         if worker.id in witness.unlinked and not (worker.alive or worker.up.holds):
             yield _SOON, "dismissing a worker whose process is gone", worker.id

@@ -20,6 +20,7 @@ from tidegraph.protocol.names import (
     AT_MOST_ONCE,
     NO_WORKER,
     NONE_SIZE,
+    REMAINS,
     SENIOR,
     SHELF,
     split_graph_id,
@@ -79,7 +80,7 @@ class Witness:
         self._pings: Counter[int] = Counter()
         self._blind: dict[int, int] = {}  # each worker's pings, when it last lacked a mount
         self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
-        self.unheard: Counter[int] = Counter()  # unanswered pings, while nobody answered any
+        self._offered: set[tuple[int, int]] = set()  # workers, with values in their remains
         self.trickling: dict[int, int] = {}  # each worker's pings, at its last slow fetch or spill
         self._tries: defaultdict[tuple[int, str], list[bool]] = defaultdict(list)  # of links
         self._admitted: list[History] = []  # in this step
@@ -126,17 +127,6 @@ class Witness:
 
     def _note_trickles(self, workers: list[int]) -> None:
         self.trickling.update((worker, self._pings[worker]) for worker in workers)
-
-    def _may_be_cut_off(self) -> bool:
-        """Whether several machines are all silent, and may hold what cannot be made again."""
-        members = self._scheduler.members()
-        if any(
-            self._unanswered[w.id] < _PAUSE_PINGS and w.id not in self.unlinked for w in members
-        ):
-            return False
-        plans = (h.job.plan for h in self.histories.values() if not h.job.removed)
-        is_at_stake = any(x.persist or x.keep_seconds or x.at_most_once for x in plans)
-        return is_at_stake and len({w.machine.host for w in members}) > 1
 
     def may_be_unsteady(self, worker: int) -> bool:
         """Whether it has fallen silent twice, and not long ago."""
@@ -247,6 +237,8 @@ class Witness:
                 ended = [x for x, n in self._tickets.items() if n == ticket and x in self.runs]
                 for name in [x for x in ended if self.runs[x][1] not in but]:
                     del self._tickets[name]
+            case control.Offer(_, names):
+                self._offered.update((worker, name) for name in names)
             case control.Inventory():
                 self._note_inventory(worker, report)
             case control.Pong(sent=sent):
@@ -254,7 +246,7 @@ class Witness:
                     self.irrevocable = "the end of a silence"
                 self.heard[worker] = sent
                 self.pongs[worker] += 1
-                self._unanswered[worker] = self.unheard[worker] = 0
+                self._unanswered[worker] = 0
                 self._note_trickles([worker] * (report.disk_lag > _SLOW_DISK_SECONDS))
                 for peer, reached in report.links_tried.items():
                     self._tries[worker, "from"].append(reached)
@@ -382,9 +374,7 @@ class Witness:
                 self._pauses[worker].append(0)
             if self._unanswered[worker] >= _PAUSE_PINGS:
                 self._pauses[worker][-1] = self._pings[worker]
-            self.unheard[worker] += self._may_be_cut_off()
-            counted = self._unanswered[worker] - self.unheard[worker]
-            patient = counted <= _LAST_PING + (not self.pongs[worker])
+            patient = self._unanswered[worker] <= _LAST_PING + (not self.pongs[worker])
             check(patient, "a silent worker has outlived its lease:", worker)
             self.leases[worker] = order.heard + self._scheduler.world.conditions.scheduler.lease
         elif type(order) is control.Replicate:
@@ -395,13 +385,20 @@ class Witness:
                 history, made_by, _ = self.runs[name]
                 right = task == made_by and size == history.job.plan.sizes[task]
                 check(right, "a copy is misdescribed:", order)
-                if holder < 0:
+                if holder == -REMAINS:
+                    check((worker, name) in self._offered, "a value was not offered:", order)
+                    if history.assignments[task][-1] != name:
+                        check(task in history.job.reinstated, "an outdated value returns:", order)
+                        history.assignments[task].append(name)
+                elif holder < 0:
                     check(self.is_saved(name, -holder), "a value is not in its pack:", order)
                     self._restoring[name] = -holder
                     if (name, -holder) in self._unread and history.assignments[task][-1] != name:
                         history.assignments[task].append(name)  # a trial has been undone
                 elif holder != worker and holder not in self._released.get(name, ()):
                     self._check_holder(name, holder)
+        elif type(order) is control.Unwanted:
+            self._offered.difference_update((worker, name) for name in order.assignments)
         elif type(order) is control.Save:
             self._packs[order.pack] = order.assignments, False
             for name in order.assignments:

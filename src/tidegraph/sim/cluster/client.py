@@ -197,7 +197,7 @@ class Client(ClientNode):
                     self._upload(subscription)
             elif type(message) is jobs.Outputs:
                 self._announced(subscription, message)
-            elif type(message) in (jobs.Failing, jobs.CallFailed):
+            elif type(message) in (jobs.Failing, jobs.CallFailed, jobs.Made):
                 continue
             elif message.suspension:
                 self._suspended(subscription, message)

@@ -287,6 +287,9 @@ class Scheduler(JudgedScheduler):
             if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
                 failing.append(g)
             job.has_failed = g.failure is not None
+            for task in job.dropped.keys() - g.lending.dropped.keys():
+                del job.dropped[task]
+                job.reinstated.add(task)
             if len(g.lending.dropped) > len(job.dropped):
                 dropped[g.id] = list(filter(None, g.lending.dropped.values()))[len(job.dropped) :]
                 job.dropped.update((failure.task, failure) for failure in dropped[g.id])
@@ -416,7 +419,7 @@ class Scheduler(JudgedScheduler):
             None if size == NONE_SIZE else job.results[name]
             for name, size in zip(names, sizes, strict=True)
         ]
-        if job.dropped:
+        if job.dropped or job.reinstated:
             self._oracle.check_remains(job, values)
         else:
             self._oracle.check_run(job, values)

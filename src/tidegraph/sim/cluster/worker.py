@@ -7,6 +7,7 @@ from typing import Any, Final
 from tidegraph.core.worker.holdings import STAGING_SHARE
 from tidegraph.protocol import control
 from tidegraph.protocol import worker_io as io
+from tidegraph.protocol.names import REMAINS
 from tidegraph.protocol.scheduler_io import LinkChanged, WakeAt, WorkerJoined
 from tidegraph.sim.checks.audit_worker import audit_worker
 from tidegraph.sim.checks.conduct import Conduct
@@ -31,10 +32,11 @@ class Worker(JudgedWorker):
         machine: Machine,
         scheduler: SchedulerNode,
         network: Network,
-        rejoin: Callable[[Machine], object],
+        rejoin: "Callable[[Machine], Worker]",
     ) -> None:
         super().__init__(world, machine, scheduler)
         self.conduct = Conduct(self)
+        self.remains: dict[int, dict[int, Datum]] = {}  # of former incarnations, by graph
         self._network = network
         self._rejoin = rejoin
         self._landed: dict[int, dict[int, Datum]] = {}
@@ -114,14 +116,26 @@ class Worker(JudgedWorker):
             if type(message) is Hangup:
                 self.end()
                 if not self.draining:
-                    self._rejoin(self.machine)
+                    self._bequeath(self._rejoin(self.machine))
                 return
+            if type(message) is control.Unwanted:
+                for name in message.assignments:
+                    self.remains[message.graph].pop(name, None)
+                continue
             if type(message) is control.Assign:
                 first = message.first
                 self.store.recipes.update(range(first, first + len(message.tasks)))
             elif type(message) is control.Drain:
                 self.draining = True
             self.post(io.FromScheduler([message]))
+
+    def _bequeath(self, heir: "Worker") -> None:
+        if heir.scheduler is self.scheduler:
+            heir.remains = self.remains
+            for graph, lane in self.core.lanes.items():
+                kept = (self.store.memory.get(x) or self.store.disk.get(x) for x in lane.owned)
+                values = {name: x for name, x in zip(lane.owned, kept, strict=True) if x}
+                heir.remains.setdefault(graph, {}).update(values)
 
     def sample_soon(self) -> None:
         if not self._sampling:
@@ -248,9 +262,18 @@ class Worker(JudgedWorker):
     def _extend_lease(self, lease: io.ExtendLease) -> None:
         self.lease_until = lease.until
         self._uploads = [entry for entry in self._uploads if entry[0] >= lease.settled]
+        offers = [control.Offer(graph, list(x)) for graph, x in self.remains.items() if x]
+        if offers and self._connected:
+            self.up.send(offers)
 
     def _fetch(self, fetch: io.Fetch) -> None:
         self.begin(fetch.fetch)
+        if fetch.peer.worker == -REMAINS:
+            kept = self.remains.get(int(fetch.peer.address), {})
+            found = {name: kept[name] for name in fetch.values if name in kept}
+            self.world.tempt("restore", self)
+            self.after(self.world.turn(), self._fetched, fetch.fetch, found, False)
+            return
         if fetch.peer.worker < 0:
             seconds, values = self.scheduler.storage.read(fetch)
             self.world.tempt("restore", self)

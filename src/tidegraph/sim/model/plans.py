@@ -156,7 +156,8 @@ class Job:
         self.passed_on: set[int] = set()  # values that were never stored
         self.lent: set[int] = set()  # values given to another graph's task, or kept once done
         self.failure: GraphFailed | None = None
-        self.dropped: dict[int, GraphFailed] = {}  # persisted, and lost for good
+        self.dropped: dict[int, GraphFailed] = {}  # persisted, and lost
+        self.reinstated: set[int] = set()  # those that then turned up
         self.suspensions: list[GraphFailed] = []
         self.is_suspended = False
         self.has_failed = False  # for good, though it may stay until its runs have finished

@@ -59,6 +59,9 @@ class Copies:
     awaited_since: float = 0.0  # when the last of their copies came
     lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
+    # See ``safety.reinstating``.
+    missing: "dict[int, Missing]" = field(default_factory=dict)  # by task
+    absence: int = 0  # ticks left for a worker that was given up to come back, while others work
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
@@ -207,6 +210,16 @@ class Unread:
     assignment: int
     size: int
     fingerprint: int
+
+
+@dataclass
+class Missing:
+    """A lost value that may turn up again."""
+
+    old: Unread  # with no pack, if a worker may bring it
+    is_awaited: bool  # so it is not to be made again
+    failure: GraphFailed | None = None  # for which it had been dropped, before it was reinstated
+    strikes: int = 0  # times that a worker has offered it, and then not had it
 
 
 @dataclass(eq=False)
@@ -424,6 +437,13 @@ class Graph:
         if self.copies.pinned:
             wanted |= np.isin(tasks, ints(self.copies.pinned))
         return wanted
+
+    def pack_of(self, task: int) -> int:
+        return self.copies.saved[task] if self.copies.saved else 0
+
+    def as_unread(self, task: int) -> Unread:
+        columns = self.assignment, self.size, self.fingerprint
+        return Unread(self.pack_of(task), *(column[task] for column in columns))
 
     def load_on(self, worker: int) -> Load:
         return self.loads.get(worker) or self.loads.setdefault(worker, Load())

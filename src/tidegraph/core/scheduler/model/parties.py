@@ -94,6 +94,7 @@ class Share:
     had_share_at: float = NEVER  # to within a machine, or wanted no more
     waiting: bool = False  # that was so long ago that a slot is being freed for it
     over_cap_ticks: int = 0
+    newcomers: int = 0  # their young graphs that had work at the last tick
     collector: int = 0  # the graph that has the next slots under its cap; see ``policy.cores``
     overrun: float = (
         0.0  # the part of its clock that is for runs that have outlasted their estimates

@@ -8,6 +8,9 @@ would be brought up at every turn, and would share turns instead of time.
 
 Estimates can be far too low, as when a run has to import a library. The bill then leaves a debt
 that would shut its owner out for minutes. So a user who is *starved* goes first for a moment.
+
+A script that keeps twenty small graphs going would leave its user's large one a twentieth, for as
+long as it ran. So beside many *newcomers*, a graph's weight grows with its age.
 """
 
 from collections import Counter
@@ -19,9 +22,11 @@ from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     HEAD_START_MICROS,
+    NEWCOMERS_PER_ELDER,
     OVERDRAFT_SECONDS,
     RESERVED_SHARE,
     STARVED_SECONDS,
+    YOUTH_SECONDS,
 )
 
 Rank = tuple[bool, float, int, float]
@@ -67,7 +72,7 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
         payer.user.share.clock += micros / len(payers) / payer.user.weight
     g.share.clock = max(g.share.clock, user.front - head_start)
     user.front = max(user.front + graph_part, g.share.clock)
-    g.share.clock += micros
+    g.share.clock += micros / _seniority(s, g)
     g.share.served_at = s.now
 
 
@@ -77,7 +82,19 @@ def settle(s: Cluster, g: Graph) -> None:
     if user.relieved_at > user.served_at:
         s.pool.relief -= micros
     user.clock += micros / g.user.weight
-    g.share.clock += micros
+    g.share.clock += micros / _seniority(s, g)
+
+
+def _seniority(s: Cluster, g: Graph) -> float:
+    most = g.user.share.newcomers / NEWCOMERS_PER_ELDER
+    return max(1.0, min((s.now - g.submitted_at) / YOUTH_SECONDS, most))
+
+
+def count_newcomers(s: Cluster) -> None:
+    since = s.now - YOUTH_SECONDS
+    counts = Counter(g.user for g in s.graphs.values() if g.submitted_at > since and g.has_work)
+    for user in s.users.values():
+        user.share.newcomers = counts[user]
 
 
 def bill_running(s: Cluster) -> None:

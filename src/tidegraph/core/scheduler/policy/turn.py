@@ -121,6 +121,7 @@ def _tick(s: Cluster) -> None:
     crews.tick(s)
     fairness.bill_running(s)
     fairness.find_starved(s)
+    fairness.count_newcomers(s)
     load_control.reconsider(s)
     reserving.tick(s)
     cores.tick(s)

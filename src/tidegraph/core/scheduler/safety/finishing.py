@@ -133,6 +133,8 @@ def _see_to_unusual(
                 s.fail(g, Ending.UNSTABLE, task)
             if old_fingerprint != g.fingerprint[task]:
                 rollback.on_changed_value(s, g, task)
+            if task not in g.lending.dropped and g.trial.failure is None:
+                g.copies.missing.pop(task, None)
             unneeded.append(task)  # if the readers that asked for it have done without it
         if flags & OUTPUT:
             on_output(s, g, task)

@@ -22,7 +22,7 @@ from tidegraph.core.scheduler.tuning import (
     PRECIOUS_STRIKES,
 )
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, OUTPUT, SIDE_EFFECTS
 
 _REAL_ROOM: Final = 0.01  # of a worker's memory
 
@@ -46,6 +46,13 @@ def is_irreplaceable(g: Graph, task: int) -> bool:
     """Whether making this value again is forbidden, repeats a write, or may fail its graph."""
     is_sealed = g.flags[task] & OUTPUT and task in g.lending.sealed
     return bool(is_sealed or g.flags[task] & SIDE_EFFECTS)
+
+
+def is_worth_taking_back(g: Graph, task: int) -> bool:
+    """Whether its user was told that this value is kept, or it cannot be made again."""
+    is_told = task in g.lending.sealed or (g.submit.separate and not g.flags[task] & INLINE)
+    is_kept = g.flags[task] & OUTPUT and is_told
+    return bool(is_kept or g.flags[task] & AT_MOST_ONCE) and not g.shelf.saved
 
 
 def may_write_off(g: Graph) -> bool:
@@ -125,8 +132,7 @@ def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
     """Whether storage is to stand in for a second worker, and has not failed at that."""
     failed = (n >= MAX_STRIKES and x in s.workers for x, n in g.copies.failed_saves.items())
     wanted = s.settings.storage and len(s.accepting) < 2 and not any(failed)
-    pack = g.copies.saved[task] if g.copies.saved else 0
-    return wanted and not is_fresh(s, g, pack, g.holder[task])
+    return wanted and not is_fresh(s, g, g.pack_of(task), g.holder[task])
 
 
 def is_fresh(s: Cluster, g: Graph, pack: int, holder: int) -> bool:

@@ -18,6 +18,7 @@ from tidegraph.core.scheduler.safety import (
     keeping,
     pruning,
     publishing,
+    reinstating,
     repair,
     rollback,
     shelving,
@@ -194,7 +195,8 @@ def _will_advance(s: Cluster, g: Graph) -> bool:
         return True
     if not g.fully_arrived:
         return s.now < g.heard_at + s.settings.lease
-    if g.copies.saved and (g.reported or g.submit.separate or s.settings.storage_away):
+    is_kept = g.reported or g.submit.separate or s.settings.storage_away
+    if is_kept and (g.copies.saved or g.copies.missing):
         unread = (view(g.state) == RESTORING) & (view(g.copies.backups[0]) == NO_WORKER)
         if s.workers and (RESTORING in g.state if s.settings.storage_away else unread.any()):
             return False
@@ -342,6 +344,8 @@ def settle(s: Cluster) -> None:
             continue
         if g.trial.unread and g.failure is None:
             trials.settle(s, g)
+        if g.copies.missing and g.failure is None and not s.is_on_hold:
+            reinstating.tend(s, g)
         if g.lending.changed and not (g.tally.outputs_left or g.repairs.pending):
             rollback.on_remade(s, g)
         if g.failure is not None or (g.lending.retired and not g.lending.importers):

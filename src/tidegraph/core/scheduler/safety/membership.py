@@ -1,16 +1,15 @@
 """Workers joining, falling silent, draining and dying.
 
 A lease is counted in ticks that the scheduler itself has lived through. However long the
-scheduler was stalled, that is one tick, so its own pauses never kill a worker. Nor need its
-own link: while it hears nobody, nothing could run again anyway, so leases may stand still.
+scheduler was stalled, that is one tick, so its own pauses never kill a worker.
 """
 
 from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.safety import keeping, repair, rollback, stopping
-from tidegraph.core.scheduler.tuning import SILENT_TICKS, TICKS_PER_LEASE
+from tidegraph.core.scheduler.safety import repair, rollback, stopping
+from tidegraph.core.scheduler.tuning import ABSENCE_TICKS, SILENT_TICKS, TICKS_PER_LEASE
 from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
 from tidegraph.protocol.views import DeathView
@@ -180,20 +179,15 @@ def broadcast_deaths(s: Cluster) -> None:
             s.outbox(w.id).append(gone)
 
 
-def _should_wait(s: Cluster) -> bool:
-    """Whether every machine is silent, and giving them up would lose data for good."""
-    if len(s.silent) < len(s.workers) or s.returning:
-        return False
-    machines = {w.peer.host for w in s.workers.values()}
-    return len(machines) > 1 and any(map(keeping.holds_irreplaceable, s.graphs.values()))
-
-
 def tick(s: Cluster) -> None:
-    waits = _should_wait(s)
+    for g in s.graphs.values() if s.accepting else ():
+        g.copies.absence -= g.copies.absence > 0
     for w in list(s.workers.values()):
-        w.silent_ticks += not (waits and w.silent_ticks > SILENT_TICKS)
+        w.silent_ticks += 1
         # The first tick may come just after the worker spoke, so it does not count.
         if w.silent_ticks > TICKS_PER_LEASE + 1:
+            for g in [g for g in s.graphs.values() if w.id in g.loads]:
+                g.copies.absence = ABSENCE_TICKS
             dismiss(s, w, "its lease expired")
             continue
         s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))

@@ -10,7 +10,7 @@ from typing import Final
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
-from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.graph import Graph, Missing
 from tidegraph.core.scheduler.model.tasks import (
     ABSENT,
     AHEAD,
@@ -22,7 +22,7 @@ from tidegraph.core.scheduler.model.tasks import (
     UNCHECKED,
     WAITING,
 )
-from tidegraph.core.scheduler.safety import copies, exchanges, imports
+from tidegraph.core.scheduler.safety import copies, exchanges, imports, keeping
 from tidegraph.core.scheduler.safety.moves import (
     TO_ABSENT,
     TO_DONE,
@@ -34,7 +34,7 @@ from tidegraph.core.scheduler.safety.moves import (
 )
 from tidegraph.protocol.control import Cancel, Manner
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT, SPLIT
+from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT, SPLIT, WRITES
 
 # A sweep looks at few enough tasks at a time that all of them may be lost, but is charged for what
 # it finds. If sweeping sixty large graphs took longer than the gap between deaths, none would mend.
@@ -60,7 +60,7 @@ def sweep(s: Cluster, g: Graph) -> int:
         copies.tend_backups(s, g, held)
     found = held.compress(view(s.leaving).take(holders.take(held)))
     g.repairs.reviews.fromlist(found[::-1].tolist())
-    if g.copies.saved:
+    if g.copies.saved or g.copies.missing:
         g.repairs.reviews.fromlist(((states == RESTORING).nonzero()[0] + start).tolist())
     g.repairs.sweep_cursor = stop
     if stop == len(g.holder):
@@ -109,7 +109,8 @@ def review(s: Cluster, g: Graph, task: int) -> None:
 
 def _drop(s: Cluster, g: Graph, task: int) -> None:
     """Stop a task that has failed or been cancelled, free its value, and fail its readers."""
-    unsave(s, g, task)
+    if (missing := unsave(s, g, task)) and _may_be_reinstated(g, task):
+        g.copies.missing[task] = missing
     if g.state[task] < DONE:
         abandon(s, g, task)
         g.tally.outputs_left += bool(g.flags[task] & OUTPUT)
@@ -124,6 +125,15 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
         s.drop_readers(g, failure)
     was_doubted = g.lending.doubted.pop(task, None)
     imports.wake_watchers(s, g, list(g.lending.watchers) if was_doubted else [task])
+
+
+def _may_be_reinstated(g: Graph, task: int) -> bool:
+    """Not a receipt for files that one of Dask's writers may since have written otherwise."""
+    failure, flags = g.lending.dropped[task], g.flags[task]
+    is_told = task in g.lending.sealed or g.submit.separate
+    if failure is None or flags & INLINE or not is_told:
+        return False
+    return failure.origin.ending is Ending.NOT_REPEATABLE or not g.any_flags & WRITES
 
 
 def _skip(s: Cluster, g: Graph, task: int) -> None:
@@ -265,6 +275,8 @@ def _park_for_imports(s: Cluster, g: Graph, task: int) -> bool:
             s.counters["tasks waiting for an import"] += 1
             g.state[task] = TO_PARKED[g.state[task]]
             source.lending.watchers.setdefault(x, []).append((g, task))
+            if x in source.copies.missing:  # or each link of a chain would wait for a tick
+                s.changed[source.id] = source
             return True
         if not s.sources(source, x):
             _park(s, g, task)
@@ -290,6 +302,8 @@ def lose(s: Cluster, g: Graph, task: int) -> None:
     Those may have fetched it already. Any that has not will be handed back, and ask again.
     """
     s.counters["values lost"] += 1
+    if g.copies.absence and keeping.is_worth_taking_back(g, task) and not g.pack_of(task):
+        g.copies.missing[task] = Missing(g.as_unread(task), is_awaited=True)
     do_without(s, g, task)
 
 
@@ -330,8 +344,12 @@ def forget(s: Cluster, g: Graph, task: int) -> bool:
 
 
 def activate(s: Cluster, g: Graph, task: int) -> None:
-    """An ``ABSENT`` task's value is wanted: read it from storage, or else run the task again."""
-    if g.copies.saved and g.copies.saved[task]:
+    """An ``ABSENT`` task's value is wanted: restore it, or else run the task again."""
+    if (missing := g.copies.missing.get(task)) and missing.is_awaited:
+        g.state[task] = TO_RESTORING[g.state[task]]
+        s.changed[g.id] = g
+        return
+    if g.pack_of(task):
         g.state[task] = TO_RESTORING[g.state[task]]
         copies.expose(s, g, [task])
         return
@@ -346,10 +364,16 @@ def activate(s: Cluster, g: Graph, task: int) -> None:
     s.schedule_review(g, task)
 
 
-def unsave(s: Cluster, g: Graph, task: int) -> None:
-    """What storage has of this task is no use. If it was being restored, it is ``ABSENT``."""
+def unsave(s: Cluster, g: Graph, task: int) -> Missing | None:
+    """What is kept of this task is no use. If it was being restored, it is ``ABSENT``.
+
+    Gives the record that it had, if it was missing.
+    """
+    if missing := g.copies.missing.pop(task, None):
+        missing.is_awaited = False
     if g.copies.saved:
         g.copies.saved[task] = 0
     if g.state[task] == RESTORING:
         copies.release_backups(s, g, task)
         g.state[task] = TO_ABSENT[RESTORING]
+    return missing

@@ -89,6 +89,7 @@ def begin_again(s: Cluster, g: Graph) -> None:
     for task in ((state == RESTORING) & ~fixed).nonzero()[0].tolist():
         repair.unsave(s, g, task)
         repair.activate(s, g, task)
+    g.copies.missing.clear()
     if g.copies.saved:
         view(g.copies.saved)[~fixed] = 0
     for task in ((state == DONE) & ~fixed & (flags & BARRIER == 0)).nonzero()[0].tolist():

@@ -15,7 +15,7 @@ import numpy as np
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
-from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.graph import Graph, Missing
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import (
@@ -24,6 +24,7 @@ from tidegraph.core.scheduler.safety import (
     doubling,
     finishing,
     imports,
+    keeping,
     repair,
     trials,
 )
@@ -35,6 +36,7 @@ from tidegraph.core.scheduler.tuning import (
     RETURN_LEASES,
 )
 from tidegraph.protocol.control import Save, Saved, Status
+from tidegraph.protocol.jobs import KEPT, Made
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT
 from tidegraph.protocol.scheduler_io import DeletePacks
 
@@ -75,6 +77,7 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
     saved = view(g.copies.saved)
     busy = {*g.copies.saving, *saved[view(g.state) == RESTORING].tolist()}
     busy.update(old.pack for old in g.trial.unread.values())
+    busy.update(missing.old.pack for missing in g.copies.missing.values())
     if doomed := sorted(g.copies.packs - wanted - busy):
         g.copies.packs.difference_update(doomed)
         g.copies.seen = {x: at for x, at in g.copies.seen.items() if x in g.copies.packs}
@@ -85,9 +88,12 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
 
 def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     s.counters["values restored"] += 1
-    g.attempts.bounced_at.pop(tries := (task, -g.copies.saved[task]), None)
+    g.attempts.bounced_at.pop(tries := (task, -g.pack_of(task)), None)
     g.attempts.bounces.pop(tries, None)
     g.copies.sought.pop(task, None)
+    if (missing := g.copies.missing.pop(task, None)) and missing.failure:
+        s.must_sync = True
+        s.tell_client(g.client, Made(g.id, [task], [g.assignment[task]], [KEPT]))
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -107,6 +113,10 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
 
 def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     """A busy store can time out, so a pack is given up only after several tries."""
+    if (missing := g.copies.missing.get(task)) and missing.is_awaited:
+        missing.strikes += w.status == Status.ACTIVE
+        copies.release_backups(s, g, task)
+        return
     tries = task, -g.copies.saved[task]
     g.attempts.bounces[tries] = g.attempts.bounces.get(tries, 0) + (w.status == Status.ACTIVE)
     if g.attempts.bounces[tries] < MAX_STRIKES:
@@ -115,7 +125,7 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     elif _is_worth_waiting_for(s, w, g, task):
         copies.release_backups(s, g, task)  # the next tick finds it another reader
     else:
-        _give_up(s, g, task)
+        give_up(s, g, task)
 
 
 def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
@@ -135,7 +145,7 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
         since = g.attempts.bounced_at.setdefault(tries, s.now)
         if s.now < since + RETURN_LEASES * lease or g.attempts.bounces[tries] < PRECIOUS_STRIKES:
             return True
-    if promised and _is_only_kept(s, g, task):
+    if promised and is_only_kept(s, g, task):
         return True  # giving it up would gain nothing, and might fail its graph
     newest = max([x.joined_at for x in s.workers.values()])
     if promised and s.now < newest + PRECIOUS_STRIKES * s.tick_seconds:
@@ -160,15 +170,15 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
     But a result that its user has is kept for as long as nobody asks for it.
     """
     tries = task, -g.copies.saved[task]
-    if _is_only_kept(s, g, task):
+    if is_only_kept(s, g, task):
         g.attempts.bounced_at.pop(tries, None)
         return
     since = g.attempts.bounced_at.setdefault(tries, s.now)
     if s.now >= since + RETURN_LEASES * s.settings.lease:
-        _give_up(s, g, task)
+        give_up(s, g, task)
 
 
-def _is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
+def is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
     """Whether its user has been told of it, or may retry its graph, and nothing waits for it."""
     if g.setback.report is not None:
         return task not in g.lending.watchers
@@ -190,10 +200,15 @@ def _has_reader(g: Graph, task: int) -> bool:
     return g.lending.claims.get(task, 0) > standing
 
 
-def _give_up(s: Cluster, g: Graph, task: int) -> None:
+def give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
     g.copies.sought.pop(task, None)
-    trials.begin(g, task)
-    repair.unsave(s, g, task)
-    if g.needed[task] > g.copies.kept[task]:
+    if (old := g.as_unread(task)).pack:
+        trials.begin(g, task)
+    missing = repair.unsave(s, g, task)
+    if missing or (g.submit.separate and keeping.is_worth_taking_back(g, task)):
+        g.copies.missing[task] = missing or Missing(old, is_awaited=False)
+    if missing and missing.failure:  # making it again has been tried
+        s.drop(g, missing.failure)
+    elif g.needed[task] > g.copies.kept[task]:
         repair.activate(s, g, task)

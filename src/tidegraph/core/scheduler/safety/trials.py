@@ -8,7 +8,7 @@ who were waiting fail, and the values are once more to be restored.
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
-from tidegraph.core.scheduler.model.graph import Graph, Unread
+from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import ABSENT, DONE
 from tidegraph.core.scheduler.safety import repair, rollback, stopping, suspending
 from tidegraph.protocol.jobs import Ending, GraphFailed
@@ -18,8 +18,7 @@ from tidegraph.protocol.names import OUTPUT
 def begin(g: Graph, task: int) -> None:
     """This value's pack is about to be done without."""
     if g.submit.persist and g.reported and not g.submit.separate:
-        columns = g.copies.saved, g.assignment, g.size, g.fingerprint
-        g.trial.unread[task] = Unread(*(column[task] for column in columns))
+        g.trial.unread[task] = g.as_unread(task)
 
 
 def settle(s: Cluster, g: Graph) -> None:

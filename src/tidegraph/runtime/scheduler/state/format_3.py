@@ -13,6 +13,7 @@ def fill(core: SchedulerCore) -> None:
         vars(user).setdefault("unwinding", {})
     for g in core.graphs.values():
         vars(g.cuts).setdefault("tripled", set())
+        vars(g.copies).setdefault("missing", {})
         vars(g).setdefault("trial", Trial())
         vars(g.lending).setdefault("withdrawn", set())
         vars(g.lending).setdefault("changed", [])

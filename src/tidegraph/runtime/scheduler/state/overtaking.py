@@ -25,6 +25,7 @@ from tidegraph.protocol.control import (
     Replicate,
     Save,
     SchedulerMessage,
+    Unwanted,
 )
 from tidegraph.protocol.names import AT_MOST_ONCE
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, ToWorker
@@ -105,7 +106,7 @@ class Overtaking:
     def _is_final(self, order: SchedulerMessage) -> bool:
         """Whether a state that lacks the last steps might be unable to make it good."""
         if not isinstance(order, Release | Cancel | Halt):
-            return type(order) in (Grant, DropGraph)
+            return type(order) in (Grant, DropGraph, Unwanted)
         g = self._core.graphs.get(order.graph)
         if g is None or g.closed or g.failure or g.setback.report or g.any_flags & AT_MOST_ONCE:
             return True

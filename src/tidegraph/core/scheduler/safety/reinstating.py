@@ -1,0 +1,123 @@
+"""Taking back lost values that cannot be replaced, when a copy turns up.
+
+A worker that is given up for its silence may only be cut off or paused. It then joins as new, with
+the *remains* of its former incarnation, and keeps offering those until they are unwanted. They are
+read as a pack is, under their old assignments.
+
+So an irreplaceable value that is lost soon after a silence is only *missing*. It is ``RESTORING``
+for a while, and is then made again. If that fails, it is dropped, and whoever was waiting fails.
+But it is still reinstated when it is offered. The same goes for a call whose pack was unreadable.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.tasks import ABSENT, DONE, RESTORING
+from tidegraph.core.scheduler.safety import copies, gate, keeping, repair, storage
+from tidegraph.core.scheduler.safety.moves import TO_ABSENT
+from tidegraph.core.scheduler.tuning import (
+    ABSENCE_TICKS,
+    PRECIOUS_STRIKES,
+    RETURN_LEASES,
+    TICKS_PER_LEASE,
+)
+from tidegraph.protocol.control import Offer, Unwanted
+from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT, REMAINS
+
+_STRAGGLING_TICKS: Final = 5  # workers that were cut off together do not join together
+
+
+def on_offer(s: Cluster, w: Worker, offer: Offer) -> None:
+    names = dict.fromkeys(offer.assignments)
+    if (g := gate.live_graph(s, offer.graph)) is not None and g.running:
+        missing = [task for task, x in g.copies.missing.items() if x.old.assignment in names]
+        wanted = {g.copies.missing[task].old.assignment for task in missing}
+        wanted.update(g.assignment[task] for task in _out_of_reach(s, g, offer.assignments))
+        names = {name: None for name in names if name not in wanted}
+        if w.id in s.accepting:
+            _restore(s, w, g, missing)
+    if names:
+        s.must_sync = True  # or a restart could find them missing
+        s.outbox(w.id).append(Unwanted(offer.graph, list(names)))
+
+
+def _out_of_reach(s: Cluster, g: Graph, names: list[int]) -> list[int]:
+    """The irreplaceable values among these that may yet prove to be missing."""
+    state, holder = view(g.state), view(g.holder)
+    unsound = (view(s.responsive) == 0) | (view(s.leaving) != 0)
+    tasks = np.flatnonzero((state == RESTORING) | ((state == DONE) & unsound.take(holder)))
+    tasks = tasks[np.isin(view(g.assignment).take(tasks), names)]
+    return [task for task in tasks.tolist() if keeping.is_worth_taking_back(g, task)]
+
+
+def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
+    tasks = []
+    for task in offered:
+        missing = g.copies.missing[task]
+        if missing.old.size > w.memory_limit:
+            continue
+        if task in g.lending.dropped:
+            _undrop(s, g, task)
+        elif g.state[task] == ABSENT and missing.is_awaited and g.needed[task]:
+            repair.activate(s, g, task)
+        is_free = g.state[task] == RESTORING and g.copies.backups[0][task] == NO_WORKER
+        if is_free and missing.is_awaited and task not in g.lending.dropped:
+            tasks.append(task)
+    if tasks:
+        copies.order(s, g, w, columns.ints(tasks), np.full(len(tasks), -REMAINS))
+
+
+def _undrop(s: Cluster, g: Graph, task: int) -> None:
+    """Make it an output again, once all that its failure set off has been seen through."""
+    is_settling = g.flags[task] & OUTPUT or g.state[task] != ABSENT or g.repairs.undoing
+    is_settling = is_settling or any(x.repairs.pending for x in [g, *g.lending.importers.values()])
+    if is_settling or g.trial.unread or g.is_in_doubt:
+        return
+    s.counters["values reinstated"] += 1
+    missing = g.copies.missing[task]
+    old, missing.failure = missing.old, g.lending.dropped.pop(task)
+    g.assignment[task], g.size[task] = old.assignment, old.size
+    g.fingerprint[task], missing.is_awaited = old.fingerprint, not old.pack
+    if old.pack:
+        g.copies.saved[task] = old.pack
+    g.lending.released.add(task)
+    repair.reclaim_output(s, g, task)
+
+
+def tend(s: Cluster, g: Graph) -> None:
+    """Stop waiting for what is overdue, and forget what nobody could read any more."""
+    lending = g.lending
+    for task, missing in list(g.copies.missing.items()):
+        is_let_go = lending.retired or task in lending.unwanted
+        is_spare = is_let_go and not (lending.claims.get(task) or task in lending.holds)
+        if task in lending.dropped:
+            if is_spare:
+                del g.copies.missing[task]
+            elif missing.old.pack:
+                _undrop(s, g, task)
+        elif missing.is_awaited and g.state[task] == RESTORING and not g.copies.backups[0][task]:
+            if g.needed[task] == g.copies.kept[task] + (task in g.copies.pinned):
+                g.state[task] = TO_ABSENT[RESTORING]
+            elif _is_overdue(s, g, task, is_spare):
+                storage.give_up(s, g, task)
+            if missing.strikes >= PRECIOUS_STRIKES:
+                g.copies.missing.pop(task, None)
+
+
+def _is_overdue(s: Cluster, g: Graph, task: int, is_spare: bool) -> bool:
+    """A second run could rewrite files that the old value speaks of, so it waits to be needed."""
+    missing, waited = g.copies.missing[task], ABSENCE_TICKS - g.copies.absence
+    if missing.strikes >= PRECIOUS_STRIKES:
+        return True
+    is_hopeless = bool(g.flags[task] & AT_MOST_ONCE or missing.failure)
+    if waited < (RETURN_LEASES * TICKS_PER_LEASE if is_hopeless else _STRAGGLING_TICKS):
+        return False
+    if g.is_in_doubt or g.trial.unread or not storage.is_only_kept(s, g, task):
+        return True
+    return not (is_hopeless or is_spare or (g.has_effects and g.copies.absence))
