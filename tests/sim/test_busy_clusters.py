@@ -72,7 +72,7 @@ def test_failed_tries_count_for_nothing_while_fetches_trickle_all_over(pairs, is
 
 
 def test_a_stream_of_its_users_small_graphs_does_not_hold_back_a_large_one():
-    """H88."""
+    """H90."""
     world, _ = cluster(8)
     script, small = world.add_client("ada"), []
     large = world.add_client("ada").submit(flat("large", 3000, 0.01))
