@@ -1,0 +1,11 @@
+# J115: exiting drops what a callback fires
+
+**Found by:** An independent tester.
+
+**How it showed.** A fired call's callback submitted the next step and fired that too. Exiting waited for the first call and ran the callback, and then cancelled the second. The status was 0, with no output.
+
+**Cause.** `Dispatcher.finish_awaited` lists the awaited calls once, before `Chores.finish` lets the callbacks run.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/client/exit_drops_what_a_callback_fires.py`.
