@@ -1,0 +1,11 @@
+# J116: a forked child's exit drops its calls
+
+**Found by:** An independent tester.
+
+**How it showed.** A child of `multiprocessing` opened its own client, fired one call, gave another to an executor, and returned. Its status was 0, and neither ran.
+
+**Cause.** The wait at exit is a `weakref.finalize`, and so an `atexit` hook. A forked child ends by `os._exit`, after only `multiprocessing`'s finalizers and `threading`'s hooks.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/client/forked_childs_exit_drops_its_calls.py`.
