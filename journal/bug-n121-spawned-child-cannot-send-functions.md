@@ -1,0 +1,11 @@
+# N121: a spawned child cannot send the script's functions
+
+**Found by:** An independent tester.
+
+**How it showed.** A child that `multiprocessing` started by `spawn` or `forkserver` opened a client. Every task that used a function of the script raised `No module named '__mp_main__'`.
+
+**Cause.** There the script's functions belong to `__mp_main__`, which is taken for an importable module, so they are pickled by name.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/client/spawned_child_cannot_send_the_scripts_functions.py`.
