@@ -47,6 +47,10 @@ class Turn:
     rivals: set["Turn"] = field(default_factory=set)
     suspects: dict[Writer, _Suspect] = field(default_factory=dict)
 
+    @property
+    def is_awaited(self) -> bool:
+        return self.is_held and any(not rival.is_held for rival in self.rivals)
+
 
 class TurnQueue:
     def __init__(self, lease: float) -> None:
@@ -59,6 +63,10 @@ class TurnQueue:
 
     def restore(self, entry: TurnEntry) -> None:
         self.turns[entry.name] = Turn(entry, is_held=True, is_running=entry.has_graph)
+
+    def is_in_the_way(self, name: str) -> bool:
+        """Whether another waits for it, and its client has long been silent."""
+        return self.turns[name].is_awaited and self.turns[name].silence > 2 * self._lease
 
     # From clients.
 
@@ -156,8 +164,7 @@ class TurnQueue:
             turn.silence += seconds
             turn.seconds_left -= seconds
             self._watch(turn, seconds, heard)
-            is_awaited = turn.is_held and any(not rival.is_held for rival in turn.rivals)
-            if turn.is_wanted and is_awaited and turn.silence > self._lease:
+            if turn.is_wanted and turn.is_awaited and turn.silence > self._lease:
                 self.ousted.append(name)
                 self.abandon(name)
             else:

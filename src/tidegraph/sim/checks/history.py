@@ -3,7 +3,7 @@
 from collections import Counter
 
 from tidegraph.protocol import control
-from tidegraph.protocol.names import INLINE_BYTES, NONE_SIZE
+from tidegraph.protocol.names import INLINE_BYTES, NONE_SIZE, client_of
 from tidegraph.sim.model.plans import Job, Plan
 from tidegraph.sim.model.timeline import NEVER
 
@@ -58,6 +58,10 @@ class History:
 
     def is_for_detached(self) -> bool:
         return bool(self.job.plan.keep_seconds) or any(x.is_for_detached() for x in self.importers)
+
+    def is_for(self, client: int) -> bool:
+        readers = (x for x in self.importers if not x.job.removed)
+        return client_of(self.job.graph) == client or any(x.is_for(client) for x in readers)
 
     def is_shared(self, task: int) -> bool:
         return self._read[task] + (task in self.job.plan.outputs and not self.job.plan.persist) > 1

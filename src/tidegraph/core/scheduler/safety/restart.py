@@ -18,6 +18,7 @@ the end of a silence waits for a ``Sync``.
 """
 
 from array import array
+from collections.abc import Callable
 from typing import Final
 
 import msgspec
@@ -68,7 +69,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
         w.is_accounted |= w.id not in away and w.silent_ticks > SILENT_TICKS
         w.silent_ticks, w.running, w.retraction = 0, [], 0
         membership.on_link_changed(s, w, LinkChanged(w.id, up=False))
-    detached = _detached_and_their_sources(s)
+    detached = _with_sources(s, lambda g: g.submit.keep_seconds > 0)  # no client is needed
     for g in s.graphs.values():
         g.unattended = g.id not in detached and bool(g.client)
         is_known = g.running and g.fully_arrived and g.harmless and g.submit.speculate
@@ -208,12 +209,13 @@ def _cancel_strays(s: Cluster, w: Worker, g: Graph, runs: list[int], is_stopping
 
 def on_client_rejoined(s: Cluster, client: Client, rejoined: ClientRejoined) -> None:
     """Let its graphs go on, and say again whatever it may be waiting for in vain."""
+    wanted = _with_sources(s, lambda g: g.client == client.id)
     for g in s.graphs.values():
-        if g.client == client.id:
+        if g.id in wanted:
             g.unattended = False
             s.unblocked[g.id] = g
-            if g.admitted and not g.flags:
-                s.tell_client(client.id, Admitted(g.id))
+        if g.client == client.id and g.admitted and not g.flags:
+            s.tell_client(client.id, Admitted(g.id))
     for graph in rejoined.graphs:
         record = s.detached.get(graph)
         if graph in client.failures:
@@ -224,10 +226,9 @@ def on_client_rejoined(s: Cluster, client: Client, rejoined: ClientRejoined) -> 
             s.tell_client(client.id, GraphFailed(graph, Ending.UNKNOWN))
 
 
-def _detached_and_their_sources(s: Cluster) -> set[int]:
-    """These must not wait for a client, which may have gone for good."""
+def _with_sources(s: Cluster, is_chosen: Callable[[Graph], bool]) -> set[int]:
     found: set[int] = set()
     for g in reversed(s.graphs.values()):  # a source is older than its importers
-        if g.submit.keep_seconds or g.id in found:
+        if is_chosen(g) or g.id in found:
             found.update([g.id, *g.lending.sources])
     return found

@@ -6,6 +6,9 @@ a lost value again, are *late*, and may change nothing.
 A suspended graph's turn ends, and a retry asks for one of the same name. If any other turn at its
 targets comes between, the graph is given up.
 
+After a restart a graph stands still until its client returns. If that takes long, and another turn
+is waiting, it is cancelled.
+
 Turns that are held are part of the state. Those that wait are asked for again after a restart.
 Each request is taken up once the scheduler's core has seen all that came before it.
 """
@@ -69,6 +72,9 @@ class Turns:
         self._bound: dict[str, Graph] = {}  # kept when the core drops one, to see how it ended
         self._writers: dict[int, Writer] = {}  # the workers that have sessions
         self._vigils: dict[Writer, asyncio.Task[None]] = {}
+        self._unattended: set[str] = (
+            set()
+        )  # their graphs have awaited their clients since a restart
 
     def restore(self, ledger: Ledger) -> None:
         queue = self._queue
@@ -97,6 +103,7 @@ class Turns:
                 queue.graph_ended(entry.name, may_yet_write=True)
             if not entry.is_wanted or entry.client not in self._core.clients:
                 queue.abandon(entry.name)
+        self._unattended = set(self._bound)
         self.review()
 
     def close(self) -> None:
@@ -232,6 +239,11 @@ class Turns:
         for name, g in self._bound.items():
             self._survey(name, g)
         self._queue.tick(seconds, heard)
+        self._unattended &= {name for name, g in self._bound.items() if g.unattended}
+        for name in sorted(filter(self._queue.is_in_the_way, self._unattended)):
+            # It may not go on instead, since its client may have cancelled it in the outage.
+            if _is_unfinished(g := self._bound[name]) and not g.reported:
+                self._inbox.post(CancelRequested(g.id))
         for writer in self._vigils.keys() - {writer for _, writer in self._queue.doubts.writers()}:
             self._vigils.pop(writer).cancel()
         self.review()
