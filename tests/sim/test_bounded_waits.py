@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.sim.test_sharing_slots import flat
 from tidegraph.sim.cluster.liveness import GRACE
 from tidegraph.sim.cluster.world import World
@@ -37,14 +37,12 @@ def ends_within(world, job, seconds):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40))
-def test_a_graph_ends_within_its_bound_beside_endless_work(seed, request):
+def test_a_graph_ends_within_its_bound_beside_endless_work(seed):
     rng = random.Random(seed)
     world, slots = World(Conditions(audit_stride=100_000)), rng.choice((1, 2, 4))
     machines = [Machine(f"w{n}", f"host{n}", slots=slots) for n in range(rng.choice((2, 3, 5)))]
     victim, *others = map(world.add_worker, machines)
     weights = [rng.choice((1.0, 1.0, 3.0)) for _ in range(rng.choice((1, 4, 20)))]
-    if 1 + len(weights) > len(others) * slots:
-        request.applymarker(open_bug("K15: users outnumber the slots", varies=True))
     for n, weight in enumerate(weights):
         seconds, harmless = rng.choice((0.25, 4.0, 40.0, 3000.0)), rng.random() < 0.5
         world.add_client(f"user{n}", weight).submit(flat(f"o{n}", 4000, seconds, harmless=harmless))

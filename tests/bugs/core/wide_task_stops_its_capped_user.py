@@ -4,13 +4,14 @@ submit a task with cores=4, which must wait for it, and then a trivial job.
 Three slots are free under the cap, and seven in the cluster. But the wide task collects them, so
 none of that user's tasks starts for as long as the long one runs.
 
-With --control there is no wide task.
+With --sibling the trivial task is of the long one's own graph. With --control there is no wide task.
 """
 
+import sys
 import time
 
 import dask
-from kit import CONTROL, PROMISE, Background, main, say, until
+from kit import CONTROL, PROMISE, Background, main, say, until, wait_until
 from kit.liveness import Cluster
 
 from tidegraph import Client
@@ -30,14 +31,24 @@ def check():
         cluster.cli("user", "add", "ada", "-o", cluster.root / "ada.json")
         cluster.cli("user", "cap", "ada", "--slots", "4")
         ada, path = Client(cluster.root / "ada.json", progress=False), cluster.root / "begun"
-        jobs = [ada.submit(dask.delayed(simulate)(path))]
+        (side := cluster.root / "side").mkdir()
+        tasks = [dask.delayed(simulate)(path)]
+        if is_sibling := "--sibling" in sys.argv:
+            before = dask.delayed(simulate)(side / "begun")
+            tasks.append(dask.delayed(lambda _: (side / "done").touch())(before))
+            tasks.append(before)
+        jobs = [ada.submit(dask.delayed(tasks))]
         until(path.exists, 60, "the long task")
         if not CONTROL:
             with dask.annotate(cores=4):
                 wide = dask.delayed(abs)(-1)
             jobs.append(ada.submit(wide))
         time.sleep(15)  # it begins to collect after 10 s
-        call = Background(ada.submit(dask.delayed(abs)(-7)).result)
+        (side / "gate").touch()
+        if is_sibling:
+            call = Background(lambda: wait_until((side / "done").exists, 2 * PROMISE) and 7)
+        else:
+            call = Background(ada.submit(dask.delayed(abs)(-7)).result)
         call.wait(PROMISE + 5, cluster.summary, every=25)
         say(verdict := str(call))
         is_done = call.value == 7

@@ -295,7 +295,7 @@ OVERDRAFT_SECONDS: Final = 25.0
 LOAN_SECONDS: Final = 30.0
 """For so long, a slot that was freed for a user is kept for them, if they have work for it."""
 FEWEST_GUESTS: Final = 3
-"""A worker may have as many extra slots as it has of its own, or this many. Each slows the rest."""
+"""A worker may have as many extra slots as it has of its own, or this many, and users' first."""
 GUEST_MEMORY_SHARE: Final = 0.75
 """Of its memory. A worker that uses more gets no further extra slot. Spilling starts at 0.6."""
 RESERVED_SHARE: Final = 0.1

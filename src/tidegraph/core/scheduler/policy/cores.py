@@ -121,11 +121,16 @@ def _choose_collectors(s: Cluster) -> None:
 
 
 def must_stand_back(s: Cluster, g: Graph) -> bool:
-    """For its user's collector. One with no runs does not wait for others' to end."""
+    """For its user's collector. While that awaits older runs, any graph may have one besides."""
     collector, user = s.graphs.get(g.user.share.collector), g.user
     wanted = [of(collector, x) for x in suiting.particular(collector)] if collector else []
     is_collected = user.slots + rest_of(s, user) + max(wanted, default=0) <= user.slot_cap
-    return bool(wanted) and (is_collected or any(load.runs for load in g.loads.values()))
+    if collector is None or not wanted or is_collected:
+        return bool(wanted)
+    waited = s.now - collector.queues.needy_since - 2 * s.tick_seconds  # our news of runs is old
+    runs = ((x, run) for x in g.loads for run in s.workers[x].running if run.graph == g.id)
+    older = sum([g.is_running(run, x) and run.seconds > waited for x, run in runs])
+    return sum([load.runs for load in g.loads.values()]) > older
 
 
 def tick(s: Cluster) -> None:

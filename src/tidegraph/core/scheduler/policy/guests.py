@@ -21,13 +21,20 @@ def all_slots(s: Cluster, user: User) -> int:
 
 def crowding(s: Cluster, w: Worker) -> float:
     """The part that it has of the extra slots that it could bear. At 1 it takes no more."""
-    if w.memory > tuning.GUEST_MEMORY_SHARE * w.memory_limit:
+    if not _has_memory(w):
         return 1.0
     lent = sum([len(runs) for (worker, _), runs in s.pool.guests.items() if worker == w.id])
     return lent / max(tuning.FEWEST_GUESTS, w.slots)
 
 
+def _has_memory(w: Worker) -> bool:
+    return w.memory <= tuning.GUEST_MEMORY_SHARE * w.memory_limit
+
+
 def has_room(s: Cluster, w: Worker, user: User) -> bool:
+    """Only memory keeps a user from a first slot, or others' long runs could hold every one."""
+    if user.share.waiting and not all_slots(s, user):
+        return _has_memory(w)
     return crowding(s, w) < 1 and slots(s, w, user) < w.slots
 
 

@@ -175,6 +175,9 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
                 helped.add(needy.user)
                 _take(s, needy.user, slots, host)
             continue
+        if _lend_as_a_last_resort(s, needy):
+            helped.add(needy.user)
+            continue
         over = {x for x in slots if slots[x] > max(1.0, s.slots * x.weight / weights)}
         useful = (run for run in runs if run[1].user in over and _would_help(s, needy, run))
         victim = next(useful, None)
@@ -193,6 +196,24 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
         if victim := victim or _choose_host(s, needy, lasting):
             helped.add(needy.user)
             _take(s, needy.user, slots, victim)
+
+
+def _lend_as_a_last_resort(s: Cluster, needy: Graph) -> bool:
+    """Beside any run. Perhaps none may be stopped, or the slots that are freed go to others."""
+    user = needy.user
+    waited = s.now - max(user.share.had_slot_at, user.progress_at)
+    if waited < 2 * STARVED_SECONDS or guests.all_slots(s, user):
+        return False
+    hosts = [
+        (w, run)
+        for w, _, run in ([] if suiting.has_only_particular(needy) else s.running())
+        if w.id in s.accepting and w.environment in needy.queues.environments
+        if guests.has_room(s, w, user)
+    ]
+    if hosts:
+        w, run = min(hosts, key=lambda host: (guests.crowding(s, host[0]), -host[1].seconds))
+        guests.admit(s, w, user, run.assignment)
+    return bool(hosts)
 
 
 def _choose_host(s: Cluster, needy: Graph, runs: list[_Run]) -> _Run | None:

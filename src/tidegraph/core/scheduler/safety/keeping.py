@@ -85,7 +85,10 @@ def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
 
 
 def may_lose_second_copies(s: Cluster, g: Graph, w: Worker, size: int) -> bool:
-    """On a full worker, where its user's take so much. A dataset's do not go for strangers."""
+    """On a full worker, where its user's take so much.
+
+    A dataset's go only for its owner's or readers' work, and only if they have filled the cluster.
+    """
     if not is_real_room(w, size):
         return False
     if not any(x.submit.publication for x in g.lending.importers.values()):
@@ -94,7 +97,9 @@ def may_lose_second_copies(s: Cluster, g: Graph, w: Worker, size: int) -> bool:
     own = [x for x in busy if x.user is g.user or g.id in x.lending.sources]
     if any(is_real_room(w, x.tally.held_bytes) for x in busy if x not in own):
         return False
-    return bool(short_of_room(s, w, own))
+    theirs = [x for x in s.graphs.values() if x.user is g.user or x in own]
+    held, in_all = (sum([x.tally.held_bytes for x in xs]) for xs in (theirs, s.graphs.values()))
+    return 2 * held >= in_all and bool(short_of_room(s, w, own))
 
 
 def is_real_room(w: Worker, size: int) -> bool:

@@ -98,6 +98,7 @@ def let_finish(s: Cluster, g: Graph) -> bool:
     is_awaited = g.is_failing and not (g.closed or g.setback.is_cancelled)
     if not ((is_awaited or g.is_let_go) and has_effects_under_way(g)):
         return False
+    s.must_sync = True  # or a restart could find it running, without its runs and values
     if any(load.runs for load in g.loads.values()):
         cancel_runs(s, g, Manner.FINISH)
         tell_of_wait(s, g)
