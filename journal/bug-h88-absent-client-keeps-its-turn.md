@@ -6,6 +6,10 @@
 
 **Cause.** `restart.on_restarted` makes the graph `unattended` until its client rejoins, so it neither finishes nor ends. `TurnQueue.tick` ousts the silent client, but the turn lasts while `is_running`. So it lasts for `--client-wait`, an hour. By the code, so does that of a client on another machine that is killed during the outage.
 
-**Fix.** None yet.
+**Fix.** If another write waits for the turn, and the client has not been back for two leases since the restart, its graph is cancelled.
+
+Letting it go on was rejected. Its user may have cancelled it in the outage and be the next writer, and an append would then be made twice.
+
+**Cost.** A client that was only asleep gets `JobCancelled`.
 
 **Test.** `tests/bugs/client/absent_client_keeps_its_turn_after_a_restart.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** After a restart only detached jobs' sources are spared from being `unattended`. `on_client_rejoined` frees the client's own graphs but not their sources, so the lost chunks are not made again until the owner returns or `--client-wait` ends.
 
-**Fix.** None yet.
+**Fix.** A client that rejoins frees the graphs that its own read, as a detached job does. The simulator's witness demanded the wait, and now follows the same rule.
 
 **Test.** `tests/bugs/client/reader_waits_for_a_datasets_absent_owner.py`.

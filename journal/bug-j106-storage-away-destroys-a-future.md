@@ -6,6 +6,6 @@
 
 **Cause.** `trials.begin` leaves out graphs of separate calls, so their packs are given up without a trial.
 
-**Fix.** None yet.
+**Fix.** The pack is kept, and tried at each tick for as long as the future lives. The early read still fails, and the future [has its value again](taking-values-back.md) once a worker has read the pack.
 
 **Test.** `tests/bugs/operating/storage_away_destroys_a_future.py`.

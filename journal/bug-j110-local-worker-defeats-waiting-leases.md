@@ -6,6 +6,6 @@
 
 **Cause.** `membership._should_wait` needs every worker to be silent, even one that holds nothing.
 
-**Fix.** None yet.
+**Fix.** A worker that was given up now [brings such values back](taking-values-back.md), whoever else was heard.
 
 **Test.** `tests/bugs/core/local_worker_ends_the_wait_for_cut_off_ones.py`.

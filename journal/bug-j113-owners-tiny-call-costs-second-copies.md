@@ -6,4 +6,8 @@
 
 **Cause.** `keeping.may_lose_second_copies` protects a dataset only from a stranger's unfinished job, and `short_of_room` counts any graph that is not executing, however small. The copies are not made again while the stranger's values stay.
 
+**Fix.** A dataset's second copies also stay unless its owner and readers hold at least half of all that is held, finished values included.
+
+**Cost.** On a cluster that others have filled, their own job may fail for room.
+
 **Test.** `tests/bugs/core/owners_tiny_call_costs_a_dataset_its_copies.py`.

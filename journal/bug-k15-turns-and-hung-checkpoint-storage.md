@@ -39,10 +39,22 @@ That left such a worker waiting if `--checkpoint-dir` lies deeper in the hung mo
 The FUSE option was then built, since its tasks need not be killed after all (`confinement/gates.py`). An executor covers the hung mount with one that nobody serves, so only tasks that touch it wait. A keeper outside the confinement waits for the storage, hides the folder, and mounts the result over the gate. It answers the waiting calls with `ESTALE`, on which the kernel walks their paths again. So a task gets its data late, and never sees it missing.
 An error from the storage is no answer, or the keeper would find nothing to hide.
 
-**Still open** on machines without user namespaces or `/dev/fuse`, where such a worker pauses. The wait for a turn is not fixed either.
+**Still open** on machines without user namespaces or `/dev/fuse`, where such a worker pauses.
 
 **Test.** In `tests/bugs/test_admitted_waits.py`: `test_a_new_client_is_served_while_checkpoint_storage_hangs`, `test_a_worker_with_only_landlock_serves_new_clients_while_storage_hangs`, `test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others`, and `test_a_worker_may_join_while_checkpoint_storage_hangs`. `test_a_task_waits_for_its_own_data_on_a_hung_mount_and_gets_no_checkpoint` shows the gates. `test_its_tasks_reach_no_checkpoint_when_the_storage_returns` failed with mount namespaces when the folder was left open on purpose. With only Landlock it passed even so, since the test's storage returns as another file system, which no rule allows. They need root and FUSE.
 
 **Cost.** With `--checkpoint-dir`, each executor's start takes one more fork and mount namespace, or a second set of rules. Workers' event logs have one more field. An executor that starts behind a gate has two small processes beside it.
 
-**A bound that can be checked.** The guarantees no longer count any wait for a turn as compute time. They give 60 s, plus the longest chain, plus the work over the graph's share of the slots. `tests/sim/test_bounded_waits.py` checks that beside endless work, after a death. Of its 40 seeds 13 fail, all with more users than slots, so such seeds are expected failures. Long runs that cannot be stopped probably take every extra slot too. That has not been confirmed or fixed.
+**A bound that can be checked.** The guarantees no longer count any wait for a turn as compute time. They give 60 s, plus the longest chain, plus the work over the graph's share of the slots. `tests/sim/test_bounded_waits.py` checks that beside endless work, after a death. At first 13 of its 40 seeds failed, and those had waits with no end. There were three causes.
+
+| Cause | Fix | Seeds left |
+|---|---|---|
+| Long runs that cannot be stopped took every extra slot too | Only memory limits a starved user's first extra slot | 3 of 40 |
+| A run could be stopped, but its user had more weight, or the freed slot was another's extra one | After 20 s, a slot is lent beside any run | 0 of 40, and 4 of 160 |
+| A graph's tasks waited for workers whose guests kept them looking busy (seed 113) | A graph that has run nothing for 20 s may take its tasks anywhere | 3 of 160 |
+
+For the last, making a guest's graphs take turns at its queue was tried first, and changed nothing.
+
+**Still open.** In the three seeds that are left the graph moves steadily, but gets 0.6 to 0.8 of its share. Shares hold only to within a machine, and those clusters have two to four.
+
+**Cost.** With many starved users, a worker may have more extra slots than its own, and they slow its other runs.

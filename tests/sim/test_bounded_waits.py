@@ -4,13 +4,16 @@ import random
 
 import pytest
 
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tests.sim.test_sharing_slots import flat
 from tidegraph.sim.cluster.liveness import GRACE
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
 from tidegraph.sim.model.plans import Plan
+
+SHORT = open_bug("K15: a graph gets less than its share")
+UNEVEN = [pytest.param(seed, marks=SHORT) for seed in (66, 69)]
 
 
 def bound(plan, slots):
@@ -36,7 +39,7 @@ def ends_within(world, job, seconds):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), 113, *UNEVEN])
 def test_a_graph_ends_within_its_bound_beside_endless_work(seed):
     rng = random.Random(seed)
     world, slots = World(Conditions(audit_stride=100_000)), rng.choice((1, 2, 4))

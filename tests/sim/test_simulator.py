@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from tests.sim.test_cut_off_scheduler import cut_off, kept
 from tidegraph import sim
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.sim import report, run
@@ -41,6 +42,7 @@ ONLY_SCRIPTED = [
     "scheduler: saved results taken off workers",
     "scheduler: saved results damaged",
     "scheduler: trials undone",
+    "scheduler: values reinstated",
 ]
 IN_TEST_ROOM = ["scheduler: waits for room", "scheduler: graphs that made way"]
 IN_SICK_TESTS = [  # test_sick_machines.py, and tests/faults/test_missing_mounts.py
@@ -91,6 +93,13 @@ def storage_away_while_a_reader_waits() -> run.Results:
     return run._results(world, [])
 
 
+def values_return_after_a_reader_has_failed() -> run.Results:
+    world, *_ = cut_off(2, kept(harmless=True), 100.0)
+    world.add_worker(Machine("near", "near"))
+    world.run_for(120.0)
+    return run._results(world, [])
+
+
 @pytest.mark.slow
 @pytest.mark.own_cores(8)  # on crowded ones it nears its timeout
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
@@ -101,6 +110,7 @@ def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() 
 
 def test_a_scripted_run_reaches_what_no_random_run_does() -> None:
     paths = saved_results_in_trouble().paths + storage_away_while_a_reader_waits().paths
+    paths += values_return_after_a_reader_has_failed().paths
     assert all(paths[path] for path in ONLY_SCRIPTED)
 
 

@@ -139,6 +139,12 @@ def _is_short_of_slots(s: Cluster, g: Graph) -> bool:
     return True
 
 
+def is_neglected(s: Cluster, g: Graph) -> bool:
+    """Whether it has long run nothing. The workers that its tasks wait for may never serve it."""
+    is_long = s.now > max(g.share.served_at, g.submitted_at) + 2 * STARVED_SECONDS
+    return is_long and not any(load.runs for load in g.loads.values())
+
+
 def find_starved(s: Cluster) -> None:
     """At each tick, help whoever has ready tasks but has long had no slot at all.
 

@@ -12,7 +12,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.policy import affinity, merges, windows
+from tidegraph.core.scheduler.policy import affinity, fairness, merges, windows
 from tidegraph.core.scheduler.policy.profile import estimate
 from tidegraph.protocol.control import Pong
 
@@ -77,6 +77,8 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     other, half = s.accepting.get(victim), (len(heap) + 1) // 2
     if other is None or other.environment not in g.queues.environments:
         return half
+    if fairness.is_neglected(s, g):
+        return 1
     if victim in s.pool.unserved and windows.has_room(s, other):
         return 0  # its own turn comes in this step
     if is_pointless(s, other):

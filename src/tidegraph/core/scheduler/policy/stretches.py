@@ -100,7 +100,7 @@ def _split_longest(s: Cluster, w: Worker, g: Graph, longest: int) -> None:
         return
     stretch = stretches[victim]
     cut = stretch.start
-    if other := accepting.get(victim):
+    if (other := accepting.get(victim)) and not fairness.is_neglected(s, g):
         if moving.is_pointless(s, other) and g.user.share.clock >= fairness.floor(s):
             s.pool.held_back = True
             return
