@@ -7,7 +7,7 @@ may be set aside, and nobody may wait for ever.
 import itertools
 import random
 from collections import Counter, deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import pytest
@@ -24,7 +24,7 @@ LEASE = 15.0
 class File:
     writer: "Runner"
     is_whole: bool | None = False
-    rewriter: "Runner | None" = None  # which has asked to begin it again
+    rewriters: set[Run] = field(default_factory=set)  # which were allowed to begin it again
 
 
 class Runner:
@@ -32,7 +32,7 @@ class Runner:
         self.model, self.run, self.worker = model, run, worker
         self.path = model.paths[run.graph]
         self.asked = None
-        self.lost_before = set(filter(model.is_known_lost, model.runners))
+        self.lost_before = {x.run for x in model.runners if model.is_known_lost(x)}
         self.is_alive, self.has_raised = True, False
         self.is_heir = bool(model.core.heirs_among("ada", run.graph, [(run.assignment, 0)]))
         self.is_wary = bool(model.core.edition("ada"))
@@ -50,15 +50,13 @@ class Runner:
         is_taken = found and not found.is_whole and found.writer.is_alive
         if found and (is_taken or model.random.random() < 0.7):
             is_cut = found is model.cut[self.run.graph] or found.writer.run[:2] == self.run[:2]
-            is_raced = found.rewriter and found.rewriter not in self.lost_before
+            is_raced = found.rewriters - self.lost_before
             if is_cut and found.is_whole is False and not is_raced and model.is_current(self.run):
                 assert left or model.is_sound(found.writer), "a half-written file was skipped"
                 model.counts["refused"] += 1
             return
         if model.claims.setdefault(self.path, self) is not self:  # two writers are a user's bug
             return
-        if found:
-            found.rewriter = self
         yield Event.BEGINS, (file := self.file(Start.EMPTIED if found else Start.NEW))
         disk[self.path] = own = File(self)
         yield None
@@ -166,6 +164,9 @@ class Model:
         for note in self.core.notes:
             self.ledger.enter(note)
         for _, news, answer in self.core.answers:
+            may_begin = news.event is Event.BEGINS and not answer.is_superseded
+            if may_begin and (found := self.disk.get(news.file.path)):
+                found.rewriters.add(news.run)
             runner, _ = self.unanswered.pop(news.request, (None, None))
             if runner and runner.asked == news.request:
                 runner.asked, runner.answer = None, answer
