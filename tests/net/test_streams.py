@@ -158,6 +158,38 @@ async def test_a_silently_dead_link_is_replaced(tmp_path):
         assert rig.heard.links == [False, True] and not rig.heard.ends
 
 
+@pytest.mark.parametrize("is_mid_frame", [False, True])
+@pytest.mark.parametrize("make", [client_dialer, worker_dialer])
+@on_loop
+async def test_a_link_on_which_we_hear_but_go_unheard_is_replaced(tmp_path, make, is_mid_frame):
+    async with connected(tmp_path, lease=1.0, make=make) as rig:
+        session, message = rig.server.all[0], piece(1, b"last" * 100)
+
+        def stop_there(data):
+            if b"last" not in data:
+                return data
+            rig.proxy.tamper = lambda data: data
+            rig.proxy.silence(but_replies=True)
+            return data[: data.index(b"last") * is_mid_frame]
+
+        rig.proxy.tamper = stop_there
+        rig.dialer.send([message])
+        async with asyncio.timeout(30):
+            while not session.messages:
+                session.stream.send([piece(2)])  # as a scheduler pings
+                rig.server.sessions.reassure()
+                await asyncio.sleep(0.01)
+        assert session.messages == [message] and not rig.heard.ends
+
+
+@on_loop
+async def test_a_link_is_kept_while_replies_are_queued_behind_a_long_frame(tmp_path):
+    async with connected(tmp_path, lease=1.5) as rig:
+        rig.proxy.read_size, rig.proxy.pause = 4096, 0.02
+        rig.server.all[0].stream.send([message := piece(1, bytes(200_000))])
+        assert await until(lambda: rig.heard.messages) == [message]
+
+
 @on_loop
 async def test_a_frame_that_takes_longer_than_the_lease_gets_through(tmp_path):
     async with connected(tmp_path, lease=1.5) as rig:

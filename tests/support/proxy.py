@@ -22,6 +22,7 @@ class Proxy:
         self.pause = 0.0  # after each read
         self.seen = bytearray()
         self._writers: set[asyncio.StreamWriter] = set()
+        self._to_target: set[asyncio.StreamWriter] = set()
         self._silenced: set[asyncio.StreamWriter] = set()
 
     async def __aenter__(self):
@@ -39,15 +40,16 @@ class Proxy:
             writer.transport.abort()
         self._writers.clear()
 
-    def silence(self):
+    def silence(self, *, but_replies: bool = False):
         """Present connections stay open and carry nothing more. New ones work."""
-        self._silenced |= self._writers
+        self._silenced |= self._to_target if but_replies else self._writers
 
     async def _carry(self, near_reader, near):
         with contextlib.suppress(OSError, asyncio.CancelledError):
             try:
                 far_reader, far = await asyncio.open_connection(*split_address(self.target))
                 self._writers |= {near, far}
+                self._to_target.add(far)
                 await asyncio.gather(self._pump(near_reader, far), self._pump(far_reader, near))
             finally:
                 near.close()

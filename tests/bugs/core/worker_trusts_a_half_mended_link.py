@@ -82,6 +82,8 @@ def check():
         say(repr(total), cluster.summary("workers gone"))
         if isinstance(total, Exception) or total != expected:
             return f"the dataset's sum is {total!r}, and not {expected}"
+        if cluster.status().counters.get("workers gone"):
+            return "the worker was given up"
 
 
 main(check)

@@ -9,6 +9,9 @@ what was in flight on the old one is lost. A scheduler of an earlier epoch is ne
 Silence is ambiguous: the link may be dead, or the scheduler frozen. So a silent link is kept
 while a new one is dialed, and whichever answers first wins. A dead link is replaced well within
 the lease, and a frozen scheduler wakes to find every connection as it was.
+
+After a cut, each direction of a connection recovers in its own time. So a link answers only if
+there are signs that the scheduler hears us too.
 """
 
 import asyncio
@@ -127,6 +130,7 @@ class Dialer(Generic[_M]):
         self._found = 0  # the latest epoch for which an attempt was given up
         self._token = secrets.token_bytes(16)
         self._stream = self._new_stream()
+        self._has_reply = False  # in this tick, to something that we sent
         self._link_lost = asyncio.Event()
         self._progress = asyncio.Event()  # the backlog has shrunk, or the session has ended
         self._closing = False
@@ -193,28 +197,32 @@ class Dialer(Generic[_M]):
 
     async def _run(self) -> None:
         while not (self._closing and self.welcome is None):
+            doubted = self._stream.link
             await self._connect()
             began = self._loop.time()
-            await self._watch()
+            await self._watch(is_doubted=self._stream.link is doubted)
             if self._loop.time() - began < _LONGEST_PAUSE:
                 await asyncio.sleep(_FIRST_PAUSE)  # do not spin on a link that always breaks
 
-    async def _watch(self) -> None:
+    async def _watch(self, is_doubted: bool) -> None:
         """Return when the link is lost or silent. Ticks are counted, so our own stall is one."""
         quiet = 0
+        if is_doubted:  # its answer may have been sent before a cut
+            quiet = _QUIET_TICKS - 1
+            self._stream.beat()
         while (link := self._stream.link) is not None and quiet < _QUIET_TICKS:
             assert self.welcome is not None
-            link.heard = False
+            link.heard = self._has_reply = False
             stream = self._stream
             received, acked, waiting = stream.received, stream.acked, stream.backlog
             self._link_lost.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(self.welcome.lease / _TICKS_PER_LEASE):
                     await self._link_lost.wait()
-            quiet = 0 if link.heard else quiet + 1
+            quiet = 0 if self._link_answers() else quiet + 1
             # Hearing something proves little: a scheduler that waits for the rest of a frame keeps
             # speaking, even if that rest is lost. Only the stream's own progress does.
-            if stream.received == received or (waiting and stream.acked == acked):
+            if quiet or stream.received == received or (waiting and stream.acked == acked):
                 self._stream.beat()
 
     async def _connect(self) -> None:
@@ -246,7 +254,10 @@ class Dialer(Generic[_M]):
                 pause = min(2 * pause, _LONGEST_PAUSE)
 
     def _link_answers(self) -> bool:
-        return self._stream.link is not None and self._stream.link.heard
+        """A reply may be queued behind a long frame, which a new link would begin again."""
+        if (link := self._stream.link) is None or not link.heard:
+            return False
+        return (self._has_reply or link.mid_frame) and not _is_resending(link)
 
     def _scheduler_may_be_frozen(self, error: OSError) -> bool:
         """Whether its machine still holds a connection for us, though its process is silent."""
@@ -255,8 +266,7 @@ class Dialer(Generic[_M]):
         link = self._stream.link
         if link is None or not isinstance(error, TimeoutError):
             return False
-        sock = link.transport.get_extra_info("socket")  # its queue of connections may be full
-        return sock is not None and not is_retransmitting(sock)
+        return not _is_resending(link)  # its queue of connections may be full
 
     def _may_be_awaited(self, error: OSError, since: float) -> bool:
         """Whether we may be the one who is cut off, from a scheduler that keeps our session."""
@@ -359,7 +369,7 @@ class Dialer(Generic[_M]):
                 self._newest = cluster.credential.key, reply.epoch
                 self._stream.resume(link, ack)
                 link.on_frames, link.on_lost = self._on_frames, self._on_lost
-                self.cluster = cluster
+                self.cluster, self._has_reply = cluster, True
                 for former in forsaken:
                     _forsaken.pop(former, None)
                 settle(None)
@@ -402,6 +412,7 @@ class Dialer(Generic[_M]):
 
     def _on_frames(self, number: int, ack: int, payloads: list[Payload]) -> None:
         stream = self._stream
+        self._has_reply |= not number or ack > stream.acked
         fresh = stream.arrived(number, ack, payloads)
         self._progress.set()
         if not number and payloads[0]:
@@ -444,6 +455,11 @@ class Dialer(Generic[_M]):
         self._progress.set()
         if had_session and not self._closing:
             self._handler.ended(reason)
+
+
+def _is_resending(link: Link) -> bool:
+    sock = link.transport.get_extra_info("socket")
+    return sock is None or is_retransmitting(sock)
 
 
 async def _epoch_at(cluster: ClusterFile, timeout: float) -> int:

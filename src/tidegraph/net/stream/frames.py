@@ -73,6 +73,10 @@ class Link(Reassembler):
     def mid_frame(self) -> bool:
         return bool(self._parts)
 
+    @property
+    def is_held(self) -> bool:
+        return bool(self._holds)
+
     def write(self, number: int, ack: int, payload: bytes) -> None:
         transport = self.transport
         if transport.is_closing():

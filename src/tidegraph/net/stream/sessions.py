@@ -136,10 +136,12 @@ class Sessions:
         return link
 
     def reassure(self) -> None:
-        """Speak to those in the middle of a frame, lest they take a slow link for a dead one."""
+        """Speak to those whose frames are arriving or unread, lest they take the link for dead."""
         for session in self._live.values():
-            if (link := session.stream.link) is not None and link.mid_frame:
-                session.stream.acknowledge()
+            if (link := session.stream.link) is not None:
+                if link.is_held or (link.heard and link.mid_frame):
+                    session.stream.acknowledge()
+                link.heard = False
 
     def restore(self, token: bytes, session: Session) -> None:
         """Expect the other end of a session from an earlier epoch, on a new stream."""
