@@ -6,4 +6,8 @@
 
 **Cause.** By reading: a run that was assigned before the restart pulls its argument. For a bare graph, `sessions/workers.py` answers any `PullBlob` with a `SpoolFailed` that names no task, which fails the whole graph.
 
+**Fix.** Only that worker's unfinished runs of the graph fail.
+
+**Cost.** A pull does not name its task, so a run there that already had its arguments fails too.
+
 **Test.** `tests/bugs/operating/queued_call_fails_finished_unsaved_futures.py`.

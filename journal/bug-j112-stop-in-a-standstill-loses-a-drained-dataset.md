@@ -6,4 +6,8 @@
 
 **Cause.** The steps that J98's fix takes for a drain are only in memory, though the default mirror has room. A restart does not look at packs that its state does not list.
 
+**Fix.** [J102's](bug-j102-upgrade-loses-a-dataset.md). A scheduler that stands still renews no lease, so its draining workers save their kept values by themselves, and leave notes for the next. A drain's save now asks for a sync, or a scheduler with nothing else to record would not stand still (`--unnoticed`).
+
+**Cost.** In a standstill, values are written both so and on the scheduler's orders.
+
 **Test.** `tests/bugs/operating/stop_in_a_standstill_loses_a_drained_dataset.py`.

@@ -5,6 +5,7 @@ in ``--checkpoint-dir``, and then stops the scheduler, which exits 0 with no war
 made and the cluster started, the dataset is lost, though its pack and the default mirror are sound.
 
 The dataset should be read unchanged. In the control room is made before the scheduler is stopped.
+With ``--unnoticed`` the drain begins before the scheduler has found the disk full.
 Needs root and ``unshare``.
 """
 
@@ -32,8 +33,9 @@ def mend(cluster, disk):
         client.publish_dataset(readings=dask.delayed(os.urandom)(1 << 20).persist())
         right = client.get_dataset("readings").compute()
         subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=1M"], capture_output=True)
-        Background(dask.delayed(len)(os.urandom(20_000)).compute)
-        until(problem, 60, "the scheduler to notice", step=1)
+        if "--unnoticed" not in sys.argv:
+            Background(dask.delayed(len)(os.urandom(20_000)).compute)
+            until(problem, 60, "the scheduler to notice", step=1)
         for worker in workers:
             worker.terminate()
         say("the workers exit with", [worker.wait(60) for worker in workers])

@@ -1,8 +1,9 @@
 """Checkpoints on shared storage, which outlive every worker.
 
 * ``packs`` is the file format, and says where each file belongs.
-* ``folders`` is the scheduler's part: it alone makes and removes folders.
+* ``folders`` is the scheduler's part: it makes and removes folders.
 * ``transfers`` is a worker's part: it writes packs, and reads values back.
+* ``bequests`` tells a scheduler of packs that were written in its absence.
 
 Storage may be full, slow or hung, so it is only ever touched from ``threads``.
 """

@@ -1,7 +1,8 @@
 """The scheduler's part: a folder on shared storage for each graph, for as long as it lives.
 
 Workers make no folders, and a folder is renamed before it is emptied. So a worker that writes
-late, or was frozen in the middle of a write, fails and leaves nothing behind.
+late, or was frozen in the middle of a write, fails and leaves nothing behind. Only for
+``bequests`` do they make one, and their note then leads to it.
 """
 
 import asyncio
@@ -49,7 +50,7 @@ async def make_root(root: Path, with_results: Collection[Path] = ()) -> Path:
                 f"for good, run `tidegraph give-up {root.parent}`"
             )
         root.parent.mkdir(parents=True, exist_ok=True)
-        _make_private(root)
+        make_private(root)
         return root.resolve()
 
     try:
@@ -112,7 +113,7 @@ class Folders:
         self._begun.add(graph)
 
         def make() -> Path:
-            _make_private(folder := graph_folder(self.root, self._epoch, graph))
+            make_private(folder := graph_folder(self.root, self._epoch, graph))
             for above in (self.root, self.root.parent):
                 descriptor = os.open(above, os.O_RDONLY)
                 try:
@@ -122,6 +123,10 @@ class Folders:
             return folder
 
         return self._namer.run(make)
+
+    def adopt(self, graph: int) -> None:
+        """A worker may have made its folder."""
+        self._begun.add(graph)
 
     def delete_packs(self, graph: int, packs: list[int]) -> None:
         def delete() -> None:
@@ -171,7 +176,7 @@ class Folders:
         self._begun.add(graph)
         self._making.add(graph)
         folder = graph_folder(self.root, self._epoch, graph)
-        self._namer.run(lambda: _make_private(folder)).add_done_callback(made)
+        self._namer.run(lambda: make_private(folder)).add_done_callback(made)
 
     async def _remove_leftovers(self) -> None:
         try:
@@ -203,7 +208,7 @@ class Folders:
         self._cleaning = None
 
 
-def _make_private(folder: Path) -> None:
+def make_private(folder: Path) -> None:
     """Except to the group of a set-group-ID parent, for workers that run as another user."""
     folder.mkdir(mode=0o700, exist_ok=True)
     if (above := folder.parent.stat().st_mode) & stat.S_ISGID:

@@ -127,8 +127,7 @@ def _or_none(
         yield None
 
 
-def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int, Entry]:
-    """Where those of the wanted values are that the pack has. Raises ``OSError`` if it is bad."""
+def _read_index(root: Path, key: bytes, name: PackName) -> _Index:
     with name.path(root).open("rb") as file:
         end = file.seek(-_FOOTER.size, os.SEEK_END)
         length, signature = _FOOTER.unpack(file.read(_FOOTER.size).ljust(_FOOTER.size))
@@ -144,6 +143,16 @@ def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int,
         raise OSError(f"{file.name} is damaged or forged") from None
     if index.name != name:
         raise OSError(f"{file.name} is another pack")
+    return index
+
+
+def assignments_in(root: Path, key: bytes, name: PackName) -> list[int]:
+    return _read_index(root, key, name).assignments
+
+
+def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int, Entry]:
+    """Where those of the wanted values are that the pack has. Raises ``OSError`` if it is bad."""
+    index = _read_index(root, key, name)
     starts, chosen = itertools.accumulate(index.sizes, initial=0), set(wanted)
     rows = zip(index.assignments, starts, index.sizes, index.checksums, strict=False)
     return {value: Entry(at, size, digest) for value, at, size, digest in rows if value in chosen}

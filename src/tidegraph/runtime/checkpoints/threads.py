@@ -8,6 +8,8 @@ from concurrent.futures import Executor, Future
 from functools import partial
 from typing import Any, TypeVar
 
+from tidegraph.runtime.checkpoints.packs import Progress
+
 T = TypeVar("T")
 
 
@@ -49,3 +51,31 @@ class DaemonPool(Executor):
                     future.set_result(call())
                 except Exception as error:
                     future.set_exception(error.with_traceback(None))  # its frames hold values
+
+
+class Lane:
+    """Threads for one purpose. A call fails once none of them has got anywhere for a while."""
+
+    def __init__(self, threads: int, name: str, patience: float) -> None:
+        self._pool = DaemonPool(threads, name)
+        self._patience = patience
+        self._steps = 0
+
+    async def run(self, call: Callable[[Progress], T]) -> T:
+        abandoned = False
+
+        def progress() -> None:
+            if abandoned:
+                raise TimeoutError("nobody is waiting any more")
+            self._steps += 1
+
+        future, seen = self._pool.run(lambda: call(progress)), self._steps
+        try:
+            while not (await asyncio.wait([future], timeout=self._patience))[0]:
+                if seen == self._steps:
+                    raise TimeoutError(f"no progress for {self._patience:g} s")
+                seen = self._steps
+            return future.result()
+        finally:
+            abandoned = True
+            future.cancel()

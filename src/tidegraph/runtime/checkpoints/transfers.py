@@ -1,52 +1,23 @@
 """A worker's writes to shared storage, and its reads from it. None is waited for for ever."""
 
-import asyncio
 import logging
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final
 
-from tidegraph.runtime.checkpoints import packs
+from tidegraph.protocol.wire import Mark
+from tidegraph.runtime.checkpoints import bequests, packs
+from tidegraph.runtime.checkpoints.folders import make_private
 from tidegraph.runtime.checkpoints.packs import PackName, Progress
-from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.checkpoints.threads import Lane
 from tidegraph.values.segments import SegmentPool, Stored
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T")
-
 _WRITERS: Final = 2
 _SYNCERS: Final = 8  # so that they keep up with the writers, however small the packs
 _READERS: Final = 4
-
-
-class _Lane:
-    """Threads for one direction. A call fails once none of them has got anywhere for a while."""
-
-    def __init__(self, threads: int, name: str, patience: float) -> None:
-        self._pool = DaemonPool(threads, name)
-        self._patience = patience
-        self._steps = 0
-
-    async def run(self, call: Callable[[Progress], T]) -> T:
-        abandoned = False
-
-        def progress() -> None:
-            if abandoned:
-                raise TimeoutError("nobody is waiting any more")
-            self._steps += 1
-
-        future, seen = self._pool.run(lambda: call(progress)), self._steps
-        try:
-            while not (await asyncio.wait([future], timeout=self._patience))[0]:
-                if seen == self._steps:
-                    raise TimeoutError(f"no progress for {self._patience:g} s")
-                seen = self._steps
-            return future.result()
-        finally:
-            abandoned = True
-            future.cancel()
 
 
 class PackTransfers:
@@ -59,9 +30,9 @@ class PackTransfers:
         self._epoch = epoch
         self._key = key
         self._pool = pool
-        self._writers = _Lane(_WRITERS, "tidegraph-save", patience)
-        self._syncers = _Lane(_SYNCERS, "tidegraph-sync", patience)
-        self._readers = _Lane(_READERS, "tidegraph-restore", patience)
+        self._writers = Lane(_WRITERS, "tidegraph-save", patience)
+        self._syncers = Lane(_SYNCERS, "tidegraph-sync", patience)
+        self._readers = Lane(_READERS, "tidegraph-restore", patience)
         self._warn_at = 0.0
 
     async def save(
@@ -86,6 +57,25 @@ class PackTransfers:
             return set()
         self.bytes_saved += sum(sizes.values())
         return set(sizes)
+
+    async def bequeath(
+        self,
+        graph: int,
+        pack: int,
+        values: list[int],
+        pieces_of: Callable[[int], Iterable[memoryview]],
+        mark: Mark | None,
+    ) -> set[int]:
+        """As ``save``, with no scheduler to make the folder or to be told."""
+        root, name = self.root, PackName(self._epoch, graph, pack)
+        try:
+            await self._syncers.run(lambda _: make_private(name.path(root).parent))
+            if saved := await self.save(graph, pack, values, pieces_of):
+                await self._syncers.run(lambda _: bequests.leave_note(root, name, mark))
+        except OSError as error:
+            self._warn("Cannot write a checkpoint: %s", error)
+            return set()
+        return saved
 
     async def has(self, graph: int, pack: int, values: list[int]) -> bool:
         """Whether the pack has them all intact, since their other copies are about to go."""

@@ -27,6 +27,7 @@ from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.control import Ping, Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
+    Bequeathed,
     CancelRequested,
     DeleteFiles,
     DeletePacks,
@@ -46,7 +47,9 @@ from tidegraph.protocol.scheduler_io import (
     WakeAt,
 )
 from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, Uploaded
+from tidegraph.runtime.checkpoints.bequests import Bequests
 from tidegraph.runtime.checkpoints.folders import Folders
+from tidegraph.runtime.checkpoints.packs import PackName
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.record import shown_name
@@ -119,6 +122,10 @@ class Driver:
         self.dashboard = self.dashboard_certificate = ""  # set by the service that serves it
         self.checkpoint_error = ""  # why there are no ``folders``, though some were asked for
         self._folders = folders
+        self._bequests: Bequests | None = None
+        if folders and state_folder:
+            key, lease = cluster.credential.peer_key, config.settings.lease
+            self._bequests = Bequests(folders.root, self.origin, key, lease, self._turn_soon)
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
@@ -328,6 +335,8 @@ class Driver:
         self._hang_up()
         self.state.close()
         self._shelves.close()
+        if self._bequests is not None:
+            self._bequests.close()
         self.turns.close()
         self._multiplexer.close()
         if self._ticker is not None:
@@ -417,6 +426,8 @@ class Driver:
             return
         if not self.state.may_step(self._overtaking.barriers > 0, self._has_drains):
             return
+        if self._bequests is not None and self.core.workers and self._bequests.must_wait():
+            return
         if self._steps and self.logged.rotate_if_due(self._now()):
             # A fork is slow, and so is the step after it. Look at the sockets in between.
             self._turn_soon()
@@ -427,6 +438,11 @@ class Driver:
             return
         try:
             stimuli, self._notes, actions = self.inbox.take()
+            for bequest in self._bequests.take() if self._bequests else ():
+                name = bequest.name
+                if not self.state.is_outdated_by(bequest.mark):  # or its names may be reused
+                    stimuli.insert(0, Bequeathed(name.graph, name.pack, bequest.assignments))
+                actions.append(partial(self._close_bequest, name))
             now = self._now()
             if stimuli or self._notes or now >= self._wake_at:
                 self._step(now, stimuli)
@@ -446,6 +462,13 @@ class Driver:
                 action()
             except Exception:
                 logger.exception("a query failed")
+
+    def _close_bequest(self, name: PackName) -> None:
+        assert self._folders is not None and self._bequests is not None
+        self._folders.adopt(name.graph)
+        if views.owner(self.core, name.graph) is None:
+            self.state.once_synced(partial(self._folders.remove, name.graph))
+        self.state.once_synced(partial(self._bequests.remove_note, name))
 
     def _has_drains(self) -> bool:
         return any(worker.is_draining() for worker in self.members.workers.values())
@@ -575,6 +598,8 @@ class Driver:
             if self.disk.stranded or self.state.shortage():
                 self._context.free_disk()
             self._shelves.tick()
+            if self._bequests is not None:
+                self._bequests.tick(misses_workers=bool(self.core.silent))
             self._sessions.reassure()
             self._multiplexer.tick()
             self.logged.catch_up(self._now())

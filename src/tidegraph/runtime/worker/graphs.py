@@ -58,7 +58,7 @@ class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
         self.owner, self.borrows = preamble.owner, preamble.borrows
-        self.prefix = preamble.prefix
+        self.prefix, self.is_kept = preamble.prefix, preamble.is_kept
         self.is_bare = not self.prefix and _configures_imports(preamble)  # as in ``Variant``
         self.submitted = clock() - preamble.age
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``

@@ -15,6 +15,7 @@ from typing import Any, Final
 
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.memory import graph_of, room_before_spilling
+from tidegraph.core.worker.state import Lane
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.net.transfer.fetcher import Fetcher
@@ -41,6 +42,7 @@ from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import Start, Variant
 from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
+from tidegraph.runtime.worker.bequeathing import Bequeather
 from tidegraph.runtime.worker.child import reap_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.executors import ExecutorPool
@@ -54,6 +56,8 @@ from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
 from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 
+_FRESH_LEASE: Final = 0.7  # the least that is left of one that is being renewed
+_LAST_SAVE_SECONDS: Final = 3.0  # after the grace
 _TICK_SECONDS: Final = 0.2
 _UNWOUND_SECONDS: Final = 0.01  # between looks at whether runs have
 _COUNTERS_SECONDS: Final = 1.0
@@ -168,6 +172,10 @@ class Incarnation:
         root = Path(welcome.checkpoint_dir)
         self._storage = _storage_in(welcome)  # and whatever is named later, which stays hidden
         self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, ticket.key)
+        self._has_storage = bool(welcome.checkpoint_dir)
+        self._bequeather = Bequeather(
+            self.worker, self._packs, store, dialer, self._kept_lanes, self._must_bequeath
+        )
 
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
@@ -186,6 +194,7 @@ class Incarnation:
         self._fetches.clear()
         self._direct.close()
         self._hedged.close()
+        self._bequeather.close()
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
@@ -217,6 +226,7 @@ class Incarnation:
                 slot.kill(slot.generation)
         self._storage |= _storage_in(welcome)
         self._packs.root = Path(welcome.checkpoint_dir)
+        self._has_storage = bool(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         self._mounts = {}
@@ -506,8 +516,26 @@ class Incarnation:
             self._held = []
 
     def _exit(self, _: io.Exit) -> None:
+        async def save_and_finish() -> None:
+            await asyncio.wait([self._bequeather.save()], timeout=_LAST_SAVE_SECONDS)
+            self._finished()
+
         self._flush()
-        self._finished()
+        if self._must_bequeath():
+            self._start(save_and_finish())
+        else:
+            self._finished()
+
+    def _must_bequeath(self) -> bool:
+        """A scheduler renews no lease while it cannot record what it hears."""
+        core = self._core.core
+        is_renewed = core.lease_until > clock() + _FRESH_LEASE * core.settings.lease
+        has_heir = self._durable and self._has_storage
+        return self.draining and has_heir and not (is_renewed and self._dialer.connected)
+
+    def _kept_lanes(self) -> list[Lane]:
+        lanes = self._core.core.lanes
+        return [lanes[n] for n, graph in self._graphs.items() if graph.is_kept and n in lanes]
 
     def _wake(self, wake: WakeAt) -> None:
         # A timer that is early sets itself again, so only an earlier time needs a new one.
@@ -613,6 +641,8 @@ class Incarnation:
         )
         pause = _IDLE_SECONDS if self._dozing else _TICK_SECONDS
         self._ticker = self._loop.call_later(pause, self._tick)
+        if self._must_bequeath():
+            self._bequeather.save()
         self._slicer.tick(now)
         self._activity.tick(now)
         if quiet:

@@ -11,6 +11,7 @@ If it goes on hanging, even the others count as lost, and only then do spills fa
 import asyncio
 import logging
 import os
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -56,7 +57,7 @@ class _Closer:
 
     def __call__(self, fds: list[int]) -> None:
         self._queue.put(fds)
-        if self._once.acquire(blocking=False):
+        if not sys.is_finalizing() and self._once.acquire(blocking=False):  # or it never starts
             threading.Thread(target=self._run, name="tidegraph-closer", daemon=True).start()
 
     def _run(self) -> None:

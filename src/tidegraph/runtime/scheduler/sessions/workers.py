@@ -68,6 +68,7 @@ from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.disk_wait import DiskWait
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Party
 from tidegraph.runtime.scheduler.sessions.probe import Pace, Probe
+from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.ledger import Drew
 from tidegraph.runtime.scheduler.storage.spools import missing_piece
 
@@ -210,8 +211,7 @@ class WorkerSession(Party):
             case PullBlob() if message.blob == FINGERPRINTS_BLOB:
                 self.send([fingerprints.piece(self._context.core, message)])
             case PullBlob() if (data := self._context.graphs.get(message.graph)) and data.is_bare:
-                self._context.inbox.post(SpoolFailed(data.id))
-                self.send([missing_piece(message)])
+                self._context.inbox.post(partial(self._refuse_pull, message))
             case PullBlob():
                 self.pull(message)
             case RelayPull():
@@ -306,7 +306,10 @@ class WorkerSession(Party):
                     self._served.add(client_of(data.id))
                     age = views.age(self._context.core, data.id)
                     borrows = views.borrows(self._context.core, data.id)
-                    preamble = msgspec.structs.replace(data.preamble, age=age, borrows=borrows)
+                    is_kept = views.is_kept(self._context.core, data.id)
+                    preamble = msgspec.structs.replace(
+                        data.preamble, age=age, borrows=borrows, is_kept=is_kept
+                    )
                     outgoing.append(preamble)
                     data.warned.discard(self.id)
                 if data.late and self.id not in data.warned:
@@ -339,6 +342,13 @@ class WorkerSession(Party):
         names = list(range(assign.first, assign.first + len(assign.tasks)))
         self._context.inbox.post(FromWorker(self.id, [Returned(assign.graph, assign.tasks, names)]))
         self._context.inbox.post(SpoolFailed(assign.graph, assign.tasks))
+
+    def _refuse_pull(self, pull: PullBlob) -> None:
+        """It does not say whose it is. The runs fail first, so that their error names the disk."""
+        inbox = self._context.inbox
+        if tasks := stakes.runs_on(self._context.core, pull.graph, self.id):
+            inbox.post(SpoolFailed(pull.graph, tasks))
+        inbox.post(partial(self.send, [missing_piece(pull)]))
 
     def client_ended(self, client: int) -> None:
         if client in self._served:

@@ -1,6 +1,8 @@
 """What would be lost if the scheduler ran ahead of its state, and then ended."""
 
 from tidegraph.core.scheduler import SchedulerCore, views
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
@@ -49,6 +51,15 @@ def unkept_calls(core: SchedulerCore, graph: int) -> list[int]:
     """Those that are unfinished, or whose values were uploaded."""
     g = core.graphs[graph]
     return [task for task in g.outputs if g.flags[task] & INLINE] if g.submit.separate else []
+
+
+def runs_on(core: SchedulerCore, graph: int, worker: int) -> list[int]:
+    if (g := core.graphs.get(graph)) is None:
+        return []
+    state = view(g.state)
+    is_run = (view(g.holder) == worker) & ((state == AHEAD) | (state == ASSIGNED))
+    tasks: list[int] = is_run.nonzero()[0].tolist()
+    return tasks
 
 
 def may_fail_for_room(core: SchedulerCore, graph: int) -> bool:

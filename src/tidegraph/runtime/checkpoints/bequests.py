@@ -1,0 +1,122 @@
+"""Packs that a draining worker writes unasked, since no scheduler can record its saves.
+
+It leaves a note of each in the cluster's folder. A note is named after its pack and holds only the
+worker's last mark, so all that a scheduler believes of it is signed.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import re
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from tidegraph.net.auth.clusterfile import sync_folder
+from tidegraph.protocol.wire import Mark
+from tidegraph.runtime.checkpoints import packs
+from tidegraph.runtime.checkpoints.packs import PackName, Progress
+from tidegraph.runtime.checkpoints.threads import DaemonPool, Lane
+
+logger = logging.getLogger(__name__)
+
+_NOTE: Final = re.compile(r"(\d+)-(\d+)-(\d+)\.left")
+
+
+class Bequest(NamedTuple):
+    name: PackName
+    assignments: list[int]
+    mark: Mark | None
+
+
+def first_pack_of(worker: int) -> int:
+    """Far above the scheduler's own numbers, and apart from every other worker's."""
+    return 1 << 60 | worker << 28
+
+
+def _note_of(root: Path, name: PackName) -> Path:
+    return root / f"{name.epoch}-{name.graph}-{name.pack}.left"
+
+
+def leave_note(root: Path, name: PackName, mark: Mark | None) -> None:
+    with open(unfinished := name.unfinished_path(root), "xb", buffering=0) as file:
+        file.write(msgspec.json.encode(mark))
+        os.fsync(file.fileno())
+    unfinished.rename(_note_of(root, name))
+    sync_folder(root)
+
+
+class Bequests:
+    """A scheduler's watch for notes. ``wake`` is called when a look has ended."""
+
+    def __init__(
+        self, root: Path, epoch: int, key: bytes, lease: float, wake: Callable[[], None]
+    ) -> None:
+        self._root, self._epoch, self._key, self._wake = root, epoch, key, wake
+        self._longest_absence = lease / 7  # a worker waits longer before it gives up on us
+        self._reader = Lane(1, "tidegraph-bequests", lease / 3)
+        self._deleter = DaemonPool(1, "tidegraph-delete")
+        self._read: set[PackName] = set()
+        self._found: list[Bequest] = []
+        self._looking: asyncio.Task[None] | None = None
+        self._awake_at = -math.inf
+        self._is_awaited = self._is_failing = False
+
+    def tick(self, *, misses_workers: bool) -> None:
+        if self._looking is None and (misses_workers or self._is_failing):
+            self._looking = asyncio.create_task(self._look())
+
+    def must_wait(self) -> bool:
+        """Ask on every turn. A worker that has left in our absence must not be mourned first."""
+        before, self._awake_at = self._awake_at, time.monotonic()
+        if self._awake_at > before + self._longest_absence and not self._is_failing:
+            self._is_awaited = True
+            self.close()
+            self.tick(misses_workers=True)
+        return self._is_awaited
+
+    def take(self) -> list[Bequest]:
+        return [self._found.pop() for _ in range(len(self._found))]
+
+    def remove_note(self, name: PackName) -> None:
+        self._deleter.submit(_note_of(self._root, name).unlink)
+
+    def close(self) -> None:
+        if self._looking is not None:
+            self._looking.cancel()
+            self._looking = None
+
+    async def _look(self) -> None:
+        try:
+            await self._reader.run(self._read_notes)
+            self._is_failing = False
+        except OSError as error:
+            if not self._is_failing:
+                logger.warning("cannot look for what drained workers have saved: %s", error)
+            self._is_failing = True
+        if self._is_awaited:
+            self._awake_at = time.monotonic()
+        self._looking, self._is_awaited = None, False
+        self._wake()
+
+    def _read_notes(self, progress: Progress) -> None:
+        notes = filter(None, map(_NOTE.fullmatch, os.listdir(self._root)))
+        for name in {PackName(*map(int, note.groups())) for note in notes} - self._read:
+            progress()
+            with contextlib.suppress(OSError, msgspec.DecodeError):  # until the next look
+                self._read_note(name)
+
+    def _read_note(self, name: PackName) -> None:
+        note = _note_of(self._root, name)
+        if not name.path(self._root).parent.exists():
+            note.unlink()
+        elif name.epoch == self._epoch:
+            mark = msgspec.json.decode(note.read_bytes(), type=Mark | None)
+            assignments = packs.assignments_in(self._root, self._key, name)
+            self._found.append(Bequest(name, assignments, mark))
+            self._read.add(name)

@@ -1,0 +1,72 @@
+"""Save what may be irreplaceable while a drain goes unrecorded. See ``checkpoints.bequests``."""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Final
+
+from tidegraph.core.worker.state import MEMORY, Lane
+from tidegraph.net.stream.dialer import Dialer
+from tidegraph.runtime.checkpoints.bequests import first_pack_of
+from tidegraph.runtime.checkpoints.transfers import PackTransfers
+from tidegraph.runtime.worker.store import Store
+
+_PACK_BYTES: Final = 64 << 20  # one that is unfinished when the grace ends saves nothing
+_AT_ONCE: Final = 8
+_RETRY_SECONDS: Final = 0.5
+
+
+class Bequeather:
+    """``kept`` gives the lanes of the graphs whose users rely on their values."""
+
+    def __init__(
+        self,
+        worker: int,
+        packs: PackTransfers,
+        store: Store,
+        dialer: Dialer[Any],
+        kept: Callable[[], Iterable[Lane]],
+        is_due: Callable[[], bool],
+    ) -> None:
+        self._packs, self._store, self._dialer, self._kept = packs, store, dialer, kept
+        self._is_due = is_due
+        self._numbers = itertools.count(first_pack_of(worker))
+        self._saved: set[int] = set()
+        self._saving: asyncio.Task[None] | None = None
+
+    def save(self) -> asyncio.Task[None]:
+        """Until all is saved, or a scheduler answers and takes over."""
+        if self._saving is None or self._saving.done():
+            self._saving = asyncio.create_task(self._save_all())
+        return self._saving
+
+    def close(self) -> None:
+        if self._saving is not None:
+            self._saving.cancel()
+
+    async def _save_all(self) -> None:
+        while self._is_due() and (parts := list(self._unsaved())):
+            queue = iter(parts)
+            await asyncio.gather(*(self._save_from(queue) for _ in range(_AT_ONCE)))
+            if not all(self._saved.issuperset(values) for _, values in parts):
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _save_from(self, queue: Iterator[tuple[int, list[int]]]) -> None:
+        for graph, values in itertools.takewhile(lambda _: self._is_due(), queue):
+            pack, mark = next(self._numbers), self._dialer.mark
+            saved = await self._packs.bequeath(graph, pack, values, self._store.pieces_of, mark)
+            self._saved |= saved
+
+    def _unsaved(self) -> Iterator[tuple[int, list[int]]]:
+        """The smallest graphs come first, so that a short grace leaves the most of them whole."""
+        for lane in sorted(self._kept(), key=lambda x: sum(y.size for y in x.owned.values())):
+            values, size = list[int](), 0
+            for name, value in lane.owned.items():
+                if value.state >= MEMORY and name not in self._saved:
+                    values.append(name)
+                    size += value.size
+                if size >= _PACK_BYTES:
+                    yield lane.graph, values
+                    values, size = [], 0
+            if values:
+                yield lane.graph, values
