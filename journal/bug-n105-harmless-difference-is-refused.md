@@ -20,4 +20,16 @@
 
 **Cost.** Each graph with the analyst's code uploads those values, as it does a function's globals. A log that the script keeps in a module is flushed at each submission, and is switched to appending.
 
-A large model has no digest, so each submission pickles it again: an independent tester's 500 calls took 35 s with an 18 MB forest in a module. And since [V85](bug-v85-values-that-still-differ.md)'s fix, an unpicklable object that the script has made anew, such as a boto3 client, is refused unless it is known to lead to the same file or database.
+**Objects that are made anew.** Since [V85](bug-v85-values-that-still-differ.md)'s fix, an unpicklable object that the script had made again was refused, unless it led to the same file or database. It is now also compared with the import's if it is a boto3 client or resource, a Jinja template or environment, a pint registry, a Rich console or a C library (`recipes/likenesses.py`). Other kinds are **still refused**. Comparing all their attributes would not do, since using an object fills its caches, and comparing some would pass another account's client silently. `test_an_object_that_is_made_anew_is_refused_only_if_it_differs` shows both sides.
+
+**Slow submissions.** Each one encoded a large model again, to see whether it had changed. These are for 500 calls with an 18 MB forest that the script had put in a module, on three cores of a shared machine, one or two runs each:
+
+| Change, each with those above it | Seconds |
+|---|---|
+| af1c33f2, whose tasks did not get the model | 0.4 |
+| Before, by an independent tester | 35 |
+| Hash its arrays where they are, and skip a first megabyte's pickle | 19 |
+| Hash in pieces of 64 kB, so that xxhash keeps the interpreter's lock | 9 |
+| Let a loop's calls gather, since each graph uploads the model | 5 |
+
+The hashing itself takes 1 ms. We first took it for the cause, but that was 300 waits for the uploading thread. What is left is the walk through the model's objects, without which a change in place would be missed. `test_a_large_model_is_encoded_again_only_once_it_changes` shows it.

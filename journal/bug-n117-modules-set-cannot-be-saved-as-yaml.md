@@ -6,8 +6,12 @@
 
 **Cause.** `Matcher._set` gives a subclass that keeps the script's order to every set in a global that another global rests on.
 
-**Fix.** A set keeps the script's order only if a container or an object was made from its global, and not just a text. **Still open** for such a set, since no plain one can be given that order.
+**Fix.** A set keeps the script's order only if a container or an object was made from its global, and not just a text.
 
-**Test.** `tests/bugs/analyst/a_modules_set_cannot_be_saved_as_yaml.py`.
+Such a set is now a plain one too (`set_tables.arranged`). We had thought that none could be given another order. But a search goes on past removed members, so each member can sit anywhere along its own search's path. Teaching YAML the subclass would have left `type(x) is set` wrong.
 
-**Cost.** None.
+**Still open** above 250 members, since the table grows with their square.
+
+**Test.** `tests/bugs/analyst/a_modules_set_cannot_be_saved_as_yaml.py`, and `test_a_set_that_a_list_was_made_from_is_plain`, which is expected to fail with 300.
+
+**Cost.** With 20 members the table takes 64 kB and 3 ms to make, and `in` takes 0.25 µs. With 250 those are 4 MiB, 0.3 s and 5 µs.

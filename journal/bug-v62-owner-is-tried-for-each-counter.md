@@ -8,8 +8,8 @@
 
 **Fix.** Each attribute is tried apart, and its verdict is kept by its id until that value has been pickled (`values/subclasses.py`).
 
-**Still open.** If each reaches the owner through an object of its own, such as a list, the time is still quadratic. Giving up after some failures would silently drop attributes that can travel.
+That left it quadratic if each reached the owner through an object of its own, such as a list. Now what two failed trials have both met is tried by itself, and a trial stops at anything that is known to fail. Giving up after some failures would have silently dropped attributes that can travel.
 
-**Test.** `test_an_owner_that_cannot_be_pickled_is_tried_once`, whose `in-a-list` is expected to fail.
+**Test.** `test_an_owner_that_cannot_be_pickled_is_tried_once`.
 
-**Cost.** The verdicts' memory, for one value.
+**Cost.** The verdicts' memory, for one value. After a failure, that value's trials call Python for each object.

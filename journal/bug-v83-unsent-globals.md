@@ -6,10 +6,10 @@
 
 **Cause.** Executors knew only the usual names of `ClassVar` and its like. A stand-in for a global raises on any use, but `is` cannot be intercepted.
 
-**Fix.** The roll call of a script's globals now names those aliases (`values/scripts.py`). It also says where a module has the same object, for a class, a function, an enumeration's member, a sentinel, or an object beside its class. A helper then finds the real one.
+**Fix.** The roll call of a script's globals now names those aliases (`values/scripts.py`). It also says where a module has the same object, for a class, a function, an enumeration's member, a sentinel, or an object beside its class. A helper then finds the real one. So it does for any global of the analyst's modules that executors are sure to have as the script does (`module_states.place_of`).
 
-**Still open** for `is` with any other object, such as a module's list, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
+**Still open** for `is` with any other object, such as an item of a module's list, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
 
-**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for the list.
+**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for that item.
 
 **Cost.** A few look-ups for each global at each submission.

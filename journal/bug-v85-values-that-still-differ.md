@@ -14,8 +14,10 @@
 - An import sees what the script had assigned in other modules by then. Changes that imports made are left out of that: a task may import only the second of two modules, and would be told that the first had set a library up.
 - A function that the script's import chose under an `if` is defined from that branch.
 
-**Still open** for a change within an object that cannot be pickled or is large and of an unknown kind, as a sparse matrix is, or to what is loaded while a library is set up, and for an import's effects through a shell script, its own C code or mode `r+`. Nothing shows those, and refusing every such object would refuse most modules that have a database or a pool.
+A large sparse matrix now has a digest, of its entries as SciPy will sort them, so that reading it is no change. The script's change to an array or a pandas table outlasts an edit of the same, as its change to a number does. Pydantic's models are [V95](bug-v95-edit-drops-a-change-to-a-model.md).
+
+**Still open** for a change within an object that cannot be pickled or is large and of an unknown kind, to another library's object that an edit changes too, or to what is loaded while a library is set up, and for an import's effects through a shell script, its own C code or mode `r+`. Nothing shows those, and refusing every such object would refuse most modules that have a database or a pool. A queue's items could be sent, but a module's own thread would then handle each again in every executor.
 
 **Test.** In `tests/client/test_module_values.py`, from `test_what_the_script_assigns_outlasts_an_edit_without_a_reload` on, with IPython's own `%autoreload`. A changed queue is expected to fail.
 
-**Cost.** The script's modules are described after each of its own imports, and parsed at the next submission. A loaded xarray object is digested at each submission, like an array.
+**Cost.** The script's modules are described after each of its own imports, and parsed at the next submission. A loaded xarray object or a sparse matrix is digested at each submission, like an array.

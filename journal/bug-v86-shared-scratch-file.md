@@ -14,8 +14,16 @@
 | Lock the path until the task ends | A paused worker would hold up the rest, and on NFS it collides with HDF5's lock |
 | Refuse the second task to write a path | Refuses tasks that take turns, and harmless status files |
 
-**Still open** where the path is made inside a function and a program writes the file: nothing shows what it should hold. So it is for a binary file of an unknown kind, which the task's own C code may have changed. The check also misses another task's write that lands between this one's and the look just after it.
+**Second fix.** That check missed a binary file of an unknown kind and anything that a program wrote, and it refused programs that af1c33f2 ran. So a machine's runs now take turns at such a path, from their first write to their end (`executor/scratch_turns.py`). The locks are ranges of `/dev/null`, which answers the objection about HDF5, and works before the file exists. A wait for one holder ends after 2 minutes, which answers the other. The waiter then goes on, and each of the two raises if it reads the file back. A program's argument may be only an input, so one that stays unchanged is awaited for 10 s, and after that run not at all. Names such as `status` or `log` take no turn.
 
-**Test.** `test_a_scratch_file_with_a_random_name_is_each_processs_own` and `test_a_task_raises_if_another_process_wrote_over_its_scratch_file`, whose case with a program as the writer is expected to fail.
+| Option | Why not |
+|---|---|
+| Rename the file while the task runs | Its name reaches programs through namelists, and the script through results |
+| Wait for as long as the holder is awake | The holder may be waiting for a lock of the analyst's that the waiter has |
+| Mark the file with its writer, in an extended attribute | NFS 3 has none, a program may replace the file, and outputs would keep the mark |
 
-**Cost.** Up to 64 kB of each file under such a name is read back as it is closed.
+**Still open** between machines or containers that share the folder, where only the first check applies, and for a file that only C code writes or whose program does not name it. Turns across machines would need the scheduler, which executors cannot ask.
+
+**Test.** `test_a_scratch_file_with_a_random_name_is_each_processs_own`, `test_tasks_take_turns_at_a_scratch_file_or_raise`, and `test_a_task_raises_if_another_process_wrote_over_its_scratch_file`, whose case with a program as the writer is expected to fail.
+
+**Cost.** Up to 64 kB of each file under such a name is read back as it is closed. Tasks that write the same such path run one at a time on each machine from then on.

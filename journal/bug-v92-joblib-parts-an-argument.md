@@ -6,6 +6,8 @@
 
 **Cause.** `TidegraphBackend._shared` swaps an argument of over 1 MiB for a scattered future, without asking whether the call's function or other arguments hold it or share its memory.
 
-**Fix.** None yet.
+**Fix.** An argument is swapped only if the batch's functions and other arguments hold nothing of it and share none of its memory. Comparing only the bounds of two views would have sent `data[:, :-1]` with every batch, because of `data[:, -1]`.
 
 **Test.** `tests/bugs/client/joblib_parts_an_argument_from_the_others.py`.
+
+**Cost.** Such an argument goes with each batch, as what holds it already did. A batch with a large repeated argument is walked once more.

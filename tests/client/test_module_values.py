@@ -15,6 +15,7 @@ import pytest
 
 from tests.bugs.marks import BugShows, expect, open_bug
 from tidegraph import Client, GraphError, LocalCluster
+from tidegraph.client import module_states
 
 
 @pytest.fixture(scope="module")
@@ -444,6 +445,11 @@ SENT = {
         "A, B = {*'abcdef', np.nan}, set('abcdef')\ndef get(): return np.nan in A, type(B) is set",
         "",
     ),
+    "plain sets that lend": (
+        "import pathlib\nA, B = frozenset('abcdefgh'), set(map(pathlib.Path, 'abcdefgh'))\n"
+        "L = [*A, *B]\ndef get(): return type(A), type(B), L, [*A, *B]",
+        "",
+    ),
     "same database": (
         "import sqlite3\nDB = sqlite3.connect('a.db')\ndef get(): return DB.total_changes",
         "h.DB = h.sqlite3.connect('a.db')",
@@ -565,6 +571,89 @@ def test_an_edit_and_the_script_may_change_different_entries(run, load):
     assert run(helper.get) == {"path": "x", "gain": 200, "new": 3}
 
 
+@pytest.mark.parametrize("base", ["pydantic.BaseModel", "pydantic_settings.BaseSettings"])
+def test_an_edit_and_the_script_may_change_different_fields_of_a_model(run, load, base):
+    source = textwrap.dedent(f"""
+        import pydantic, pydantic_settings
+        class Inner(pydantic.BaseModel, extra="allow"):
+            k: int = 100
+        class Settings({base}):
+            gain: int = 100
+            label: str = "a"
+            inner: Inner = Inner()
+            _own: int = 100
+        X = Settings()
+        def get(): return X.model_dump(), X.model_fields_set, X._own
+    """)
+    helper = load(source)
+    helper.X.label, helper.X.inner.more, helper.X._own = "b", 1, 2
+    assert run(helper.get) == helper.get()
+    pathlib.Path("helper.py").write_text(source.replace("100", "200"))
+    fields = {"gain": 200, "label": "b", "inner": {"k": 200, "more": 1}}
+    assert run(helper.get) == (fields, {"label"}, 2)
+
+
+def test_the_scripts_change_to_an_array_outlasts_an_edit_of_it(run, load):
+    source = textwrap.dedent("""
+        import numpy, pandas
+        A, T, READ = numpy.full(2, 100), pandas.Series([100]), pandas.DataFrame({"x": [100]})
+        READ["y"] = 1
+        def get(): return A[0], T[0], READ.values.sum(), READ.take([0]).T.sum().loc[0]
+    """)
+    (helper := load(source)).get()
+    helper.A[0] = helper.T[0] = 7
+    pathlib.Path("helper.py").write_text(source.replace("100", "200"))
+    assert run(helper.get) == (7, 7, 201, 201)
+
+
+@pytest.mark.parametrize("form", ["coo", "csr"])
+def test_a_large_sparse_matrix_is_sent_if_it_was_changed_and_not_just_read(run, load, form):
+    helper = load(f"""
+        import numpy as np, scipy.sparse
+        AT = np.random.default_rng(0).integers(2000, size=(2, 200_000))
+        W = scipy.sparse.{form}_array((np.ones(200_000), AT))
+        def get(): return W.max(), W.sum()
+    """)
+    assert helper.get() == run(helper.get)
+    assert not any(x.apart for x in module_states.capture() if x.name == "helper")
+    helper.W.data *= 2
+    assert helper.get() == run(helper.get)
+
+
+@pytest.mark.slow
+@open_bug("N118: an accessor's globals must fit in the preamble")
+def test_the_scripts_accessor_may_name_a_large_array(lone, load):
+    script = """
+        import numpy, pathlib, xarray
+        MASK = numpy.ones(10**5)
+        @xarray.register_dataarray_accessor("masked")
+        def masked(x): return MASK.sum()
+        future = client.submit(lambda: xarray.DataArray(1).masked)
+        pathlib.Path("out").write_text(str(future.exception() or future.result()))
+    """
+    run_script(lone, script)
+    expect("'masked' was not sent" not in (out := pathlib.Path("out").read_text()), out)
+    assert out == "100000.0"
+
+
+@pytest.mark.slow
+@open_bug("N119: a spawned process cannot import the script")
+def test_a_task_may_give_the_scripts_function_to_a_spawned_process(lone, load):
+    script = """
+        import concurrent.futures, multiprocessing, pathlib
+        def fit(x): return 2 * x
+        def use():
+            spawning = multiprocessing.get_context("spawn")
+            with concurrent.futures.ProcessPoolExecutor(1, spawning) as pool:
+                return pool.submit(fit, 1).result()
+        future = client.submit(use)
+        pathlib.Path("out").write_text(str(future.exception() or future.result()))
+    """
+    run_script(lone, script)
+    expect("function fit" not in (out := pathlib.Path("out").read_text()), out)
+    assert out == "2"
+
+
 def test_what_the_script_only_read_does_not_outlast_an_edit(run, load):
     source = textwrap.dedent("""
         import collections, functools
@@ -579,16 +668,70 @@ def test_what_the_script_only_read_does_not_outlast_an_edit(run, load):
     assert run(helper.get) == (200, 200)
 
 
-@open_bug("N117: a set that has lent its order is of a subclass", varies=True)
-def test_a_set_that_a_list_was_made_from_is_plain(run, load):
-    helper = load("""
+@pytest.mark.parametrize(
+    "size",
+    [
+        100,
+        pytest.param(300, marks=open_bug("N117: a large set that lends its order is a subclass")),
+    ],
+)
+def test_a_set_that_a_list_was_made_from_is_plain(run, load, size):
+    helper = load(f"""
         import os
         class Name(str):
             def __hash__(self): return hash((os.getpid(), int(self)))
-        SET = set(map(Name, range(100)))
+        SET = set(map(Name, range({size})))
         NAMES = list(SET)
     """)
+    assert run(lambda: [str(x) for x in helper.SET if x in helper.SET]) == helper.NAMES
     expect(run(lambda: type(helper.SET) is set), "YAML would refuse it")
+
+
+KEYS = "aws_access_key_id='a', aws_secret_access_key='b', endpoint_url='http://127.0.0.1:9'"
+REMADE = {
+    "client": (f"X = boto3.client('s3', 'r%d' % k, {KEYS})", "X.meta.region_name"),
+    "bucket": (f"X = boto3.resource('s3', {KEYS}).Bucket(str(k))", "X.name"),
+    "template": ("X = jinja2.Template(str(k) + '{{ a }}')", "X.render(a=1)"),
+    "registry": ("X = pint.UnitRegistry(); X.define(f'lab = {k} m')", "X('klab').to('km').m"),
+    "console": ("X = rich.console.Console(width=40 * k)", "X.print() or X.width"),
+    "library": (
+        "X = ctypes.CDLL(None); X.abs.restype = [0, ctypes.c_long, ctypes.c_bool][k]",
+        "X.abs(-5), X.toupper(97)",
+    ),
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", REMADE)
+def test_an_object_that_is_made_anew_is_refused_only_if_it_differs(run, load, kind):
+    helper = load(f"""
+        import boto3, ctypes, jinja2, pint, rich.console
+        def configure(k):
+            global X
+            {REMADE[kind][0]}
+        configure(1)
+        def get(): return {REMADE[kind][1]}
+    """)
+    helper.configure(1)
+    assert helper.get() == run(helper.get)
+    helper.configure(2)
+    with pytest.raises(GraphError, match=r"helper\.X is not the same"):
+        run(helper.get)
+
+
+def test_a_large_model_is_encoded_again_only_once_it_changes(run, load, monkeypatch):
+    helper = load("""
+        from sklearn.tree import DecisionTreeRegressor
+        MODEL = None
+        def get(): return MODEL.predict([[3]])[0]
+    """)
+    helper.MODEL = helper.DecisionTreeRegressor().fit(np.c_[:20_000], np.r_[:20_000])
+    assert run(helper.get) == 3
+    with monkeypatch.context() as patch:
+        patch.delattr("tidegraph.client.module_parts.Parts._encode")
+        assert run(helper.get) == 3
+    helper.MODEL.tree_.value[:] = 7
+    assert run(helper.get) == 7
 
 
 def test_an_output_may_be_checked_or_sorted_in_a_dated_folder(run, load):
@@ -605,18 +748,60 @@ def test_an_output_may_be_checked_or_sorted_in_a_dated_folder(run, load):
     assert run(helper.save) == (helper.OUT.read_text(), "a\nb\n")
 
 
-def test_a_task_cannot_write_among_shipped_modules(run, load):
-    helper = load("def save(): open(__file__ + '.out', 'w')")
+@pytest.mark.parametrize("height", [0, 1, 3])
+@pytest.mark.parametrize(
+    "write",
+    [
+        "path.write_text('x')",
+        "shutil.move('draft', path)",
+        "subprocess.check_call(['touch', path])",
+    ],
+)
+def test_what_a_shipped_package_writes_near_it_is_kept_or_refused(
+    run, load, monkeypatch, write, height
+):
+    os.makedirs("a/b/c/helper")
+    monkeypatch.syspath_prepend(os.path.abspath("a/b/c"))
+    pathlib.Path("draft").touch()
+    pathlib.Path("a/b/c/helper/__init__.py").write_text(
+        "import pathlib, shutil, subprocess\n"
+        "def read(): return pathlib.Path(__file__).with_name('data').read_text()\n"
+        f"def save(): path = pathlib.Path(__file__).parents[{height}] / 'kept'; {write}"
+    )
+    helper = load("")
+    run(helper.save, modules=[helper])
+    assert list(pathlib.Path().rglob("kept"))
+    os.rename("a", "moved")
+    pathlib.Path("draft").touch()
+    pathlib.Path("moved/b/c/helper/data").write_text("shipped")
+    for kept in pathlib.Path().rglob("kept"):
+        kept.unlink()
+    with pytest.raises((PermissionError, subprocess.CalledProcessError)):
+        run(helper.save, modules=["moved/b/c/helper"])
+    assert os.path.exists("draft")
+    assert run(helper.read, modules=["moved/b/c/helper"]) == "shipped"
+
+
+def test_what_a_lone_shipped_module_writes_beside_it_is_kept_or_refused(run, load):
+    helper = load("def save(): open(__file__ + '.out', 'w').close()")
+    run(helper.save, modules=[helper])
+    assert os.path.exists("helper.py.out")
+    os.renames("helper.py", "moved/helper.py")
+    with open("moved/helper.py", "a") as source:
+        source.write("\n")
     with pytest.raises(PermissionError):
-        run(helper.save, modules=[helper])
+        run(helper.save, modules=["moved/helper.py"])
 
 
-@open_bug("V88: the files beside a lone module are not shipped")
-def test_a_shipped_module_finds_a_file_beside_it_or_raises(run, load):
-    helper = load("import os\ndef get(): return os.path.exists(__file__ + '.csv')")
+@pytest.mark.parametrize(
+    "place", [".", pytest.param("moved", marks=open_bug("V88: workers cannot see the original"))]
+)
+def test_a_shipped_module_finds_a_file_beside_it_or_raises(run, load, place):
+    helper = load(f"import os\ndef get(): return os.path.exists(__file__ + '.csv')  # {place}")
     pathlib.Path("helper.py.csv").touch()
+    os.renames("helper.py", f"{place}/helper.py")
     with contextlib.suppress(GraphError):
-        expect(run(helper.get, modules=[helper]), "it seemed to be absent")
+        expect(run(helper.get, modules=[f"{place}/helper.py"]), "it seemed to be absent")
 
 
 def test_a_function_is_the_one_that_the_scripts_import_chose(run, load):
@@ -688,7 +873,9 @@ def echo(path, text):
     [
         (pathlib.Path.write_text, pathlib.Path.read_text),
         (pathlib.Path.write_text, lambda x: subprocess.call(["cat", x])),
-        pytest.param(echo, pathlib.Path.read_text, marks=open_bug("V86: a program wrote it")),
+        pytest.param(
+            echo, pathlib.Path.read_text, marks=open_bug("V86: another machine takes no turn")
+        ),
     ],
 )
 def test_a_task_raises_if_another_process_wrote_over_its_scratch_file(run, load, write, read):
@@ -705,6 +892,53 @@ def test_a_task_raises_if_another_process_wrote_over_its_scratch_file(run, load,
     with pytest.raises(GraphError, match=r"helper\.RUN"):
         run(lambda: use(True))
         raise BugShows("the task went on with another's contents")
+
+
+SCRATCH = {
+    "binary": ("numpy.array([k]).tofile(path)", "numpy.fromfile(path, int)[0]"),
+    "text": ("path.write_text(str(k))", "int(path.read_text())"),
+    "redirected": ("os.system(f'echo {k} > {path}')", "int(path.read_text())"),
+    "argument": ("subprocess.run(['tee', path], input=b'%d' % k)", "int(path.read_text())"),
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_patient", [True, False])
+@pytest.mark.parametrize("kind", SCRATCH)
+def test_tasks_take_turns_at_a_scratch_file_or_raise(load, kind, is_patient):
+    """The first reads only once the second has written, or is waiting for its turn."""
+    helper = load(f"""
+        import numpy, os, pathlib, subprocess, sys, time, uuid
+        RUN = uuid.uuid4().hex
+        def until(name):
+            while not os.path.exists(name):
+                time.sleep(0.01)
+        def note_wait(frame, event, called):
+            if called is time.sleep and frame.f_code.co_name == "_await_turn":
+                os.makedirs("second", exist_ok=True)
+        def use(k):
+            if not {is_patient}:
+                turns = sys.modules["tidegraph.runtime.executor.scratch_turns"]
+                turns.HOLDER_SECONDS = turns.INPUT_SECONDS = -1
+            path = pathlib.Path(f"{{RUN}}.bin")
+            if k == 2:
+                until("first")
+                sys.setprofile(note_wait)
+            {SCRATCH[kind][0]}
+            sys.setprofile(None)
+            os.makedirs("first" if k == 1 else "second", exist_ok=True)
+            until("second")
+            return {SCRATCH[kind][1]}
+    """)
+    with LocalCluster(2, dashboard_address=None) as cluster, Client(cluster) as client:
+        first = client.submit(helper.use, 1)
+        helper.until("first")
+        second = client.submit(helper.use, 2)
+        if is_patient:
+            assert client.gather([first, second]) == [1, 2]
+        else:
+            with pytest.raises(GraphError, match=r"helper\.RUN"):
+                first.result()
 
 
 @pytest.mark.parametrize("stored", ["NAMES", "map(str, SET)"])

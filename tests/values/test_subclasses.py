@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from tblib import pickling_support
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tidegraph.values import decode, encode
 
 
@@ -231,7 +231,8 @@ def test_an_array_in_a_slot_stays_read_only():
     "hold",
     [
         pytest.param(lambda owner: owner, id="directly"),
-        pytest.param(lambda owner: [owner], id="in-a-list", marks=open_bug("V62: each is tried")),
+        pytest.param(lambda owner: [owner], id="in-a-list"),
+        pytest.param(lambda owner: [len, {"of": (owner,)}], id="behind-what-passes"),
     ],
 )
 def test_an_owner_that_cannot_be_pickled_is_tried_once(hold):

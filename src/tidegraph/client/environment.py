@@ -38,8 +38,9 @@ def describe(
     imported = list(sys.modules)
     cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
     named: dict[str, Any] = {"client": client, "cleared": cleared, "heirs": heirs.in_script()}
-    named |= {"packages": _packages(len(imported), imported[-1]), "globals": scripts.roll_call()}
+    named |= {"packages": _packages(len(imported), imported[-1])}
     named |= {"states": module_states.capture(), "variables": surroundings.listed()}
+    named |= {"globals": scripts.roll_call(module_states.place_of)}
     if not address.startswith(("127.", "[::1]", "localhost:")):
         return Environment((), cwd, digest, settings=captured, **named)
     candidates, order = _search_path(tuple(sys.path), cwd)

@@ -17,10 +17,13 @@ from typing import Any, Final
 
 from tidegraph.client import kept_classes
 from tidegraph.graph.recipes import library_hooks, module_values
-from tidegraph.graph.recipes.imports import Imported, database_of
+from tidegraph.graph.recipes.imports import Imported
+from tidegraph.graph.recipes.likenesses import likeness_of
 from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest, is_scripts
+from tidegraph.values.digests import Digest
 
 MOST_BYTES: Final = 32 << 20  # of one module's
+_FEW_BYTES: Final = 1 << 16  # which are as quick to encode as to glance at
 
 _LOG: Final = re.compile(r"(?<![a-z])log(s|f|file)?(?![a-z])")
 
@@ -48,8 +51,9 @@ class Parts:
         self.found, self._name = found, name
         self.encoded: dict[int, bytes] = {}  # by identity
         self.needed: set[int] = set()  # an executor's own would not do for these
-        self.has_classes = False
+        self.classes: set[type] = set()  # that travel by value
         self._unwatched: dict[int, bytes] = {}  # the digests of those that only a copy shows
+        self._glances: dict[int, bytes | None] = {}  # at the larger of those
         before = imported.living_parts() if imported else {}
         self.new = found.parts.keys() - before.keys()
         room = MOST_BYTES
@@ -77,19 +81,33 @@ class Parts:
             if is_code or (kind == LOCAL and identity in self.encoded):
                 self._unwatched[identity] = kept_classes.digest_of(encoded)
         self.size = sum(map(len, self.encoded.values()))
+        for identity in self._unwatched:
+            if len(self.encoded.get(identity, b"")) > _FEW_BYTES:
+                self._glances[identity] = self._glance(identity)
 
     def has_changed(self) -> bool:
-        return any(
-            kept_classes.digest_of(self._encode(self.found.parts[identity].value)) != digest
-            for identity, digest in self._unwatched.items()
-        )
+        for identity, digest in self._unwatched.items():
+            if before := self._glances.get(identity):
+                self._glances[identity] = self._glance(identity)
+                if self._glances[identity] == before:
+                    continue
+            if kept_classes.digest_of(self._encode(self.found.parts[identity].value)) != digest:
+                self._glances.pop(identity, None)
+                return True
+        return False
+
+    def _glance(self, identity: int) -> bytes | None:
+        """It changes if the encoding does, but copies no array."""
+        digest = Digest(self.found.parts[identity].value, raw=True)
+        code = kept_classes.copy_of([*digest.functions, *self.classes], set())
+        return digest.value + kept_classes.digest_of(code) if digest.value and len(code) else None
 
     def _encode(self, value: Any) -> Any:
         named: set[type] = set()
         encoded = kept_classes.copy_of(
             _as_log(self._name, value) or _as_mapped(value) or _as_copy(value) or value, named
         )
-        self.has_classes |= any(isinstance(x, type) for x in named)
+        self.classes.update(x for x in named if isinstance(x, type))
         return encoded
 
 
@@ -99,8 +117,9 @@ def _is_altered(before: Any, part: Part) -> bool:
 
 
 def _is_alike(value: Any, imported: Imported | None) -> bool:
-    if imported and imported.databases and database_of(value) in imported.databases:
-        return True
+    with contextlib.suppress(ValueError):  # as from an array among a template's globals
+        if imported and imported.likenesses and likeness_of(value) in imported.likenesses:
+            return True
     is_log = issubclass(type(value), logging.FileHandler)
     return module_values.package_of(value) in _ALIKE and not is_log
 

@@ -105,6 +105,15 @@ class _State:
         """In a way that no description shows."""
         return any(x.has_changed() for x in self._apart.values())
 
+    @functools.cached_property
+    def places(self) -> dict[int, str]:
+        """Of the globals that executors are sure to have as the script does, by identity."""
+        return {
+            id(x.value): f"{self._name}:{name}"
+            for name, x in self.now.items()
+            if is_whole(x.described) and name not in self.sources.memos
+        }
+
     def _is_changed(self, name: str) -> bool:
         before, now = self._imported.get(name), self.now[name]
         if before is None or len(before.living_parts()) < len(before.parts):
@@ -160,6 +169,7 @@ class _State:
             lenders={name for name in ordered if (source, name) in self.sources.lenders},
             drawn=drawn,
             scratch=scratch,
+            file=known.file,
         )
 
     def _earlier(self, name: str) -> dict[int, Any]:
@@ -200,7 +210,7 @@ class _State:
                     places[identity] = slice(end, end := end + len(encoded))
                     pieces.append(encoded)
         packed.new.update(*(x.new for x in self._parts.values()))
-        packed.with_classes.update(name for name, x in self._apart.items() if x.has_classes)
+        packed.with_classes.update(name for name, x in self._apart.items() if x.classes)
         return packed._replace(digest=xxh3_64_intdigest(apart := b"".join(pieces))), apart
 
 
@@ -211,6 +221,7 @@ class _States:
         self._own: dict[str, ModuleType] = {}
         self._sources = _Sources({}, None)
         self._states: dict[str, _State] = {}
+        self._places: dict[int, str] = {}
 
     def capture(self) -> tuple[ModuleState, ...]:
         with self._lock:
@@ -221,8 +232,17 @@ class _States:
             known = {name: imports.latest(x) for name, x in self._own.items()}
             if known != self._sources.known:
                 self._sources, self._states = _Sources(known, self._sources), {}
-            self._states = {name: self._state_of(name, x) for name, x in self._own.items()}
+            states = {name: self._state_of(name, x) for name, x in self._own.items()}
+            if states != self._states:
+                self._places = {
+                    k: x for each in reversed(states.values()) for k, x in each.places.items()
+                }
+            self._states = states
             return tuple(state.sent for state in self._states.values())
+
+    def place_of(self, value: Any) -> str:
+        """In one of the modules, as of the last capture."""
+        return self._places.get(id(value), "")
 
     def _state_of(self, name: str, module: ModuleType) -> _State:
         state, now = self._states.get(name), self._sources.known[name].look(module)
@@ -231,7 +251,9 @@ class _States:
         return state
 
 
-capture: Final = _States().capture
+_states: Final = _States()
+capture: Final = _states.capture
+place_of: Final = _states.place_of
 
 
 def set_apart(environment: Environment) -> tuple[Environment, bytes]:

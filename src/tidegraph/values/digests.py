@@ -31,6 +31,11 @@ _ATOMS: Final = frozenset({int, float, bool, str, bytes, type(None)})
 _ATTEMPTS: Final = (1 << 18, True), (1 << 27, False), (math.inf, True)
 """Bytes of objects. A memo takes most of a pickler's time, but cycles and much sharing need it."""
 
+# For more than this xxhash lets other threads run. To wait for them after each of a model's many
+# arrays would take far longer than the hashing.
+_HELD_BYTES: Final = 1 << 16
+_LONG_BYTES: Final = 1 << 24
+
 _counter: Final = itertools.count()
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # since an id may be used again
 
@@ -39,12 +44,13 @@ class Digest:
     """Of a value, less the insides of functions and classes.
 
     One that is ``outward`` also leaves out where objects keep their caches, which reading fills.
+    One that is ``raw`` is quicker, but also changes with the padding in an array's records.
     """
 
-    def __init__(self, value: Any, *, outward: bool = False) -> None:
+    def __init__(self, value: Any, *, outward: bool = False, raw: bool = False) -> None:
         self.value: bytes | None = None  # if it can be pickled
         for limit, has_memo in _ATTEMPTS:
-            reader = (_Outward if outward else _Reader)(_Sink(limit))
+            reader = (_Outward if outward else _Raw if raw else _Reader)(_Sink(limit))
             reader.fast = not has_memo
             try:
                 reader.dump(value)
@@ -83,7 +89,10 @@ class _Sink:
 
     def add(self, buffer: pickle.PickleBuffer) -> None:
         self.size += len(data := buffer.raw())
-        self.state.update(xxh3_128(data).digest())
+        own, step = xxh3_128(), _HELD_BYTES if len(data) < _LONG_BYTES else len(data)
+        for start in range(0, len(data), step):
+            own.update(data[start : start + step])
+        self.state.update(own.digest())
 
 
 class _Reader(pickle.Pickler):
@@ -120,6 +129,16 @@ class _Reader(pickle.Pickler):
         if str(kind.__module__).startswith("dask.") and hasattr(kind, "__dask_graph__"):
             self.has_graph = True
         return reduce_foreign(obj) if kind.__module__ == "h5py._hl.dataset" else NotImplemented
+
+
+class _Raw(_Reader):
+    def reducer_override(self, obj: Any) -> Any:
+        is_array = type(obj) is getattr(sys.modules.get("numpy"), "ndarray", None)
+        return (
+            NotImplemented
+            if is_array and not obj.dtype.hasobject
+            else super().reducer_override(obj)
+        )
 
 
 class _Outward(_Reader):

@@ -298,25 +298,25 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
     _copies[function] = number, look, _labels(function)
 
 
-def roll_call() -> bytes:
+def roll_call(in_modules: Callable[[Any], str] = lambda _: "") -> bytes:
     """The script's globals: each a constant that ``is`` can tell, a place in a module, or blank."""
     constants = (bool, type(None))
     named = {
-        name: x if type(x) in constants else _imported_as(x)
+        name: x if type(x) in constants else _imported_as(x, in_modules)
         for name, x in list(vars(sys.modules["__main__"]).items())
         if type(name) is str and name[:2] != "__" and name.isidentifier()
     }
     return _SCRIPT.encode() + msgspec.msgpack.encode(named)
 
 
-def _imported_as(value: Any) -> str:
+def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
     if type(value) is types.ModuleType:
         return value.__name__
     alias = next((f":{name}" for name, x in unsent.NO_FIELDS.items() if x is value), "")
     with contextlib.suppress(Exception):
         if not (alias or type(value) in _ATOMS) and _found_at(place := _place_of(value)) is value:
             return place
-    return alias
+    return alias if alias or type(value) in _ATOMS else in_modules(value)
 
 
 def _place_of(value: Any) -> str:

@@ -11,7 +11,8 @@ import functools
 import sys
 import sysconfig
 from array import array
-from itertools import compress
+from collections.abc import Iterator
+from itertools import compress, islice
 from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -20,6 +21,8 @@ _WORD: Final = 8
 _ENTRY: Final = 2 * _WORD  # a pointer to the member, and its hash
 _SMALL: Final = 8  # entries in the table that is part of the object
 _REMOVED_HASH: Final = -1  # which no object has
+_RUN: Final = 10  # neighbouring slots, that a search tries before it jumps
+_MOST_ARRANGED: Final = 250  # members, whose table takes 4 MiB
 
 # Calls of this type keep the interpreter's lock.
 _POINTER, _SIZE = ctypes.c_void_p, ctypes.c_size_t
@@ -97,6 +100,43 @@ def read(members: Any) -> Table | None:
         slots = bytes([2 if h == _REMOVED_HASH else s for s, h in zip(slots, hashes, strict=True)])
         used = array("q", [h for h in used if h != _REMOVED_HASH])
     return Table(slots, header.finger, xxh3_64_intdigest(used.tobytes()))
+
+
+def arranged(members: tuple[Any, ...]) -> Table | None:
+    """A table with these in this order, whatever their hashes.
+
+    A search goes on past removed members. So each is put on its own search's path, just after the
+    one before it, and the slots that lead there count as removed. That takes quadratic room.
+    """
+    if len(members) > _MOST_ARRANGED:
+        return None
+    hashes = array("q", map(hash, members))
+    for slack in (2, 4, 8):
+        jumps, last = slack * len(members), -1
+        slots = bytearray(1 << (2 * jumps * (len(members) + _RUN)).bit_length())
+        for place, hashed in enumerate(hashes):
+            fair = last + (len(slots) - last) // (len(members) - place)
+            starts = list(islice(_starts(hashed, len(slots) - 1), jumps))
+            if not (later := [x for x in starts if x > last]):
+                break
+            last = next((x for x in later if x <= fair), min(later))
+            for start in starts[: starts.index(last)]:
+                run = slice(start, start + (_RUN if start + _RUN <= len(slots) else 1))
+                slots[run] = slots[run].replace(b"\0", b"\2")
+            slots[last] = 1
+        else:
+            if slots.count(0) * 8 > len(slots):  # at which a search for anything else ends
+                return Table(bytes(slots), 0, xxh3_64_intdigest(hashes.tobytes()))
+    return None
+
+
+def _starts(hashed: int, mask: int) -> Iterator[int]:
+    """Of the runs of slots that ``set_lookkey`` tries."""
+    at = perturbation = hashed % (1 << 64)
+    while True:
+        yield (at := at & mask)
+        perturbation >>= 5
+        at = 5 * at + 1 + perturbation
 
 
 def write(fresh: Any, members: tuple[Any, ...], table: Table) -> bool:

@@ -1,8 +1,8 @@
 """Pickle a set so that every reader finds its members in the order that its maker did.
 
 If the members hash as they did for the maker, the set gets the maker's very table. Objects that
-hash by address do not, nor does text that crosses between a client and an executor. No built-in set
-of those can be given another order, so the reader gets a subclass that remembers it.
+hash by address do not, nor does text that crosses between a client and an executor. A built-in set
+of those takes another order only at great cost, so the reader gets a subclass that remembers it.
 """
 
 import contextlib
@@ -103,10 +103,16 @@ def _remember(base: type, members: Iterable[Any]) -> Any:
     return made
 
 
-def with_order(base: type, members: list[Any]) -> Any:
-    """A plain set or frozenset, if that has this order."""
-    plain = base(members)
-    return plain if _identical(tuple(plain), tuple(members)) else _remember(base, members)
+def with_order(base: type, members: list[Any], refilled: set[Any] | None = None) -> Any:
+    """A plain set or frozenset if it is small or has this order anyway, and ``refilled`` if so."""
+    plain, wanted = base(members) if refilled is None else refilled, tuple(members)
+    if refilled is not None:
+        type(refilled).__init__(refilled, members)
+    if not _identical(tuple(plain), wanted) and (table := set_tables.arranged(wanted)):
+        trial = base(members)  # another Python may search otherwise
+        if set_tables.write(trial, wanted, table) and all(x in trial for x in wanted):
+            set_tables.write(plain, wanted, table)
+    return plain if _identical(tuple(plain), wanted) else _remember(base, members)
 
 
 def _keeping_order(name: str, in_place: bool) -> Callable[..., Any]:

@@ -12,6 +12,7 @@ import copyreg
 import dataclasses
 import datetime
 import decimal
+import gc
 import sys
 import types
 from collections.abc import Iterable
@@ -65,6 +66,9 @@ class Trial:
         self._pickler: Any = None
         self._verdicts: dict[int, tuple[Any, bool]] = {}  # by id, which holding it keeps unique
         self._kinds: dict[int, tuple[type, bool]] = {}  # likewise
+        self._failed: set[int] = set()  # those of the verdicts that hold wherever it is met
+        self._met: dict[int, Any] = {}  # in this attempt
+        self._suspects: dict[int, Any] | None = None  # and in the last that failed
 
     def may_convert(self, kind: type) -> bool:
         if id(kind) not in self._kinds:
@@ -78,24 +82,58 @@ class Trial:
         )
 
     def _passes(self, value: Any) -> bool:
-        if id(value) not in self._verdicts:
-            self._pickler = self._pickler or _TrialPickler(_Nowhere(), 5, lambda _: None)
-            try:
-                self._pickler.dump(value)
-            except Exception:
-                self._pickler = None  # which has noted what failed, too
-            self._verdicts[id(value)] = value, self._pickler is not None
+        """What two failures have both met may be their cause, and is then tried by itself."""
+        if id(value) not in self._verdicts and self._fails(value):
+            earlier, self._suspects = self._suspects, self._met.copy()
+            for suspect in [x for key, x in self._suspects.items() if key in (earlier or ())]:
+                if id(suspect) not in self._verdicts and self._fails(suspect):
+                    break
         return self._verdicts[id(value)][1]
+
+    def _fails(self, value: Any) -> bool:
+        if self._pickler is None:
+            is_wary = self._suspects is not None
+            self._pickler = (
+                _WaryPickler(self._met, self._failed) if is_wary else _TrialPickler(self._met)
+            )
+        self._met.clear()
+        try:
+            self._pickler.dump(value)
+        except Exception as error:
+            self._pickler = None  # which has noted what failed, too
+            if not isinstance(error, RecursionError):  # which depends on where a pickle begins
+                self._failed.add(id(value))
+        self._verdicts[id(value)] = value, self._pickler is not None
+        return self._pickler is None
 
 
 class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, met: dict[int, Any]) -> None:
+        super().__init__(_Nowhere(), 5, lambda _: None)
+        self._met = met
+
     def reducer_override(self, obj: Any) -> Any:
         """Loading asks an empty object for this hook, and most that forward attributes raise."""
+        self._met[id(obj)] = obj
         kind: Any = type(obj)
         is_asked = kind.__new__ is object.__new__ and hasattr(kind, "__getattr__")
         if is_asked and would_repeat(kind, ("__getattr__",)) and object.__getstate__(obj):
             hasattr(object.__new__(kind), "__setstate__")
         return super().reducer_override(obj)
+
+
+class _WaryPickler(_TrialPickler):
+    """Notes built-in containers too, and stops at what is known to fail."""
+
+    def __init__(self, met: dict[int, Any], failed: set[int]) -> None:
+        super().__init__(met)
+        self._failed = failed
+
+    def persistent_id(self, obj: Any) -> None:
+        if id(obj) in self._failed:
+            raise TypeError("it has failed before")
+        if gc.is_tracked(obj):
+            self._met[id(obj)] = obj
 
 
 class _Nowhere:

@@ -3,6 +3,9 @@
 import concurrent.futures
 import contextlib
 import contextvars
+import functools
+import itertools
+import sys
 import weakref
 from collections.abc import Callable
 from typing import Any, Final
@@ -13,10 +16,11 @@ from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 from tidegraph.client import kept_classes, notices
 from tidegraph.client.futures import cancelling, freezing
 from tidegraph.client.futures.relay import Relay
-from tidegraph.graph.recipes import settings
+from tidegraph.graph.recipes import entangled, settings
 from tidegraph.values import encode
 
 _WORTH_SCATTERING: Final = 1 << 20  # bytes
+_MOST_WORK: Final = 10_000  # for NumPy, to tell whether two views overlap
 
 _caller: Final[contextvars.ContextVar[tuple[object, bytes]]] = contextvars.ContextVar("caller")
 """One call of a ``Parallel``, and the settings that were in force when it began."""
@@ -81,7 +85,16 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
     def _prepare(self, batch: Any) -> None:
         settings.pinned.set(_caller.get()[1])
         given = {id(v): v for _, args, named in batch.items for v in (*args, *named.values())}
-        sent = {name: self._shared(value) for name, value in given.items()}
+        parts = given | {0: [called for called, _, _ in batch.items]}
+        state_of = functools.cache(lambda name: entangled.state_of(parts[name]))
+
+        def is_alone(name: int) -> bool:
+            try:
+                return all(_are_apart(state_of(name), state_of(x)) for x in parts if x != name)
+            except Exception:  # its call will say what is wrong
+                return False
+
+        sent = {name: self._shared(value, is_alone) for name, value in given.items()}
         batch.items = [
             (called, tuple(sent[id(v)] for v in args), {k: sent[id(v)] for k, v in named.items()})
             for called, args, named in batch.items
@@ -91,8 +104,11 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         freezing.lender.set(lend)
         return self._executor.submit(borrower)
 
-    def _shared(self, value: Any) -> Any:
-        """A future for it, if an earlier batch had the same object with the same contents."""
+    def _shared(self, value: Any, is_alone: Callable[[int], bool]) -> Any:
+        """A future for it, if an earlier batch had the same object with the same contents.
+
+        That is another copy, so the rest of the batch must have nothing in common with it.
+        """
         if not hasattr(value, "shape") or sizeof(value) < _WORTH_SCATTERING:
             return value
         if (digest := _digest(value)) is None:
@@ -102,9 +118,20 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
             with contextlib.suppress(TypeError):
                 met[name] = weakref.ref(value, lambda _: met.pop(name, None)), digest, None
             return value
+        if not is_alone(name):
+            return value
         if known[2] is None:
             known = met[name] = known[0], digest, self._client.scatter([value])[0]
         return known[2]
+
+
+def _are_apart(first: entangled.State, second: entangled.State) -> bool:
+    """In memory too. Raises if that is too hard to tell."""
+    numpy: Any = sys.modules.get("numpy")
+    kind = getattr(numpy, "ndarray", ())
+    arrays = ([x for x in state.values() if isinstance(x, kind)] for state in (first, second))
+    overlaps = (numpy.shares_memory(*x, max_work=_MOST_WORK) for x in itertools.product(*arrays))
+    return entangled.are_apart(first, second) and not any(overlaps)
 
 
 def _digest(value: Any) -> bytes | None:

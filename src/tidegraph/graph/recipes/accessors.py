@@ -8,6 +8,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any, Final
 
+from tidegraph.errors import GraphError
 from tidegraph.values.classes import Namespace
 from tidegraph.values.codec import CommonPickler, decode, encode
 
@@ -29,14 +30,16 @@ def read(library: Any) -> Accessors:
                         found[owner, name] = encode(
                             (type(held), held._accessor), None, CommonPickler
                         )
-    return {place: bytes(x) for place, x in found.items() if len(x) <= _MOST_BYTES}
+    return {place: bytes(x) if len(x) <= _MOST_BYTES else b"" for place, x in found.items()}
 
 
 @contextlib.contextmanager
 def applied(library: Any, accessors: Accessors) -> Iterator[None]:
     with contextlib.ExitStack() as undo:
         for (owner, name), encoded in accessors.items():
-            if (kind := vars(library).get(owner)) is not None:
+            if (kind := vars(library).get(owner)) is not None and (
+                encoded or name not in vars(kind)
+            ):
                 undo.callback(_withdraw, kind, name, vars(kind).get(name))
                 setattr(kind, name, _Awaited(library.__name__, name, encoded))
         yield
@@ -60,11 +63,16 @@ class _Awaited:
             return self._load().__get__(instance, owner)
         # The library asks whether the name is taken, as the accessor's module registers it.
         if str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0] != self._library:
-            with contextlib.suppress(ImportError):
+            with contextlib.suppress(ImportError, GraphError):
                 return self._load().__get__(None, owner)
         raise AttributeError(self._name)
 
     def _load(self) -> Any:
+        if not self._encoded:
+            raise GraphError(
+                f"the accessor {self._name!r} was not sent, since with the globals that it names "
+                f"it takes over {_MOST_BYTES >> 10} kB. Define it in a module"
+            )
         if self._loaded[0] is not Namespace.current:
             descriptor, accessor = decode(self._encoded)
             self._loaded = Namespace.current, descriptor(self._name, accessor)

@@ -21,7 +21,8 @@ from types import FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes import surroundings
-from tidegraph.graph.recipes.module_values import Global, Watch, attributes_of, describe, package_of
+from tidegraph.graph.recipes.likenesses import likeness_of
+from tidegraph.graph.recipes.module_values import Global, Watch, attributes_of, describe
 
 INSTALLED: Final = (
     os.path.dirname(os.__file__),
@@ -51,6 +52,7 @@ class Packed(NamedTuple):
     lenders: set[str]  # whose sets may have given their order to another global
     drawn: dict[str, str]  # texts and paths that hold a random id or the time
     scratch: set[str]  # those of them that name scratch files
+    file: str = ""  # that the script imported
 
     def dumped(self) -> bytes:
         return pickle.dumps(tuple(self))
@@ -68,7 +70,7 @@ class Imported(NamedTuple):
     parts: dict[int, Any]  # their descriptions, by identity
     is_changeable: bool
     alive: dict[int, Callable[[], object]]  # None once another object may have that identity
-    databases: set[str]
+    likenesses: list[Any]  # of its parts
 
     def living_parts(self) -> dict[int, Any]:
         return {key: x for key, x in self.parts.items() if self.alive[key]() is not None}
@@ -80,6 +82,7 @@ class Import:
     def __init__(self, spec: Any, turn: int) -> None:
         self.number: int = _latest[spec.name].number + 1 if spec.name in _latest else 0
         self.turn = turn  # which it shares with the imports that led to it
+        self.file = str(spec.origin)
         self.source, self.cwd, self.surroundings = b"", "", surroundings.read()
         with contextlib.suppress(OSError):
             self.source = spec.loader.get_data(spec.loader.path)
@@ -135,8 +138,8 @@ def _as_imported(found: Global) -> Imported:
     is_changeable &= not issubclass(kind, ModuleType | FunctionType)
     parts = {identity: part.described for identity, part in found.parts.items()}
     alive = {identity: _reference(part.value) for identity, part in found.parts.items()}
-    databases = {database_of(part.value) for part in found.parts.values()} - {""}
-    return Imported(id(found.value), found.described, parts, is_changeable, alive, databases)
+    likenesses = [x for part in found.parts.values() if (x := likeness_of(part.value))]
+    return Imported(id(found.value), found.described, parts, is_changeable, alive, likenesses)
 
 
 def _reference(value: Any) -> Callable[[], object]:
@@ -146,20 +149,6 @@ def _reference(value: Any) -> Callable[[], object]:
             return weakref.ref(value)
     kept = [] if hasattr(type(value), "close") else [value, attributes_of(value)]
     return lambda: kept
-
-
-def database_of(value: Any) -> str:
-    """Where a database's connection or engine leads, or an open file of data."""
-    with contextlib.suppress(Exception):
-        if package_of(value) == "sqlite3":
-            return "".join(row[2] for row in value.execute("PRAGMA database_list"))
-        if type(value).__name__ in ("File", "ZipFile") and value.mode == "r":
-            return os.path.abspath(str(value.filename))
-        if package_of(value) == "netCDF4" and value.parent is None:
-            return os.path.abspath(str(value.filepath()))
-        if package_of(value) == "sqlalchemy" and vars(value)["url"].database:
-            return str(value.url)
-    return ""
 
 
 class _Thread(threading.local):

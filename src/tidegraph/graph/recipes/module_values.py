@@ -6,6 +6,7 @@ text or ``None`` stands for itself. Anything else is a tuple that starts with on
 
 import collections
 import contextlib
+import copy
 import enum
 import functools
 import gc
@@ -36,6 +37,9 @@ _PART_BYTES: Final = 100  # what each part counts for, beside its own size
 _ATOMS: Final = frozenset({type(None), bool, int, float, complex, str, bytes})
 _DICTS: Final = dict, collections.OrderedDict, collections.defaultdict, collections.Counter
 _OPEN: Final = frozenset({"argparse.Namespace", "types.SimpleNamespace"})
+_MODELS: Final = frozenset({"pydantic.main.BaseModel", "pydantic_settings.main.BaseSettings"})
+_OF_MODELS: Final = "__pydantic_fields_set__", "__pydantic_extra__", "__pydantic_private__"
+_DATA: Final = "ndarray", "MaskedArray", "DataFrame", "Series"  # which no reading changes
 _PARSERS: Final = frozenset({"configparser.ConfigParser", "configparser.RawConfigParser"})
 _STEADY: Final = frozenset(  # packages whose equal values have equal pickles
     {"builtins", "collections", "datetime", "decimal", "fractions", "pathlib", "re", "uuid"}
@@ -45,6 +49,8 @@ _BOUND: Final = "tidegraph.", "numpy.random.", "numba.", "matplotlib.figure", "h
 _DEFINED: Final = type, types.FunctionType, types.BuiltinFunctionType, enum.Enum
 _CALLS: Final = functools.partial, types.MethodType, types.BuiltinMethodType, type([].__len__)
 _WRAPPERS: Final = staticmethod, classmethod, type(functools.cache(len))
+
+_sorted_entries: Final[dict[Any, tuple[int, Any]]] = {}  # digests, by those of the stored ones
 
 
 class _TooLargeError(Exception):
@@ -89,7 +95,9 @@ class Watch:
             or any(map(operator.is_not, itertools.chain(*self.views), self._items))
             or len(contents) != len(self._contents)
             or any(map(operator.is_not, contents, self._contents))
-            or any(leaf(value) != described for value, described in self.leaves)
+            or any(
+                (_by_contents if x[0] == LOCAL else leaf)(value) != x for value, x in self.leaves
+            )
         )
 
 
@@ -158,10 +166,13 @@ def shrunk(described: Any) -> Any:
     return HOLDER, kind, [(key, shrunk(x)) for key, x in items], held, identity
 
 
-def merged(imported: Any, scripts: Any, edited: Any, caches: Container[str] | None) -> Any:
+def merged(
+    imported: Any, scripts: Any, edited: Any, caches: Container[str] | None, parts: dict[int, Part]
+) -> Any:
     """The edited description, with the changes that the script has made to the imported one.
 
     ``caches`` are given if the edit bears on the value. What reading may have changed then goes.
+    ``parts`` are the edited value's.
     """
     if type(imported) is type(scripts) and shrunk(imported) == shrunk(scripts):
         return edited
@@ -169,13 +180,15 @@ def merged(imported: Any, scripts: Any, edited: Any, caches: Container[str] | No
     if not all(type(x) is tuple for x in three) or imported[-1] != scripts[-1]:
         return scripts  # it is another object
     if not all(x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three):
-        return scripts if caches is None or shrunk(imported)[:2] == shrunk(edited)[:2] else edited
+        is_data = edited[-1] in parts and type(parts[edited[-1]].value).__name__ in _DATA
+        is_assigned = caches is None or is_data
+        return scripts if is_assigned or shrunk(imported)[:2] == shrunk(edited)[:2] else edited
     if caches is not None and "default_factory" in scripts[3]:
         return edited
 
     def entries(old: Any, own: Any, new: Any) -> dict[Any, Any]:
         return {
-            key: merged(old[key], x, new[key], caches) if key in old and key in new else x
+            key: merged(old[key], x, new[key], caches, parts) if key in old and key in new else x
             for key, x in own.items()
         } | {key: x for key, x in new.items() if key not in old and key not in own}
 
@@ -220,7 +233,9 @@ def attributes_of(value: Any) -> dict[str, Any]:
             if type(slot) is types.MemberDescriptorType:
                 with contextlib.suppress(AttributeError):
                     found[name] = slot.__get__(value)
-    return {k: x for k, x in found.items() if type(k) is str and not k[:2] == "__" == k[-2:]}
+    kept = () if issubclass(kind, type) else _OF_MODELS
+    named = ((k, x) for k, x in found.items() if type(k) is str)
+    return {k: x for k, x in named if k in kept or not k[:2] == "__" == k[-2:]}
 
 
 def _dictionary_of(value: Any) -> Any:
@@ -276,7 +291,7 @@ class _Walk:
         if not bases or not (
             name_of(kind) in _PARSERS
             or (kind in (set, frozenset) and self._has_known_members(value))
-            or all(x in (*_DICTS, list, tuple) or name_of(x) in _OPEN for x in others)
+            or all(x in (*_DICTS, list, tuple) or name_of(x) in _OPEN | _MODELS for x in others)
         ):
             return None
         items: list[tuple[Any, Any]] = []
@@ -340,21 +355,22 @@ def leaf(value: Any) -> tuple[int, Any]:
     try:
         _Pickler(sink).dump(value)
     except _TooLargeError:
-        with contextlib.suppress(Exception):
-            contents, is_comparable = _contents_of(value)
-            if (described := leaf(contents))[0] != LOCAL:
-                digest = xxh3_64(pickle.dumps(described)).intdigest()
-                return (
-                    (LARGE, digest)
-                    if is_comparable
-                    else (LOCAL, f"{name_of(type(value))} {digest}")
-                )
-        return LOCAL, name_of(type(value))
+        return _by_contents(value)
     except Exception:
         return LOCAL, name_of(type(value))
     if sink.size <= MOST_BYTES:
         return COPY, b"".join(sink.parts)
     return LARGE, sink.digest.intdigest()
+
+
+def _by_contents(value: Any) -> tuple[int, Any]:
+    """For a large value whose pickle may differ from an equal one's."""
+    with contextlib.suppress(Exception):
+        contents, is_comparable = _contents_of(value)
+        if (described := leaf(contents))[0] != LOCAL:
+            digest = xxh3_64(pickle.dumps(described)).intdigest()
+            return (LARGE, digest) if is_comparable else (LOCAL, f"{name_of(type(value))} {digest}")
+    return LOCAL, name_of(type(value))
 
 
 def has_digest(described: Any) -> bool:
@@ -363,13 +379,15 @@ def has_digest(described: Any) -> bool:
 
 
 def _contents_of(value: Any) -> tuple[Any, bool]:
-    """Of a large table, labelled array or model, and whether another process's would be equal.
+    """Of a large table, labelled or sparse array or model, and whether another's would be equal.
 
     Each process loads as much of a file as it needs. Raises for anything else.
     """
     if package_of(value) == "pandas":
         rows = sys.modules["pandas"].util.hash_pandas_object(value).to_numpy()
         return (rows, list(map(str, getattr(value, "columns", ())))), True
+    if type(value).__module__.startswith("scipy.sparse._"):
+        return _entries_of(value), False
     if hasattr(type(value), "fit"):
         steps = [value, *dict(vars(value).get("steps", ())).values()]
         return [id(x) for step in steps for x in vars(step).values()], False
@@ -381,6 +399,21 @@ def _contents_of(value: Any) -> tuple[Any, bool]:
     notes = (x for holder in (value, *variables.values()) for x in holder.attrs.items())
     steady = [(name, x) for name, x in notes if name == "units" or type(x) is int]
     return [steady, *((name, x.dims, x.values) for name, x in variables.items())], not is_read
+
+
+def _entries_of(matrix: Any) -> tuple[int, Any]:
+    """A sparse one's, as they will be once a reader has had SciPy sort them and sum duplicates."""
+
+    def as_stored(each: Any) -> Any:
+        places = each.coords if each.format == "coo" else (each.indices, each.indptr)
+        return shrunk(leaf([each.shape, each.data, *places]))
+
+    stored = as_stored(matrix)
+    if stored not in _sorted_entries:
+        if not (tidy := copy.copy(matrix)).has_canonical_format:
+            (tidy := copy.deepcopy(matrix)).sum_duplicates()
+        _sorted_entries[stored] = as_stored(tidy)
+    return _sorted_entries[stored]
 
 
 class _Sink:

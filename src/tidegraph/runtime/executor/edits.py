@@ -123,7 +123,7 @@ class Edits:
         new, self._names = names - self._names, names
         for module in map(sys.modules.get, new):
             if type(module) is ModuleType and type(file := vars(module).get("__file__")) is str:
-                yield from [file] * (not shipped.holds(file))
+                yield from [file] * (not (shipped.holds(file) or module in shipped.at_home))
 
 
 def _digest(file: str) -> bytes:

@@ -189,6 +189,8 @@ class Matcher:
                 return _ABSENT
             if kind == LOCAL or identity in self._packed.new or isinstance(value, set | frozenset):
                 value = self._fetch(where)
+                if type(value) in (sets.OrderedSet, sets.OrderedFrozenSet):
+                    value = sets.with_order(value._base, list(value))
             elif not _is_as_described(value, kind, mark):
                 value = self._filled(value, self._fetch(where))
             self._brought[identity] = value
@@ -269,11 +271,13 @@ class Matcher:
         own: Any = value if issubclass(type(value), cls) else None
         have = dict(enumerate(own or ()))
         found = [self._matched(have.get(i, _ABSENT), x, f"{place}[{i}]") for i, x in items]
-        is_ordered = self._name in self._packed.lenders
-        if own is not None and cls is set and (is_ordered or own != set(found)):
+        if self._name in self._packed.lenders:
+            if own is None or not _holds(own, found):
+                own = sets.with_order(cls, found, own if cls is set else None)
+        elif own is None or (cls is frozenset and own != set(found)):
+            own = cls(found)
+        elif own != set(found):
             type(own).__init__(own, found)
-        if own is None or not (_holds(own, found) if is_ordered else own == set(found)):
-            own = sets.with_order(cls, found) if is_ordered else cls(found)
         return self._take(own, identity)
 
     def _holder(

@@ -37,7 +37,7 @@ from tidegraph.graph.recipes.module_values import (
     name_of,
     unwrapped,
 )
-from tidegraph.runtime.executor import module_orders, spared_files
+from tidegraph.runtime.executor import module_orders, shipped, spared_files
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
 from tidegraph.values import decode
 
@@ -122,6 +122,7 @@ class Replay:
         state, packed = self._states[spec.name], self._packed(spec.name)
         text = loader.get_data(getattr(loader, "copy", spec.origin))
         source = Source(spec.name, text, packed.changeable)
+        shipped.send_home(module, packed.file, is_same=zlib.crc32(text) == state.source)
         places = {
             name: [source.statements[name][at] for at in ats]
             for name, (ats, _) in packed.ordered.items()
@@ -227,11 +228,10 @@ class Replay:
         if self._follows_edit(known):
             packed = packed._replace(described=packed.described.copy())
             for name in packed.imported.keys() & vars(module).keys() & set(names):
-                own = describe(vars(module)[name], self._states).described
-                own = known.edited.setdefault(name, own)
+                own = known.edited.setdefault(name, describe(vars(module)[name], self._states))
                 caches = self._matcher.memos if self._rests_on_edit(known, name) else None
                 packed.described[name] = merged(
-                    packed.imported[name], packed.described[name], own, caches
+                    packed.imported[name], packed.described[name], own.described, caches, own.parts
                 )
         self._matcher.match_globals(module, packed, names, known.unfilled, fetch)
 

@@ -247,6 +247,7 @@ class Runner:
         inner, passing, failure = batch.inner, Passing(batch, self._origins), None
         unit_deadline, doubts = began + UNIT_SECONDS, batch.doubts
         held, met, origin_of = passing.held, self._origins.met, self._origin_of
+        self._names.is_running = True
 
         for self._task, self._assignment, recipe, sources in zip(
             batch.tasks, batch.assignments, batch.recipes, batch.inputs, strict=False
@@ -305,8 +306,10 @@ class Runner:
                     raise UnseenPathError(self._unseen.reason)
                 if early_reads.refused:
                     raise EarlyRead(early_reads.refused)
-                if self._names.written:
+                if self._names.written or self._names.turns.held:
                     self._names.end_run()
+                if shipped.unguarded and (changed := shipped.take_changes()):
+                    shipped.refuse_write(changed[-1])
                 if files.run:
                     files.end_run()
                 stage, self._recipe = _ENCODING, recipe
@@ -367,6 +370,8 @@ class Runner:
                 break
             row += ROW.size
             began = now
+        self._names.is_running = False
+        self._names.turns.release()
         if held and (failure is None or batch.retried or failure.unseen == Unseen.BEFOREHAND):
             self._divide_unit(batch, passing, end)
         return failure
@@ -405,6 +410,7 @@ class Runner:
         notices.after_failure()
         streams.forget()
         self._names.forget()
+        shipped.take_changes()
         self._files.fail(error)
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
@@ -500,14 +506,17 @@ class Runner:
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 
     def minds_reads(self) -> object:
-        return self._files.minds_reads() or self._early_reads.unfinished or self._names.written
+        scratch = self._names.written or self._names.turns.held
+        return self._files.minds_reads() or self._early_reads.unfinished or scratch
 
     def use_file(self, path: str, use: Use) -> Finish | None:
         """As ``file_uses`` wants it."""
         if use is Use.READ and self._early_reads.unfinished:
             self._early_reads.check(path)
-        if shipped.holds(path) and use in (Use.REPLACE, Use.CREATE, Use.UPDATE, Use.FILL, Use.ROOT):
-            raise PermissionError(f"{path} is among shipped modules, where nothing would be kept")
+        if use in (Use.REPLACE, Use.CREATE, Use.UPDATE, Use.FILL, Use.ROOT):
+            shipped.refuse_write(path)
+        if self._names.drawn:
+            self._names.await_turn(path, use)
         finish = self._files.use(path, use)
         return self._names.use(path, use, finish) if self._names.drawn else finish
 

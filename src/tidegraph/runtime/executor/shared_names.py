@@ -1,18 +1,22 @@
-"""Fail a task whose file another task has written over, if a module's random id names that file.
+"""Keep tasks from reading each other's contents of a file that a module's random id names.
 
 All executors have the script's id, as they must where it names a run's outputs. A scratch file gets
 a name of each process's own only if the module's source shows what it is: see ``module_memos``.
+At any other, a machine's runs take turns, and a task fails if it is written over all the same.
 """
 
 import contextlib
 import io
 import os
 import re
+from collections.abc import Iterator
 from typing import Final
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.sources import Version, version_of
+from tidegraph.runtime.executor import spared_files
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, thread
+from tidegraph.runtime.executor.scratch_turns import ScratchTurns
 
 _MOST_BYTES: Final = 1 << 16  # that are compared
 _RANDOM: Final = re.compile(r"(?=\d*[a-f])[0-9a-f]{8}")
@@ -26,6 +30,14 @@ class SharedNames:
         self.drawn: dict[str, str] = {}  # the texts, by their places
         self.written: dict[str, tuple[Version, bytes]] = {}  # by this run, as it closed them
         self._passed: set[str] = set()  # to a program, which may read them at any time
+        self.is_running = False  # or else nothing would end a turn
+        self.turns = ScratchTurns()
+        self._contents: dict[str, bytes] = {}  # of small ones, which all tasks may write alike
+
+    def await_turn(self, path: str, use: Use) -> None:
+        if self.is_running and self._place_in(path) and not spared_files.is_sparing():
+            with unwatched():
+                self.turns.use(path, use)
 
     def use(self, path: str, use: Use, finish: Finish | None) -> Finish | None:
         """As ``file_uses`` wants it. ``finish`` is another watcher's."""
@@ -43,6 +55,8 @@ class SharedNames:
         def closed(closing: Closing) -> None:
             self.written[path] = _look_at(path)
             self._passed.discard(path)
+            if path in self.turns.held and len(head := self.written[path][1]) < _MOST_BYTES:
+                self._contents[path] = head
             if finish is not None:
                 finish(closing)
 
@@ -51,10 +65,16 @@ class SharedNames:
     def end_run(self) -> None:
         for path in self._passed & self.written.keys():
             self._check(path)
+        with unwatched():
+            for path in self.turns.doubtful():
+                if self._contents.get(path) != _look_at(path)[1]:
+                    self._refuse(path, "may have")
+            self.turns.learn()
         self.forget()
 
     def forget(self) -> None:
-        self.written, self._passed = {}, set()
+        self.written, self._passed, self._contents = {}, set(), {}
+        self.turns.release()
 
     def _place_in(self, path: str) -> str:
         names = {place: os.path.basename(text.rstrip("/")) for place, text in self.drawn.items()}
@@ -70,17 +90,26 @@ class SharedNames:
             return
         is_random = _RANDOM.search(os.path.basename(self.drawn[self._place_in(path)]))
         if path not in self._passed or is_random:
-            raise GraphError(
-                f"another task has written over {path} while this one was using it: all tasks have "
-                f"the script's {self._place_in(path)}. Name the file with tempfile in the function"
-            )
+            self._refuse(path, "has")
+
+    def _refuse(self, path: str, verb: str) -> None:
+        raise GraphError(
+            f"another task {verb} written over {path} while this one was using it: all tasks have "
+            f"the script's {self._place_in(path)}. Name the file with tempfile in the function"
+        )
 
 
-def _look_at(path: str) -> tuple[Version, bytes]:
+@contextlib.contextmanager
+def unwatched() -> Iterator[None]:
     was_ours, thread.is_ours = thread.is_ours, True
     try:
-        with contextlib.suppress(OSError), io.FileIO(path if os.path.isfile(path) else "") as file:
-            return version_of(path), file.read(_MOST_BYTES)
-        return (), b""
+        yield
     finally:
         thread.is_ours = was_ours
+
+
+@unwatched()
+def _look_at(path: str) -> tuple[Version, bytes]:
+    with contextlib.suppress(OSError), io.FileIO(path if os.path.isfile(path) else "") as file:
+        return version_of(path), file.read(_MOST_BYTES)
+    return (), b""

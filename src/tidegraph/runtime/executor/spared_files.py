@@ -88,6 +88,10 @@ _under_way: Final[list[_Drafts]] = []
 _patches: Final = contextlib.ExitStack()
 
 
+def is_sparing() -> bool:
+    return _current.get() is not None
+
+
 @contextlib.contextmanager
 def suspended(drafts: _Drafts | None = None) -> Iterator[None]:
     token = _current.set(drafts)
