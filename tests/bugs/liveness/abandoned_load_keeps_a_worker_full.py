@@ -1,5 +1,5 @@
-"""Ada's results fill a worker's spill disk, and two thirds of its memory. It is active, and runs Bob's
-jobs. She then asks for the sum of a spilled value, which fails for want of room.
+"""Ada's results fill a worker's spill disk, and two thirds of its memory. It is active, and runs
+Bob's jobs. She then asks for the sum of a spilled value, which fails for want of room.
 
 That value was never loaded, and nothing waits for it. Yet it still counts as on its way in, so the
 worker stays full for good, and every later job fails, though it only adds two numbers.
@@ -31,7 +31,7 @@ def check():
         got = within(PROMISE, bob.submit(operator.add, 1, 2).result)
         (worker,) = cluster.status().workers
         if got != 3:
-            return f"the worker is {worker.state} with {worker.memory:,} B of 1 GB, and 1 + 2 gave {got!r}"
+            return f"the worker is {worker.state} with {worker.memory:,} B, and 1 + 2 gave {got!r}"
 
 
 main(check)

@@ -1,6 +1,6 @@
-"""Ada's persisted value is lost with its worker. By the time that its two inputs have been made again,
-Bob's results fill the new workers' spill disks and 40% of their memory, so neither has room to
-fetch the other's input.
+"""Ada's persisted value is lost with its worker. By the time that its two inputs have been made
+again, Bob's results fill the new workers' spill disks and 40% of their memory, so neither has room
+to fetch the other's input.
 
 Each calls itself full, hands the task back, and is active again. Any other job would fail after ten
 such returns, but data that was reported done is never ended for room. And since a worker is always
