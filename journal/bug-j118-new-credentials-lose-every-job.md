@@ -1,0 +1,11 @@
+# J118: replacing credentials loses every job and dataset
+
+**Found by:** An independent tester.
+
+**How it showed.** An operator drained the workers, and replaced their credentials as `security.md` says: stop the scheduler, delete its file and issue everything anew. No command failed, and every detached result and dataset was gone. Only the scheduler's log said so, afterwards.
+
+**Cause.** The state's identity, its mirror, the checkpoint folder's name and the signatures of packs and results all come from the administrator's key. `recovery._change_places` sets the state aside until that file is given again, but the manual has had it deleted. There is no other way to replace a worker's credentials.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/operating/new_credentials_lose_every_job.py`.
