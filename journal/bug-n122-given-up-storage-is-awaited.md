@@ -1,0 +1,11 @@
+# N122: given-up storage is still awaited
+
+**Found by:** An independent tester.
+
+**How it showed.** `--checkpoint-dir` was lost, and the operator ran `tidegraph give-up` on it. A finished, deterministic detached job that no worker still held then raised `ClusterError` when it was collected, and was not made again.
+
+**Cause.** `Shelves._open` counts a file as missing only if `_is_mounted` finds the very folder in which it was saved (H35). `give-up` reaches only the start's `RollCall`, and is forgotten at that start.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/operating/given_up_storage_is_still_awaited.py`.
