@@ -1,0 +1,11 @@
+# N125: a prompt retry leaves readers failed
+
+**Found by:** An independent tester.
+
+**How it showed.** A failed call with 10,000 readers was retried at once, and succeeded. Over 8,000 readers kept its old error.
+
+**Cause.** `Dispatcher._ready_after` is still failing the readers with the outcome that it read, without `_retrying`. `retry` revives only those that have failed so far.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/client/prompt_retry_leaves_readers_failed.py`.
