@@ -1,0 +1,11 @@
+# V98: Ctrl-C drops a future from as_completed
+
+**Found by:** An independent tester.
+
+**How it showed.** Ctrl-C interrupted `as_completed(with_results=True)` while it fetched a value. The loop was taken up again, and ended after three of four futures.
+
+**Cause.** `as_completed._give` takes the future off its list before it waits for the seal or the value, and does not put it back.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/client/interrupt_drops_a_future_from_as_completed.py`.
