@@ -96,6 +96,14 @@ class SpoolFailed(Record):
     tasks: list[int] = []  # if only these need what is missing
 
 
+class Bequeathed(Record):
+    """A worker that drained with no answer from us has left these values in a synced pack."""
+
+    graph: int
+    pack: int  # above every ticket
+    assignments: list[int]
+
+
 class Durable(Record):
     """The step whose ``SyncScope`` named these graphs is on disk."""
 
@@ -161,6 +169,7 @@ SchedulerStimulus = (
     | ClientLeft
     | RecipesSpooled
     | SpoolFailed
+    | Bequeathed
     | Durable
     | Shelved
     | ShelfDamaged

@@ -188,6 +188,7 @@ class Preamble(Record):
     borrows: bool = False  # it reads another user's dataset
     retried: int = 0  # times. It is sent again after each, and executors then open it afresh
     prefix: str = ""  # of the analyst's own environment, if its tasks run in one
+    is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
 
 
 class RecipeChunk(Record):

@@ -100,6 +100,12 @@ def borrows(s: Cluster, graph: int) -> bool:
     return g is not None and any(x.user is not g.user for x in g.lending.sources.values())
 
 
+def is_kept(s: Cluster, graph: int) -> bool:
+    """Whether it may come to have irreplaceable values."""
+    g = s.graphs.get(graph)
+    return g is not None and (keeping.is_kept(g) or not g.fully_arrived)
+
+
 def progress(s: Cluster, graph: int) -> GraphView | None:
     if (g := s.graphs.get(graph)) is not None:
         return _graph_view(s, g)

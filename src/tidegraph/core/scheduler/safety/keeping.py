@@ -36,10 +36,13 @@ def is_fragile(g: Graph) -> bool:
     return bool(sealed or g.any_flags & AT_MOST_ONCE or g.attempts.losable_writes)
 
 
+def is_kept(g: Graph) -> bool:
+    return bool(g.submit.persist or g.submit.keep_seconds or g.any_flags & AT_MOST_ONCE)
+
+
 def holds_irreplaceable(g: Graph) -> bool:
     """Whether workers have values of it that its user relies on, and that may not come again."""
-    relied_on = g.submit.persist or g.submit.keep_seconds or g.any_flags & AT_MOST_ONCE
-    return bool(relied_on and g.tally.held_bytes) and not g.shelf.saved
+    return is_kept(g) and bool(g.tally.held_bytes) and not g.shelf.saved
 
 
 def is_irreplaceable(g: Graph, task: int) -> bool:

@@ -38,7 +38,7 @@ from tidegraph.core.scheduler.tuning import (
 from tidegraph.protocol.control import Save, Saved, Status
 from tidegraph.protocol.jobs import KEPT, Made
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT
-from tidegraph.protocol.scheduler_io import DeletePacks
+from tidegraph.protocol.scheduler_io import Bequeathed, DeletePacks
 
 _ASKING_SECONDS: Final = 5.0  # a client that still waits for a value asks again sooner
 
@@ -63,6 +63,7 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
         return
     s.counters["packs saved" if report.ok else "packs not saved"] += 1
     if s.leaving[w.id]:
+        s.must_sync |= report.ok  # if that fails, the worker's lease stops, and it bequeaths
         g.copies.failed_saves[w.id] = 0 if report.ok else g.copies.failed_saves.get(w.id, 0) + 1
     if report.ok:
         index = columns.ints(tasks)
@@ -70,6 +71,28 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
         if report.left_out:
             same &= ~np.isin(names, report.left_out)
         view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
+
+
+def on_bequeathed(s: Cluster, g: Graph, news: Bequeathed) -> None:
+    if not g.running:
+        return
+    s.counters["packs bequeathed"] += 1
+    if not g.copies.saved:
+        g.copies.saved = array("q", [0]) * len(g.state)
+    g.copies.packs.add(news.pack)
+    g.copies.seen[news.pack] = s.last_ticket  # since its number does not tell its age
+    outputs = view(g.outputs) if g.submit.persist else columns.ints([])
+    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]
+    tasks = np.concatenate((outputs, columns.ints(g.copies.pinned)))
+    tasks = tasks[view(g.state).take(tasks) == DONE]
+    same = np.isin(view(g.assignment).take(tasks), news.assignments)
+    view(g.copies.saved)[tasks[same]] = news.pack
+    names = set(news.assignments) if g.copies.missing else ()
+    for task, missing in g.copies.missing.items():
+        if missing.old.assignment in names and not missing.old.pack:
+            missing.old.pack = news.pack
+            if missing.is_awaited:
+                g.copies.saved[task], missing.is_awaited = news.pack, False
 
 
 def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
