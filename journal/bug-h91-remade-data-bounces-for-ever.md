@@ -6,6 +6,8 @@
 
 **Cause.** A worker with a full spill disk calls itself full while a task's inputs would take it past 80%, and is active again once it has handed the task back. `reports._count_lack_of_room` ends that after ten returns, but only if `keeping.may_be_ended(g)`, which is false for data that was reported done. `limits._relieve_full_cluster` would end its readers, but needs ten ticks with no active worker.
 
-**Fix.** None yet.
+**Fix.** After ten returns, the graphs that wait for such data fail for want of room. The data is kept, and its remaking rests for a lease before each further try, so that others can use the workers.
+
+A detached job whose unsaved results are being made again still keeps its collector waiting until there is room.
 
 **Test.** `tests/bugs/liveness/remaking_persisted_data_bounces_for_ever.py`.

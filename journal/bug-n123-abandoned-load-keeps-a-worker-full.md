@@ -6,6 +6,6 @@
 
 **Cause.** `holdings.stage` moves the value to `LOADING` and adds it to `w.incoming`, which throttles the worker, so `start_loads` is not called. When the run is handed back, `holdings.let_go` leaves the value in `w.to_load` and `w.incoming`. So the load that nothing wants keeps itself from starting.
 
-**Fix.** None yet.
+**Fix.** A load that has not begun, and that no run waits for, is forgotten before memory is judged.
 
 **Test.** `tests/bugs/liveness/abandoned_load_keeps_a_worker_full.py`.

@@ -216,6 +216,9 @@ class SchedulerCore(Cluster):
             self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
+                if g.resting:
+                    g.resting -= 1
+                    self.unblocked[g.id] = g
                 if g.copies.missing:
                     self.changed[g.id] = g
                 if g.is_failing and g.has_effects:

@@ -72,6 +72,8 @@ def regulate(w: WorkerState) -> bool:
     if w.memory_in_use() + w.incoming <= SWOLLEN_ABOVE * limit and w.throttled_since == NEVER:
         w.spill_retry_at = w.pleading_since = NEVER
         return True
+    if w.to_load:
+        _forget_idle_loads(w)
     _make_room(w)
     stuck = w.spill_retry_at != NEVER
     pleading = stuck and w.memory_in_use() > limit and any(x.copied for x in w.lanes.values())
@@ -263,6 +265,16 @@ def on_spilled(w: WorkerState, spilled: Spilled) -> None:
         w.counters["spill failures"] += 1
         w.spill_retry_at = w.now + SPILL_RETRY
         w.spillable.update((value.name, value) for value in values if not value.pins)
+
+
+def _forget_idle_loads(w: WorkerState) -> None:
+    """One that nothing waits for could keep the worker throttled, and so never begin."""
+    idle = [value for value in w.to_load if value.state == LOADING and not value.pins]
+    w.to_load = [value for value in w.to_load if value.state == LOADING and value.pins]
+    for value in [value for value in idle if value.on_disk]:
+        value.state = TO_DISK[LOADING]
+        w.incoming -= value.size
+    _lose_spilled(w, [value for value in idle if not value.on_disk])
 
 
 def start_loads(w: WorkerState) -> None:

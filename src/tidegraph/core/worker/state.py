@@ -104,6 +104,7 @@ VALUE_TABLE: Final = Table(
         (DISK, LOADING): "a reader is staged",
         (DISK, GONE): "released or damaged",
         (LOADING, MEMORY): "loaded",
+        (LOADING, DISK): "its readers end before the load begins",
         (LOADING, GONE): "released or damaged",
     },
 )

@@ -259,6 +259,7 @@ class Tally:
 
 class Graph:
     unsynced = 0  # how many of its start and retries have yet to reach the disk
+    resting = 0  # ticks until it tries again to remake values for which there was no room
 
     def __init__(self, submit: Submit, user: User, client: int, state: StateColumn) -> None:
         self.id = submit.graph
@@ -478,6 +479,7 @@ class Graph:
         return (
             awaits_client
             or self.unsynced > 0
+            or self.resting > 0
             or self.deferred
             or self.setback.is_suspended
             or self.unaccounted

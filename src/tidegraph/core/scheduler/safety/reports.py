@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.tuning import (
     PATIENT_TICKS,
     PRECIOUS_STRIKES,
     RETURN_LEASES,
+    TICKS_PER_LEASE,
 )
 from tidegraph.protocol.control import (
     Copied,
@@ -50,10 +51,25 @@ def _count_lack_of_room(s: Cluster, w: Worker, g: Graph, tasks: list[int]) -> No
     """A worker that has no room for a task's inputs is active again once it has handed it back."""
     for task in tasks:
         g.attempts.no_room[task] = count = g.attempts.no_room.get(task, 0) + 1
-        if count >= PATIENT_TICKS and keeping.may_be_ended(g) and not _has_room(s, g, task):
+        if count >= PATIENT_TICKS and not _has_room(s, g, task):
             inputs = [g.size[x] for x in g.inputs_of(task)]
             inputs += [source.size[x] for source, x in g.imported_inputs(task)]
-            s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=sum(inputs) or 1)
+            _fail_for_room(s, g, task, sum(inputs) or 1)
+            if keeping.is_confirmed(g) and not g.submit.separate:
+                g.resting = TICKS_PER_LEASE  # or its tasks would keep the workers full
+
+
+def _fail_for_room(s: Cluster, g: Graph, task: int, amount: int) -> None:
+    """Confirmed data is not given up, so whatever waits for it fails instead."""
+    pending, seen = [(g, task)], set()
+    while pending:
+        g, task = pending.pop()
+        if g.submit.separate or not keeping.is_confirmed(g):
+            if keeping.may_be_ended(g) and g.state[task] < DONE:
+                s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=amount)
+        elif g not in seen:
+            seen.add(g)
+            pending += [watcher for some in g.lending.watchers.values() for watcher in some]
 
 
 def _has_room(s: Cluster, g: Graph, task: int) -> bool:
