@@ -183,6 +183,7 @@ async def check_nothing_is_left(cluster):
         worker = process.worker.holdings
         store, blobs = worker._store, worker._blobs
         assert not (store.memory or store._disk or store.heap_bytes or worker._recipes)
+        assert not list(worker._remains.offers())
         assert not (worker._graphs or worker._fetches or worker._direct._busy)
         assert not (worker._relay._owed or worker._hedged._overtaken or blobs._pulls)
         for direction in ("orders", "reports"):

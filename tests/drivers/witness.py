@@ -76,7 +76,9 @@ class Witness:
         for stimulus in stimuli:
             self.seen[type(stimulus).__name__] += 1
             if isinstance(stimulus, sio.FromWorker):
-                self._heard(("reports", epoch, stimulus.worker), stimulus.messages)
+                # An offer is the driver's own, of what an earlier core had.
+                reports = [x for x in stimulus.messages if type(x) is not control.Offer]
+                self._heard(("reports", epoch, stimulus.worker), reports)
             elif isinstance(stimulus, sio.WorkerExited):
                 self._check_proof((epoch, stimulus.worker))
             elif isinstance(stimulus, sio.Restarted):
@@ -136,7 +138,8 @@ class Witness:
         """
         for message in messages:
             if isinstance(message, control.SchedulerMessage):
-                self._said(("orders", *name), [message])
+                if type(message) is not control.Unwanted:  # which is for the driver
+                    self._said(("orders", *name), [message])
                 unsent, held = self.unsent[name], set(map(id, self._unsynced or ()))
                 place = next(i for i, x in enumerate(unsent) if _stands_for(message, x[0]))
                 order, since = unsent[place]
