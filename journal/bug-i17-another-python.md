@@ -15,6 +15,7 @@
 **Closed since,** by [allowing folders](confine-by-what-is-allowed.md). Another Python is not writable unless it lies in a data folder. There, those in the working folder and beside the worker's own are read-only if they exist as it starts. The tests above must now pass.
 
 **Tried and undone.** Workers looked two levels into each folder for data, and made the environments there read-only. Every executor then had to look those up, so a hung data mount stopped all of them (H84).
+The search was then tried on local disks alone. That protected the test's environment, but H84's script hung again, since its storage is mounted over the folder afterwards. Storage would need a gate for each mount that has an environment, and environments made later would still be open.
 
 **Still open** for such environments, and for plain modules, which nothing tells from data. `test_a_task_cannot_change_a_colleagues_environment` is expected to fail.
 
@@ -22,5 +23,6 @@
 |---|---|
 | Search again while the worker runs | A task that builds an environment would find it read-only halfway, and a thousand workers would keep listing shared storage |
 | Protect each environment that a client names | It is open until its first use, and an analyst could freeze a colleague's folder of results |
+| Refuse an `environment=` that tasks can write | It fails closed, but refuses the usual use: every environment in the tests and in chaos is such |
 | Do so with Landlock alone | The folders above it could take no new files |
 

@@ -6,6 +6,8 @@
 
 **Cause.** `Shelves._open` counts a file as missing only if `_is_mounted` finds the very folder in which it was saved (H35). `give-up` reaches only the start's `RollCall`, and is forgotten at that start.
 
-**Fix.** None yet.
+**Fix.** The start after `give-up` opens each shelf that was in that folder, and tells the core of those that it cannot. So the state has the loss, for later starts too.
+
+**Cost.** Such results are made again at once, and not when they are collected.
 
 **Test.** `tests/bugs/operating/given_up_storage_is_still_awaited.py`.

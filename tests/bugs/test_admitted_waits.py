@@ -12,7 +12,7 @@ import dask
 import psutil
 import pytest
 
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tests.cli.test_cli_confinement import skip_unless_confinable
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.scheduler.stepping import Stepper
@@ -213,9 +213,17 @@ def test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others(rig, sto
     assert rig.connect().submit({"x": (abs, -2)}, "x").result(PATIENCE) == 2
 
 
-@pytest.mark.parametrize("below", ["", "checkpoints"])
-def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store, below):
-    with join_while_it_hangs(rig, store, below=below) as job:
+@pytest.mark.parametrize(
+    ("below", "namespaces"),
+    [
+        ("", True),
+        ("checkpoints", True),
+        pytest.param("checkpoints", False, marks=open_bug("K15: it can put up no gate")),
+    ],
+)
+def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store, below, namespaces):
+    within = () if namespaces else with_only_landlock(rig.folder)
+    with join_while_it_hangs(rig, store, below=below, within=within) as job:
         try:
             assert job.result(30) == 1
         except TimeoutError:

@@ -28,7 +28,7 @@ async def test_only_results_that_fit_count_against_others(tmp_path, monkeypatch,
     monkeypatch.setattr(os, "statvfs", lambda _: disk)
     monkeypatch.setattr(views, "holder_of", lambda *_: 1)
     core, relay, reports = SchedulerCore(SchedulerSettings()), SimpleNamespace(take=take), []
-    shelves = Shelves(core, 1, b"key", relay, reports.append, None, None, tmp_path, NoMirror())
+    shelves = Shelves(core, 1, [b"key"], relay, reports.append, None, None, tmp_path, NoMirror())
     for graph, size in enumerate(sizes):
         named = array("q", [size]).tobytes()
         shelves.save(Shelve(graph, 1, bytes(4), named, named))

@@ -29,7 +29,7 @@ def scenario(play, root, patience=60.0):
         await until(lambda: os.listdir(root))
         store = Store(EPOCH, 1 << 30, None, lambda _: None, lambda _: 1)
         try:
-            await play(folders, store, PackTransfers(root, EPOCH, store.pool, patience, b"key"))
+            await play(folders, store, PackTransfers(root, EPOCH, store.pool, patience, [b"key"]))
         finally:
             store.close()
 
@@ -113,7 +113,7 @@ def test_no_damage_to_a_pack_gives_a_wrong_value(tmp_path):
 
 def test_a_pack_that_no_worker_wrote_is_refused(tmp_path):
     async def play(_, store, packs):
-        forger = PackTransfers(tmp_path, EPOCH, store.pool, 60.0, b"a guess")
+        forger = PackTransfers(tmp_path, EPOCH, store.pool, 60.0, [b"a guess"])
         assert await forger.save(GRAPH, PACK, [1], lambda _: [memoryview(b"a pickle")])
         with pytest.raises(OSError, match="forged"):
             await packs.restore(GRAPH, PACK, [1])

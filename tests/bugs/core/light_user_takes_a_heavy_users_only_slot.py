@@ -4,15 +4,19 @@ Two users of weight 12 have one of two slots each, so each is a hair over a shar
 due 0.08, gets one of them. The victim's graph has now lost a run, and so nothing is ever ended for it,
 although neither running task has been ended before, and one belongs to a user who has 12 times their share.
 
-With ``--control`` the third user's task is brief.
+With ``--control`` the third user's task is brief. With ``--effects`` the tasks may have side effects, as by
+default. Then none may be ended, so the third must run beside the others.
 """
 
+import sys
 import time
 
 from kit import CONTROL, main, until, wait_until
 from kit.core import Cluster
 
 import tidegraph
+
+OPTIONS = {} if "--effects" in sys.argv else {"side_effects": False}
 
 
 def work(seconds):
@@ -25,7 +29,7 @@ def scenario():
         for name in "ab":
             cluster.add_workers(1, "--machine", name)
         files = [cluster.user(name, "--weight", "12") for name in ("ada", "bob")]
-        ada, bob, cy = (tidegraph.Client(x, progress=False, side_effects=False) for x in [*files, cluster.user("cy")])
+        ada, bob, cy = (tidegraph.Client(x, progress=False, **OPTIONS) for x in [*files, cluster.user("cy")])
 
         def running():
             return sorted(x["user"] for x in cluster.status()["running"])
@@ -34,7 +38,8 @@ def scenario():
         until(lambda: running() == ["ada", "bob"], 30, "the slots to fill")
         light = cy.submit(work, 3 if CONTROL else 600)
         wait_until(lambda: "cy" in running() or light.done(), 25)
-        back = wait_until(lambda: running() == ["ada", "bob"], 35)
+        due = ["ada", "bob"] if OPTIONS or CONTROL else ["ada", "bob", "cy"]
+        back = wait_until(lambda: running() == due, 35)
         print("the slots are held by", running())
         return not back
 

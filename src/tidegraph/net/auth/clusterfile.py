@@ -14,6 +14,7 @@ import msgspec
 
 from tidegraph.net.auth.credentials import ADMIN, Credential, Principal, Role
 from tidegraph.net.auth.handshake import Door, Identity, Ticket
+from tidegraph.net.auth.seals import Seals
 from tidegraph.net.auth.tls import Certificate, dialing_context, listening_context
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.net.sockets import split_address
@@ -32,9 +33,14 @@ class ClusterFile(msgspec.Struct, frozen=True):
     tls: Certificates | None = None  # None if no link is encrypted
     epoch: int = 0  # of the scheduler that wrote it, so that the next one takes a later epoch
     home: str = ""  # ``address`` as it was written. Whoever changes that has chosen a proxy
+    inherited: Seals | msgspec.UnsetType = msgspec.UNSET  # from earlier credentials
 
     def __post_init__(self) -> None:
         split_address(self.address)
+
+    @property
+    def seals(self) -> Seals:
+        return Seals.of(self.credential) if self.inherited is msgspec.UNSET else self.inherited
 
     @classmethod
     def read(cls, path: str | os.PathLike[str]) -> Self:
@@ -112,7 +118,10 @@ class ClusterFile(msgspec.Struct, frozen=True):
             tls = Certificates(
                 tls.scheduler.public(), tls.workers if listens else tls.workers.public()
             )
-        return ClusterFile(self.address, self.credential.issue(principal), tls, home=self.home)
+        issued = ClusterFile(self.address, self.credential.issue(principal), tls, home=self.home)
+        if principal.role is Role.WORKER and len(keys := self.seals.packs) > 1:
+            return msgspec.structs.replace(issued, inherited=Seals(keys))
+        return issued
 
     def scheduler_ticket(self) -> Ticket:
         context = dialing_context(self.tls.scheduler) if self.tls else None

@@ -174,7 +174,7 @@ class Fetcher(Generic[V]):
         self.epoch = epoch
         self.landing = landing
         self.machine = machine_id() if share_memory and sharing_enabled() else ""
-        self._ticket = ticket
+        self.ticket = ticket
         self._limit = connections or _pool_size()
         self._loop = asyncio.get_running_loop()
         self._busy: set[_Connection[V]] = set()
@@ -222,7 +222,7 @@ class Fetcher(Generic[V]):
             else:
                 if len(self._busy) + len(self._idle) >= self._limit:
                     self._close_oldest()
-                connection = _Connection(self, fetch.peer, self._ticket)
+                connection = _Connection(self, fetch.peer, self.ticket)
             self._busy.add(connection)
             connection.begin(fetch)
 

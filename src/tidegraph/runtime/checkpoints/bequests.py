@@ -11,7 +11,7 @@ import math
 import os
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -55,9 +55,9 @@ class Bequests:
     """A scheduler's watch for notes. ``wake`` is called when a look has ended."""
 
     def __init__(
-        self, root: Path, epoch: int, key: bytes, lease: float, wake: Callable[[], None]
+        self, root: Path, epoch: int, keys: Sequence[bytes], lease: float, wake: Callable[[], None]
     ) -> None:
-        self._root, self._epoch, self._key, self._wake = root, epoch, key, wake
+        self._root, self._epoch, self._keys, self._wake = root, epoch, keys, wake
         self._longest_absence = lease / 7  # a worker waits longer before it gives up on us
         self._reader = Lane(1, "tidegraph-bequests", lease / 3)
         self._deleter = DaemonPool(1, "tidegraph-delete")
@@ -117,6 +117,6 @@ class Bequests:
             note.unlink()
         elif name.epoch == self._epoch:
             mark = msgspec.json.decode(note.read_bytes(), type=Mark | None)
-            assignments = packs.assignments_in(self._root, self._key, name)
+            assignments = packs.assignments_in(self._root, self._keys, name)
             self._found.append(Bequest(name, assignments, mark))
             self._read.add(name)

@@ -7,7 +7,6 @@ late, or was frozen in the middle of a write, fails and leaves nothing behind. O
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import os
 import re
@@ -17,6 +16,7 @@ from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Final
 
+from tidegraph.net.auth.seals import Seals
 from tidegraph.runtime.checkpoints.packs import PackName, graph_folder
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 
@@ -31,10 +31,9 @@ _REMOVED: Final = ".removed"
 _GRAPH_FOLDER: Final = re.compile(r"(\d+)-(\d+)")
 
 
-def root_of(storage: Path, key: bytes) -> Path:
+def root_of(storage: Path, seals: Seals) -> Path:
     """Clusters may share storage. Each has its own part, whose name lasts across restarts."""
-    name = hashlib.blake2b(key, digest_size=8, person=b"checkpoints").hexdigest()
-    return storage.absolute() / f"tidegraph-{name}"
+    return storage.absolute() / f"tidegraph-{seals.storage_name}"
 
 
 async def make_root(root: Path, with_results: Collection[Path] = ()) -> Path:

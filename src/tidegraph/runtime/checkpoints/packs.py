@@ -11,7 +11,7 @@ import hmac
 import itertools
 import os
 import struct
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -127,7 +127,7 @@ def _or_none(
         yield None
 
 
-def _read_index(root: Path, key: bytes, name: PackName) -> _Index:
+def _read_index(root: Path, keys: Sequence[bytes], name: PackName) -> _Index:
     with name.path(root).open("rb") as file:
         end = file.seek(-_FOOTER.size, os.SEEK_END)
         length, signature = _FOOTER.unpack(file.read(_FOOTER.size).ljust(_FOOTER.size))
@@ -136,7 +136,7 @@ def _read_index(root: Path, key: bytes, name: PackName) -> _Index:
         file.seek(end - length)
         encoded = file.read(length)
     try:
-        if not hmac.compare_digest(_sign(key, encoded), signature):
+        if not any(hmac.compare_digest(_sign(key, encoded), signature) for key in keys):
             raise msgspec.DecodeError
         index = msgspec.msgpack.decode(encoded, type=_Index)
     except msgspec.DecodeError:
@@ -146,13 +146,13 @@ def _read_index(root: Path, key: bytes, name: PackName) -> _Index:
     return index
 
 
-def assignments_in(root: Path, key: bytes, name: PackName) -> list[int]:
-    return _read_index(root, key, name).assignments
+def assignments_in(root: Path, keys: Sequence[bytes], name: PackName) -> list[int]:
+    return _read_index(root, keys, name).assignments
 
 
-def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int, Entry]:
+def find(root: Path, keys: Sequence[bytes], name: PackName, wanted: list[int]) -> dict[int, Entry]:
     """Where those of the wanted values are that the pack has. Raises ``OSError`` if it is bad."""
-    index = _read_index(root, key, name)
+    index = _read_index(root, keys, name)
     starts, chosen = itertools.accumulate(index.sizes, initial=0), set(wanted)
     rows = zip(index.assignments, starts, index.sizes, index.checksums, strict=False)
     return {value: Entry(at, size, digest) for value, at, size, digest in rows if value in chosen}

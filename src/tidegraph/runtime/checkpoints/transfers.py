@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -22,13 +22,13 @@ _READERS: Final = 4
 
 class PackTransfers:
     def __init__(
-        self, root: Path, epoch: int, pool: SegmentPool, patience: float, key: bytes
+        self, root: Path, epoch: int, pool: SegmentPool, patience: float, keys: Sequence[bytes]
     ) -> None:
         self.bytes_saved = 0
         self.bytes_restored = 0
         self.root = root  # a restarted scheduler may name another
         self._epoch = epoch
-        self._key = key
+        self.keys = keys  # as in ``Seals``. Those can change too
         self._pool = pool
         self._writers = Lane(_WRITERS, "tidegraph-save", patience)
         self._syncers = Lane(_SYNCERS, "tidegraph-sync", patience)
@@ -49,7 +49,7 @@ class PackTransfers:
         root, name = self.root, PackName(self._epoch, graph, pack)
         try:
             sizes = await self._writers.run(
-                lambda progress: packs.write(root, self._key, name, values, pieces_of, progress)
+                lambda progress: packs.write(root, self.keys[0], name, values, pieces_of, progress)
             )
             await self._syncers.run(lambda progress: packs.sync_name(root, name, progress))
         except OSError as error:
@@ -83,7 +83,7 @@ class PackTransfers:
 
         def find(progress: Progress) -> bool:
             progress()
-            entries = packs.find(self.root, self._key, name, values)
+            entries = packs.find(self.root, self.keys, name, values)
             intact = packs.read(
                 self.root, name, {k: (x, None) for k, x in entries.items()}, progress
             )
@@ -99,7 +99,7 @@ class PackTransfers:
         name = PackName(self._epoch, graph, pack)
         try:
             entries = await self._readers.run(
-                lambda _: packs.find(self.root, self._key, name, values)
+                lambda _: packs.find(self.root, self.keys, name, values)
             )
             made = {value: self._pool.allocate(value, x.size) for value, x in entries.items()}
             rooms = {value: (entries[value], room) for value, (_, room) in made.items()}

@@ -6,7 +6,7 @@ import math
 import os
 import socket
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import AbstractAsyncContextManager
 from functools import partial
 from pathlib import Path
@@ -124,8 +124,8 @@ class Driver:
         self._folders = folders
         self._bequests: Bequests | None = None
         if folders and state_folder:
-            key, lease = cluster.credential.peer_key, config.settings.lease
-            self._bequests = Bequests(folders.root, self.origin, key, lease, self._turn_soon)
+            keys, lease = cluster.seals.packs, config.settings.lease
+            self._bequests = Bequests(folders.root, self.origin, keys, lease, self._turn_soon)
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
@@ -154,7 +154,7 @@ class Driver:
         self._shelves = Shelves(
             self.core,
             self.origin,
-            cluster.credential.key,
+            cluster.seals.shelves,
             self.relay,
             self.inbox.post,
             folders,
@@ -268,6 +268,10 @@ class Driver:
                     self.inbox.post(SpoolFailed(entry.id, calls))
             else:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
+
+    def do_without(self, roots: Collection[Path]) -> None:
+        """The operator has given up these folders on checkpoint storage."""
+        self._shelves.do_without(roots)
 
     def open(self) -> None:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.

@@ -40,7 +40,7 @@ from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
 from tidegraph.runtime.scheduler.sessions.shelves import results_lacking, storage_in_use
-from tidegraph.runtime.scheduler.state import former, recovery, register, roster, stakes
+from tidegraph.runtime.scheduler.state import former, recovery, register, renewal, roster, stakes
 from tidegraph.runtime.scheduler.state.files import About, filed_data
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -69,6 +69,7 @@ async def scheduler(
         sock = stack.enter_context(_listen(config, previous))
         claimed = state_folder.latest() if state_folder else None
         cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)
+        cluster = renewal.inherit(config.cluster_file, cluster, is_new=previous is None)
         roll = RollCall(config, cluster, has_run=bool(previous and previous.epoch))
         cluster = await roll.look()
         roll.before_reading()
@@ -77,6 +78,9 @@ async def scheduler(
             roll.before_starting_afresh()
         else:
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster, roll)
+            cluster = renewal.settle(
+                config.cluster_file, cluster, recovered.ledger if recovered else None
+            )
             lease = recovered.core.settings.lease if recovered else config.settings.lease
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
@@ -115,6 +119,7 @@ async def scheduler(
             await driver.stopped
         _publish(config.cluster_file, previous, cluster)
         driver.open()
+        driver.do_without(roll.given_up_roots())
         logger.info(
             "scheduler at %s, epoch %d, %s",
             cluster.address,
@@ -229,7 +234,7 @@ async def _checkpoint_folders(
         in_use = storage_in_use(recovered.core)
         if stakes.has_precious_packs(recovered.core):
             in_use |= roll.used_storage()
-    root = await make_root(root_of(config.checkpoint_dir, cluster.credential.key), in_use)
+    root = await make_root(root_of(config.checkpoint_dir, cluster.seals), in_use)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     folders = Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
     folders.mark_root()

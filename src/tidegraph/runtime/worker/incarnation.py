@@ -171,7 +171,8 @@ class Incarnation:
         self._errands: set[asyncio.Task[None]] = set()  # answers to the relay, and writes of packs
         root = Path(welcome.checkpoint_dir)
         self._storage = _storage_in(welcome)  # and whatever is named later, which stays hidden
-        self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, ticket.key)
+        keys = dialer.cluster.seals.packs
+        self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, keys)
         self._has_storage = bool(welcome.checkpoint_dir)
         self._bequeather = Bequeather(
             self.worker, self._packs, store, dialer, self._kept_lanes, self._must_bequeath
@@ -225,6 +226,8 @@ class Incarnation:
             for slot in self._slots:  # its task can see that folder, and may be holding it open
                 slot.kill(slot.generation)
         self._storage |= _storage_in(welcome)
+        if cluster := self._dialer.cluster:  # which may have been issued anew
+            self._direct.ticket, self._packs.keys = cluster.worker_ticket(), cluster.seals.packs
         self._packs.root = Path(welcome.checkpoint_dir)
         self._has_storage = bool(welcome.checkpoint_dir)
         self._held, self._counters = [], {}

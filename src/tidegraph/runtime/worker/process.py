@@ -140,6 +140,12 @@ class _Worker:
         self._listener = Listener(sock, door, self._serve, max_strangers=descriptors.strangers())
         return True
 
+    def _change_locks(self, cluster: ClusterFile) -> None:
+        self._cluster = cluster
+        self._listener.door = cluster.worker_door(self._identity, self._is_welcome, self._alias)
+        for server in list(self._servers):
+            server.hang_up()
+
     def _identity(self) -> Identity:
         return Identity(self.holdings.epoch, self.holdings.worker) if self.holdings else Identity()
 
@@ -284,8 +290,7 @@ class _Worker:
         assert self._dialer.cluster is not None
         self._complaint = ""
         cluster = self._dialer.cluster
-        self._listener.door = cluster.worker_door(self._identity, self._is_welcome, self._alias)
-        self._tls = cluster.tls
+        self._change_locks(cluster)
         self._analysts = set()
         try:
             log = replace(self._config.log, folder=log_folder(self._config, welcome))
@@ -309,7 +314,10 @@ class _Worker:
         if self.holdings is None:
             self._dialer.restart("it has nothing to carry on with")
             return
-        if self._dialer.cluster is not None and self._dialer.cluster.tls != self._tls:
+        cluster = self._dialer.cluster or self._cluster
+        if cluster.credential != self._cluster.credential:
+            self._change_locks(cluster)
+        elif cluster.tls != self._cluster.tls:
             self._dialer.restart("the cluster's encryption has changed")
             return
         self._complaint, gaps = "", self._gaps

@@ -194,8 +194,8 @@ class Members:
         epoch, preloaded = self._context.cluster.epoch, self._context.preloaded
         state = str(self._config.state_dir.absolute()) if self._config.state_dir else ""
         logs, origin = self._config.log_dir, self._context.origin
-        storage, key = self._config.checkpoint_dir, self._context.cluster.credential.key
-        setting = str(root_of(storage, key)) if storage else ""
+        storage, seals = self._config.checkpoint_dir, self._context.cluster.seals
+        setting = str(root_of(storage, seals)) if storage else ""
         former = sorted(
             {*map(str, self._context.shelves.inherited), *self._config.copies} - {packs}
         )

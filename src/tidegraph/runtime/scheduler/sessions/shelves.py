@@ -15,7 +15,7 @@ import os
 import re
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Final, TypeVar
@@ -93,7 +93,7 @@ class Shelves:
         self,
         core: SchedulerCore,
         origin: int,
-        key: bytes,
+        keys: Sequence[bytes],
         relay: Relay,
         post: Callable[[Shelved | ShelfDamaged], None],
         folders: Folders | None,
@@ -103,7 +103,7 @@ class Shelves:
     ) -> None:
         """``storage`` is the checkpoint folder that was asked for, even if that failed."""
         self.inherited = storage_in_use(core)
-        self._storage, self._key = storage, key
+        self._storage, self._keys = storage, keys
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # by holder
         self._promised: Counter[bool] = Counter()  # bytes of shelves that are being written
         self._core, self._origin, self._relay, self._post = core, origin, relay, post
@@ -113,6 +113,7 @@ class Shelves:
         self._places = {g.id: {g.shelf.place} for g in core.graphs.values() if g.shelf.place}
         self._readers: dict[int, tuple[int, Reader]] = {}  # by graph, with the shelf's ticket
         self._saving: dict[int, asyncio.Task[None]] = {}
+        self._writing_off: list[asyncio.Task[None]] = []
         self._complained: set[int] = set()
         self._checker = DaemonPool(1, "tidegraph-mending")
         self._checked_at: dict[int, float] = {}
@@ -120,7 +121,7 @@ class Shelves:
         self._is_failing = bool(mirror.problem)
 
     def close(self) -> None:
-        for task in self._saving.values():
+        for task in (*self._saving.values(), *self._writing_off):
             task.cancel()
 
     def remove_leftovers(self) -> None:
@@ -219,7 +220,9 @@ class Shelves:
         self._places.setdefault(order.graph, set()).add(place)
         path = mirrored or self._path(place, order.graph)
         own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
-        writer = Writer(path, self._key, self._origin, order.graph, order.assignments, order.sizes)
+        writer = Writer(
+            path, self._keys[0], self._origin, order.graph, order.assignments, order.sizes
+        )
         await self._promise_room(place, path.parent, left)
         try:
             await self._on_disk(place, writer.open)
@@ -289,7 +292,7 @@ class Shelves:
             paths.append(self._storage.resolve().joinpath(*path.parts[-3:]))
         for candidate in paths:
             with contextlib.suppress(FileNotFoundError):
-                return Reader(candidate, self._key, self._origin, graph)
+                return Reader(candidate, self._keys, self._origin, graph)
         if place == _WITH_STATE:
             path.parent.stat()  # a successor may have renamed it
         elif not _is_mounted(place):
@@ -318,7 +321,7 @@ class Shelves:
                 is_away = place == _WITH_STATE and self._is_away(graph)
                 for path in self._copies(graph) if place == _WITH_STATE else ():
                     with contextlib.suppress(Damaged, FileNotFoundError):
-                        copy = Reader(path, self._key, self._origin, graph)
+                        copy = Reader(path, self._keys, self._origin, graph)
                         return copy, copy.piece(pull.assignments, pull.offset)
                 if is_away:
                     raise OSError("they may be in the mirror, which is not in use yet") from None
@@ -337,6 +340,21 @@ class Shelves:
             if place == _WITH_STATE and reader.path.parent != self._state:
                 self._check_soon(graph)
         return RelayPiece(pull.ticket, *contents)
+
+    def do_without(self, roots: Collection[Path]) -> None:
+        """Results that cannot be opened there are lost. The state keeps that for later starts."""
+
+        async def write_off(graph: int, place: str, ticket: int) -> None:
+            try:
+                await self._on_disk(place, partial(self._open, place, graph))
+            except OSError:
+                self._post(ShelfDamaged(graph, ticket, True))
+
+        for g in self._core.graphs.values():
+            place = g.shelf.place
+            if g.shelf.saved and place and _folder_of(place).parent in roots:
+                work = write_off(g.id, place, g.shelf.ticket)
+                self._writing_off.append(asyncio.create_task(work))
 
     def _is_away(self, graph: int) -> bool:
         """This blocks. A mirror that was not there at the start may have the only sound copy."""
@@ -399,7 +417,7 @@ class Shelves:
         own, mirrored, *_ = paths = self._path(_WITH_STATE, graph), *self._copies(graph)
         for path in paths:
             with contextlib.suppress(OSError):
-                sound[path] = Reader(path, self._key, self._origin, graph).check()
+                sound[path] = Reader(path, self._keys, self._origin, graph).check()
         if (best := next(iter(sound), None)) is None:
             return int(is_away)  # so that it is looked for again
         if sound.get(mirrored) != sound[best]:

@@ -61,8 +61,7 @@ class About(msgspec.Struct):
 
     @classmethod
     def of(cls, cluster: ClusterFile) -> "About":
-        name = hashlib.blake2b(cluster.credential.key, digest_size=8, person=b"state").hexdigest()
-        return cls(STATE_VERSION, _digest_of_fields(), VERSION, name)
+        return cls(STATE_VERSION, _digest_of_fields(), VERSION, cluster.seals.state_name)
 
     @property
     def is_format_2(self) -> bool:

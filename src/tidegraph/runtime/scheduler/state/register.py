@@ -65,7 +65,7 @@ def _from_earlier(notes: dict[str, Any], cluster_file: Path) -> Register:
     if mirror is not None:
         mirror.path = notes["mirrors"][0]
     for given, mount in notes.get("storage", {}).items() if cluster_file.exists() else ():
-        root = root_of(Path(given), ClusterFile.read(cluster_file).credential.key)
+        root = root_of(Path(given), ClusterFile.read(cluster_file).seals)
         sites.append(Site(given, str(root), mount, notes.get("storage_shown", "")))
     for site in sites:
         site.given = os.path.abspath(site.given)

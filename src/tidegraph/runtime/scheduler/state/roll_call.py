@@ -55,7 +55,7 @@ class RollCall:
         """Gives the cluster, with an epoch that is later than any which the mirror has seen."""
         config, last = self._config, self._last
         if config.checkpoint_dir is not None:
-            root = root_of(config.checkpoint_dir, self._cluster.credential.key)
+            root = root_of(config.checkpoint_dir, self._cluster.seals)
             self._storage = await _look_at(config.checkpoint_dir, root)
         if config.state_dir is not None:
             self._state = await _look_at(config.state_dir, config.state_dir)
@@ -139,6 +139,9 @@ class RollCall:
                 "away, so each may have jobs that the other lacks. Copy that storage if you want "
                 f"its results, and go on with the state after `tidegraph give-up {mirror.given}`"
             )
+
+    def given_up_roots(self) -> set[Path]:
+        return {Path(site.path) for site in self._last.sites if site.given in self._last.given_up}
 
     def is_storage_given_up(self) -> bool:
         return self._storage is not None and str(self._storage.given) in self._last.given_up

@@ -112,19 +112,19 @@ def _checksum(block: bytes | bytearray, seed: bytes, number: int) -> bytes:
 
 def _sign(key: bytes, index: bytes) -> tuple[bytes, bytes]:
     """The index's checksum, and the secret behind its blocks'."""
-    seed = hmac.digest(hmac.digest(key, b"shelves", "sha256"), index, "sha256")
+    seed = hmac.digest(key, index, "sha256")
     return _checksum(b"", seed, -1), seed
 
 
 class Reader:
     """It keeps the index, but no descriptor."""
 
-    def __init__(self, path: Path, key: bytes, origin: int, graph: int) -> None:
+    def __init__(self, path: Path, keys: Sequence[bytes], origin: int, graph: int) -> None:
         self.path = path
         length, check = _HEAD.unpack(self._read(0, _HEAD.size))
         encoded = self._read(_HEAD.size, length)
-        expected, self._seed = _sign(key, encoded)
-        if check != expected:
+        self._seed = dict(_sign(key, encoded) for key in keys).get(check, b"")
+        if not self._seed:
             raise Damaged(f"the index of {path} is damaged")
         index = msgspec.msgpack.decode(encoded, type=_Index)
         if (index.origin, index.graph) != (origin, graph):
