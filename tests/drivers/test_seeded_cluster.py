@@ -180,6 +180,7 @@ async def check_nothing_is_left(cluster):
     half_closed = [sock for sock in cluster.net.sockets.values() if sock.peer.fileno() < 0]
     for process in cluster.workers:
         assert not witness.operations[process.name]
+        assert not witness.unsent[process.name], "an order was never sent"
         worker = process.worker.holdings
         store, blobs = worker._store, worker._blobs
         assert not (store.memory or store._disk or store.heap_bytes or worker._recipes)

@@ -6,7 +6,6 @@ It only notes complaints. Production code would catch an exception, and recover 
 import asyncio
 import itertools
 from collections import Counter, defaultdict, deque
-from typing import get_args
 
 import msgspec
 
@@ -28,7 +27,8 @@ _OUTCOMES = {
 }
 
 _SAVING = control.Ping | control.Peers | control.Replicate | control.Save  # for a drain
-_UNDOABLE = tuple(set(get_args(control.SchedulerMessage)) - {control.Grant, control.DropGraph})
+_FINAL = control.Grant | control.DropGraph | control.Unwanted
+_DESTROYING = control.Release | control.Cancel | control.Halt
 
 
 class Witness:
@@ -48,7 +48,9 @@ class Witness:
         self.steps = Counter()  # by log folder
         self.clock_offsets = {}  # of durable schedulers, whose time goes on from where it was left
         self._unsynced = None  # the orders since a step that asked for a sync, until that is done
-        self._is_barred = False  # one of those steps has changed the members
+        self._is_barred = False  # one of those steps is one on which any order may rest
+        self._announced, self._failed = set(), set()  # graphs, by what their clients are told
+        self._draining = set()
         self._doubtful = Counter()  # by channel: how many items a restart may have lost
         self._alarms, self._leases, self._attached = {}, {}, set()
 
@@ -81,6 +83,8 @@ class Witness:
                 self._heard(("reports", epoch, stimulus.worker), reports)
             elif isinstance(stimulus, sio.WorkerExited):
                 self._check_proof((epoch, stimulus.worker))
+            elif isinstance(stimulus, sio.DrainOrdered):
+                self._draining.add((epoch, stimulus.worker))
             elif isinstance(stimulus, sio.Restarted):
                 self._restarted()
             elif isinstance(stimulus, sio.FromClient):
@@ -88,9 +92,14 @@ class Witness:
                     self.seen[type(message).__name__] += 1
                     if isinstance(message, jobs.Attach):
                         self._attached.add((epoch, message.graph))
+        news = [x for told in instructions if type(told) is sio.ToClient for x in told.messages]
+        self._announced.update(x.graph for x in news if type(x) is jobs.Outputs)
+        failures = (x for x in news if type(x) is jobs.GraphFailed)
+        self._failed.update(x.graph for x in failures if x.ending is not jobs.Ending.UNKNOWN)
+        self._draining -= self.over.keys()  # as of before this step
         for instruction in instructions:
             if isinstance(instruction, sio.ToWorker):
-                waiting = [(message, _now()) for message in instruction.messages]
+                waiting = [(x, _now(), self._must_wait(x)) for x in instruction.messages]
                 self.unsent[epoch, instruction.worker] += waiting
                 if self._unsynced is not None:
                     self._unsynced += waiting
@@ -98,11 +107,22 @@ class Witness:
                 self._unsynced = self._unsynced or []
                 changes = sio.WorkerJoined | sio.Restarted | sio.Dismiss
                 self._is_barred |= any(isinstance(x, changes) for x in [*stimuli, *instructions])
+            elif isinstance(instruction, sio.SyncScope):
+                self._is_barred |= instruction.everything
             elif isinstance(instruction, sio.ToClient):
                 for message in instruction.messages:
                     self._said(("news", epoch, instruction.client, message.graph), [message])
             elif isinstance(instruction, sio.Dismiss):
                 self.over.setdefault((epoch, instruction.worker), instruction.reason)
+
+    def _must_wait(self, order):
+        """Whether a restart that knew nothing of it could not make it good."""
+        if self._is_barred:
+            return True
+        if not isinstance(order, _DESTROYING):
+            return isinstance(order, _FINAL)
+        is_kept = type(order) is control.Release and order.graph in self._announced
+        return is_kept or order.graph in self._failed
 
     def worker_stepped(self, name, stimuli, instructions):
         for stimulus in stimuli:
@@ -118,6 +138,8 @@ class Witness:
         for instruction in instructions:
             if isinstance(instruction, wio.Report):
                 self._said(("reports", *name), instruction.messages)
+                if control.StatusChanged(control.Status.DRAINING) in instruction.messages:
+                    self._draining.add(name)
             elif isinstance(instruction, wio.Fetch | wio.Spill | wio.Load | wio.KillExecutor):
                 operation = type(instruction), _number(instruction)
                 self.operations[name][operation] = instruction, _now()
@@ -142,9 +164,10 @@ class Witness:
                     self._said(("orders", *name), [message])
                 unsent, held = self.unsent[name], set(map(id, self._unsynced or ()))
                 place = next(i for i, x in enumerate(unsent) if _stands_for(message, x[0]))
-                order, since = unsent[place]
+                order, since, must_wait = unsent[place]
                 if id(unsent[place]) in held:
-                    may = isinstance(order, _SAVING if self._is_barred else _UNDOABLE)
+                    is_rescued = isinstance(order, _SAVING) and self._draining
+                    may = is_rescued or not must_wait
                     self.expect(may, f"{order} did not wait for the state's disk")
                 for passed in itertools.islice(unsent, place):
                     self.seen["overtaken"] += 1
