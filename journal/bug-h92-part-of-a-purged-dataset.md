@@ -6,4 +6,6 @@
 
 **Cause.** By reading: the changed record leaves the graph `is_in_doubt` until `lifecycle.settle` finds no outputs left. But the chunks that nobody reads stay `RESTORING` for ever (`storage._is_only_kept`).
 
+**Fix.** While a graph is in doubt, all its outputs count as asked for.
+
 **Test.** `tests/bugs/operating/part_of_a_purged_dataset_is_never_read.py`.

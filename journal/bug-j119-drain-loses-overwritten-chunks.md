@@ -6,6 +6,8 @@
 
 **Cause.** A drain saves only `replication.irreplaceable`: persisted outputs and pinned values. A live value that a finished `at_most_once` task came from is not among those. Here it is read again from an overwritten chunk and differs, and the rollback would have to repeat the write.
 
-**Fix.** None yet.
+**Fix.** When no worker is staying, a drain saves every value of a graph that has `at_most_once` tasks, after the irreplaceable ones. A bequest's are all taken too.
+
+**Cost.** Such a drain writes more, and may not finish within its grace.
 
 **Test.** `tests/bugs/operating/drain_loses_what_an_update_has_overwritten.py`.

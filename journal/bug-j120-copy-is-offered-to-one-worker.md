@@ -6,6 +6,6 @@
 
 **Cause.** After a refusal, `replication._any_able` picks by the tick's number, modulo the number of takers, and does not ask who refused or was full. A refusal takes a second, so tries are two ticks apart at the default lease, and with two takers the pick never changes. At a lease of 6 s, the same happens with three. `doubling._exposed` stops waiting after three refusals, though they are all one worker's.
 
-**Fix.** None yet.
+**Fix.** Takers are tried in turn by the count of refusals, and not by the clock. One that was lately full comes last.
 
 **Test.** `tests/bugs/liveness/copy_is_offered_only_to_the_worker_that_refuses.py`.

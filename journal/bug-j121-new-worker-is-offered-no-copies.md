@@ -8,6 +8,6 @@
 
 In the run that found it, a drain also let go of its copy after 3.5 s of its grace, since `keeping.may_leave` counts the same ten refusals.
 
-**Fix.** None yet.
+**Fix.** A worker's joining ends the pause. A drain also clears the count of refusals, so that its worker tries again before it leaves.
 
 **Test.** `tests/bugs/liveness/new_worker_is_offered_no_copies.py`.

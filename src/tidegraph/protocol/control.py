@@ -333,7 +333,7 @@ class Retracted(Record):
 class Stopped(Record):
     graph: int
     ticket: int
-    # With any, this is a first answer to ``Manner.FINISH``: only these tasks' runs may go on.
+    # With any, it is an interim answer to ``Manner.FINISH``: only these tasks' runs may go on.
     but: list[int] = []
 
 

@@ -40,6 +40,7 @@ from tidegraph.protocol.control import (
 # A new executor must import the user's libraries again, so a cancelled run gets a moment to end.
 CANCEL_GRACE: Final = 0.25
 GATHERED_GRACE: Final = 10.0
+_ALL: Final = 1 << 30
 
 
 def abandon(w: WorkerState, runs: Iterable[Run], manner: Manner = Manner.KILL) -> list[Run]:
@@ -190,16 +191,16 @@ def on_cancel(w: WorkerState, cancel: Cancel) -> None:
         if value is not None and value.lane is not None:
             w.counters["cancelled after finishing"] += 1
             disown(w, value)
-    w.stopping.append((cancel.graph, cancel.ticket, cancel.manner == Manner.FINISH))
+    w.stopping.append((cancel.graph, cancel.ticket, _ALL * (cancel.manner == Manner.FINISH)))
 
 
 def confirm_stops(w: WorkerState) -> None:
     """Answer each cancellation once no executor has a cancelled run of its graph."""
     stopping, w.stopping, cancelled = w.stopping, [], _cancelled_runs(w)
-    for graph, ticket, at_once in stopping:
+    for graph, ticket, named in stopping:
         if left := [run.task for run in cancelled if run.lane.graph == graph]:
-            w.stopping.append((graph, ticket, False))
-        if at_once or not left:
+            w.stopping.append((graph, ticket, min(named, len(left))))
+        if len(left) < named or not left:
             w.reports.append(Stopped(graph, ticket, left))
 
 

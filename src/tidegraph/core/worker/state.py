@@ -318,7 +318,7 @@ class WorkerState:
         self.reported_at = -NEVER
         self.hurry_at = NEVER  # from when those reports go at once if work is running low
         self.low_water = 0  # they go once no more runs than this are left
-        self.stopping: list[tuple[int, int, bool]] = []  # graph, ticket, if owed a first answer
+        self.stopping: list[tuple[int, int, int]] = []  # graph, ticket, runs last named in ``but``
 
         self.values: dict[int, Value] = {}
         self.peers: dict[int, Peer] = {}

@@ -219,6 +219,8 @@ def _try_copies_again(s: Cluster) -> None:
     lacking = [
         g for g in _doubled(s) if max(g.copies.refusals.values(), default=0) >= PATIENT_TICKS
     ]
+    if lacking and any(w.joined_at > s.now - s.tick_seconds for w in s.workers.values()):
+        pool.copy_at, pool.copy_pause = s.now, 0.0
     if not lacking:
         pool.copy_at = NEVER
         if s.now > pool.copied_at + _MOST_COPY_PAUSE:

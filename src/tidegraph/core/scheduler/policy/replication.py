@@ -18,7 +18,7 @@ from tidegraph.core.scheduler.tuning import (
     VALUE_BYTES,
 )
 from tidegraph.protocol.control import Status
-from tidegraph.protocol.names import NO_WORKER, OUTPUT
+from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
 
 
 def backups(g: Graph, tasks: Ints, confirmed: bool = False) -> Ints:
@@ -45,11 +45,12 @@ def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> Non
     for holder, part in by_holder(s, g, tasks[backups(g, tasks) < count]):
         sizes = view(g.size).take(part)
         size, largest = int(sizes.sum()), int(sizes.max())
-        refused = bool(g.copies.refusals) and not g.copies.refusals.keys().isdisjoint(part.tolist())
+        refusals = g.copies.refusals
+        refused = max([refusals.get(task, 0) for task in part.tolist()]) if refusals else 0
         for attempt in range(count + 1):
             target = _buddy(s, holder, size, largest, count * turn + attempt, count)
             if refused:  # the best in rank may be the one that has no room
-                target = _any_able(s, holder, largest, turn + attempt) or target
+                target = _any_able(s, holder, largest, refused + attempt) or target
             if target is not None:
                 commands.back_up(s, g, holder, target, part)
                 s.budget -= 8 + len(part) // 8
@@ -92,6 +93,7 @@ def _any_able(s: Cluster, holder: Worker, size: int, turn: int) -> Worker | None
     """Each that is large enough in turn, or each that has the memory free if there are any."""
     able = [w for w in s.pool.members if w is not holder and size <= w.memory_limit]
     able = [w for w in able if w.memory + size <= w.memory_limit] or able
+    able = [w for w in able if not _was_full(s, w)] or able
     return able[(holder.id + turn) % len(able)] if able else None
 
 
@@ -305,9 +307,16 @@ def irreplaceable(g: Graph) -> Ints:
 def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
     """These are on draining workers. Storage takes those that no sound worker has yet.
 
-    If only one worker is staying, it takes them all, in place of a second copy.
+    If only one worker is staying, it takes them all, in place of a second copy. If none is, it also
+    takes the rest of a graph whose ``at_most_once`` tasks may have destroyed what those came from.
     """
-    tasks = held(g, np.intersect1d(tasks, irreplaceable(g)))
+    first = np.intersect1d(tasks, irreplaceable(g))
+    _save_unless_copied(s, g, held(g, first))
+    if g.any_flags & AT_MOST_ONCE and not s.accepting:
+        _save_unless_copied(s, g, held(g, np.setdiff1d(tasks, first)))
+
+
+def _save_unless_copied(s: Cluster, g: Graph, tasks: Ints) -> None:
     for column in g.copies.backups if len(s.accepting) > 1 else ():
         heirs = np.maximum(view(column).take(tasks), NO_WORKER)
         unsound = (view(s.leaving).take(heirs) != 0) | (view(s.responsive).take(heirs) == 0)

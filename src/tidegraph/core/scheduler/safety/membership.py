@@ -8,7 +8,7 @@ from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.safety import repair, rollback, stopping
+from tidegraph.core.scheduler.safety import doubling, repair, rollback, stopping
 from tidegraph.core.scheduler.tuning import ABSENCE_TICKS, SILENT_TICKS, TICKS_PER_LEASE
 from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
@@ -114,6 +114,8 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
         w.full_at, s.filled = s.now, True
     if change.status == Status.DRAINING:
         s.counters["drains"] += 1
+        for g in [g for g in s.graphs.values() if w.id in g.loads and g.copies.refusals]:
+            doubling.copy_again(g)  # or it would leave on the strength of old refusals
         _evacuate(s, w)
     _reassess(s, w)
 

@@ -118,6 +118,6 @@ def _is_overdue(s: Cluster, g: Graph, task: int, is_spare: bool) -> bool:
     is_hopeless = bool(g.flags[task] & AT_MOST_ONCE or missing.failure)
     if waited < (RETURN_LEASES * TICKS_PER_LEASE if is_hopeless else _STRAGGLING_TICKS):
         return False
-    if g.is_in_doubt or g.trial.unread or not storage.is_only_kept(s, g, task):
+    if g.trial.unread or not storage.is_only_kept(s, g, task):
         return True
     return not (is_hopeless or is_spare or (g.has_effects and g.copies.absence))

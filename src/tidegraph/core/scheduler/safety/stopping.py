@@ -79,12 +79,15 @@ def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
     """
     if g.failure or g.repairs.rollback or not all(0 <= task < g.spooled for task in tasks):
         return
+    before = g.repairs.finishing.get(ticket, set())
     held = g.repairs.finishing[ticket] = set(pending := list(tasks))
     while pending:
         behind = [x for x in g.inputs_of(pending.pop()) if g.state[x] != DONE and x not in held]
         held.update(behind)
         pending += behind
-    for task in sorted(held):
+    for task in sorted(before - held):
+        s.schedule_review(g, task)
+    for task in sorted(held - before):
         if g.state[task] == ROOT:
             g.queues.take_out(bisect_left(g.roots, task))
         if g.state[task] in (ROOT, READY):

@@ -84,6 +84,7 @@ def on_bequeathed(s: Cluster, g: Graph, news: Bequeathed) -> None:
     outputs = view(g.outputs) if g.submit.persist else columns.ints([])
     outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]
     tasks = np.concatenate((outputs, columns.ints(g.copies.pinned)))
+    tasks = np.arange(len(g.state)) if g.any_flags & AT_MOST_ONCE else tasks
     tasks = tasks[view(g.state).take(tasks) == DONE]
     same = np.isin(view(g.assignment).take(tasks), news.assignments)
     view(g.copies.saved)[tasks[same]] = news.pack
@@ -205,6 +206,8 @@ def is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
     """Whether its user has been told of it, or may retry its graph, and nothing waits for it."""
     if g.setback.report is not None:
         return task not in g.lending.watchers
+    if g.is_in_doubt and g.flags[task] & OUTPUT:  # none is read until all have been made
+        return False
     if not g.flags[task] & OUTPUT:
         return g.needed[task] == g.copies.kept[task] + (task in g.copies.pinned)
     told = g.submit.separate or (g.submit.persist and g.reported)
