@@ -1608,4 +1608,17 @@ Other independent testers judged the next changes.
 | `witness._may_be_cut_off` | J105 | **Wider than the rule:** it does not ask whether anything is held |
 | `test_bounded_waits.py` | New | Only 15 of its 40 seeds are enforced. Its backlogs are finite, and it has no caps, `cores=` or large values |
 
-Those in bold are yet to be tightened.
+Four of those in bold have since been tightened. T143's script asserts the cap's error. `check_remains` checks the writes that are behind no lost output. `check_suspension` needs the scheduler to have acted for room. `_may_be_cut_off` is deleted, with the rule that it excused.
+
+An independent tester judged these by reading.
+
+| Change | Why | Verdict |
+|---|---|---|
+| H73's expected failure is replaced by `test_slow_state_disk.py` | It wanted a graph announced while its sync was held, which a power cut would undo | Stricter on grants, news and power cuts. **Weaker on liveness:** it no longer demands that answer. H73 stays open, and its line now says so |
+| The drivers' witness lets orders pass a sync | H73 | It was wider than the rule in four ways, which have since been narrowed |
+| An issued file is hidden without namespaces | I36; the test demanded the open file | Stricter, but it allows a delay |
+| I36's test sets `has_analysts` | I36 | Accepted, since a test on real processes covers the rest |
+| A worker that hung storage holds up runs with only Landlock | Gates | As strict. The rest of K15 has its expected failure back |
+| T88's sticky folders, a retried region, and the split expected failures of N106, T56, V83, V85, N86 and N105 | Partial fixes | Stricter |
+| The simulator excuses a parked task that is finishing, a blind worker for 61 pings, and the cancelling of a retired graph | New states and faults | Accepted |
+| The model in `test_begun_core.py` remembers a granted rewriter, and excuses no mere request | It forgot the first when a refused run asked (seed 312) | As strict |

@@ -53,10 +53,12 @@ def check():
         wait_until(lambda: last.done() or not held(), 25)  # a cap is enforced after 10 s
         wait_until((shared / "day3.ended").exists, 3)
         (shared / "gate").touch()
-        say("it ended with:", repr(within(60, last.result))[:300])
+        say("it ended with:", ending := repr(within(60, last.result))[:300])
         wait_until((shared / "day3.ended").exists, 30)
         if (left := len(paths[3].read_text().splitlines())) != LINES:
             return f"day3 has {left} of its {LINES} lines"
+        if "may hold no more than" not in ending:
+            return "the cap was not enforced"
 
 
 main(check)

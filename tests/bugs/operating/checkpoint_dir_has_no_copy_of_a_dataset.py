@@ -1,10 +1,9 @@
-"""A dataset is not saved in ``--checkpoint-dir``, so pausing its workers loses it (B6, B8).
+"""A dataset is not saved in ``--checkpoint-dir``, so killing its workers loses it (B6, B8).
 
-That option is the advice for J105, J109 and J110. But unless its last workers drain, a dataset is
-only held twice in memory. Here both workers are paused for a lease, and then go on.
+Unless its last workers drain, a dataset is only held twice in memory. Here both are killed.
 
 The dataset should be read unchanged. In the control the workers have been drained and replaced
-once before, which does save it, and their successors have the same pause.
+once before, which does save it, and their successors are killed.
 """
 
 import signal
@@ -30,12 +29,13 @@ def check():
                 worker.terminate()
             say("the workers exit with", [worker.wait(60) for worker in workers])
             workers = cluster.start_workers(2)
-        say("on storage:", wait_until(lambda: list(storage.rglob("*.pack")), 10))
+        packs = lambda: cluster.status()["counters"].get("packs saved", 0)
+        wait_until(lambda: packs() >= len(workers), 20)
+        say("packs saved:", packs())
         for worker in workers:
-            send(worker, signal.SIGSTOP)
-        until(lambda: not cluster.status()["workers"], 90, "the leases to end")
-        for worker in workers:
-            send(worker, signal.SIGCONT)
+            send(worker, signal.SIGKILL)
+        until(lambda: not cluster.status()["workers"], 90, "the workers to go")
+        cluster.start_workers(1)
         with Client(cluster.file, progress=False) as client:
             found = within(PROMISE, lambda: digest(client.get_dataset("readings")))
         if found != right:

@@ -41,7 +41,8 @@ def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed)
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
     wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
-    goes_on = plan.keep_going and not any(_is_justified(scheduler, job, x) for x in wants)
+    is_cut_short = job.lacks_room and any(_is_justified(scheduler, job, x) for x in wants)
+    goes_on, job.lacks_room = plan.keep_going and not is_cut_short, False
     for task, inputs in enumerate(plan.inputs) if goes_on else ():
         if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
             stopped.add(task)

@@ -42,6 +42,13 @@ class Oracle:
         tasks = sorted(plan.outputs - job.dropped.keys())
         expected = [None if plan.sizes[task] == NONE_SIZE else serial[task] for task in tasks]
         check([x and x.content for x in outputs] == expected, "wrong outputs are left of", plan)
+        behind: set[Datum] = set()
+        _gather_choices(filter(None, outputs), {}, behind, "what is left mixes")
+        spoilt = job.dropped.keys() | job.reinstated
+        for task in reversed(range(len(plan.inputs))):
+            spoilt.update(plan.inputs[task] * (task in spoilt))
+        for task in {x.task for x in behind if x.plan is plan} & (job.written.keys() - spoilt):
+            check(job.written[task].content == serial[task], "a receipt for another file:", task)
 
     def check_loan(self, output: Datum) -> None:
         """All that is ever read from persisted graphs must fit one run, whoever reads it.

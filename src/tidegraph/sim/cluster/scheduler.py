@@ -287,6 +287,7 @@ class Scheduler(JudgedScheduler):
             if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
                 failing.append(g)
             job.has_failed = g.failure is not None
+            job.lacks_room |= g.setback.lacks_room
             for task in job.dropped.keys() - g.lending.dropped.keys():
                 del job.dropped[task]
                 job.reinstated.add(task)

@@ -148,6 +148,7 @@ class Cuts:
     storing: list[int] = field(default_factory=list)  # outputs kept while storage takes them
     store_at: float = NEVER
     store_again_at: float = 0.0  # after storage has refused them, unless it is retired
+    publish_at: float = 0.0  # when what storage lacks of its datasets may next be saved
     stored: bool = False  # its outputs were sent to storage, and no later round has replaced them
     looping: bool = False
     guarding: bool = False  # see ``policy.guards``

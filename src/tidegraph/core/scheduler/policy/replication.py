@@ -196,10 +196,25 @@ def top_up(s: Cluster, g: Graph) -> None:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
     if s.settings.storage and (stranded := _on_leaving_workers(s, g)) is not None:
         _save_stranded(s, g, stranded)
+    if s.settings.storage and g.lending.importers and s.now >= g.cuts.publish_at:
+        _save_published(s, g)
     if g.copies.backed_up and (s.silent or g.cuts.tripled):
         _outlast_silences(s, g)
     if g.copies.backed_up and g.cuts.spread != _layout(s, g):
         _spread_over_machines(s, g)
+
+
+def _save_published(s: Cluster, g: Graph) -> None:
+    """A dataset is kept for so long that its workers may well all go at once."""
+    datasets = [x.submit.publication for x in g.lending.importers.values() if x.reported]
+    if not (outputs := [columns.ints(x.outputs[g.id]) for x in datasets if x]):
+        return
+    tasks = held(g, columns.distinct(np.concatenate(outputs)))
+    tasks = tasks[view(g.copies.saved).take(tasks) == 0] if g.copies.saved else tasks
+    for holder, part in [] if g.copies.saving or not len(tasks) else by_holder(s, g, tasks):
+        if not s.leaving[holder.id]:
+            commands.save(s, g, holder, part)
+            g.cuts.publish_at = s.now + s.settings.lease
 
 
 def _outlast_silences(s: Cluster, g: Graph) -> None:
