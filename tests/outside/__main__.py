@@ -2,11 +2,14 @@
 
     python -m tests.outside --seed 1 --seconds 120
     python -m tests.outside --faults kill_worker pause_worker --workloads publish read_dataset
+    python -m tests.outside --standby --mirror --storage --disks 2000 --spill-disks 300
+    python -m tests.outside --spill-disks 300 --memory-limit 700MB --workloads publish_large
     python -m tests.outside --check FOLDER      # judge a record again
 
 It uses only the public commands and client. It needs root, ``unshare``, ``nsenter``, ``ip`` and
-``nft``, and makes a network of its own. It exits 1 if a promise is broken. A seed decides each
-operation's graph, but not the timing, so it does not repeat a run.
+``nft``, and makes a network of its own. Disks need ``mkfs.ext4`` and loop devices too. It exits 1
+if a promise is broken. A seed decides each operation's graph, but not the timing, so it does not
+repeat a run.
 """
 
 import argparse
@@ -40,7 +43,7 @@ def parse() -> argparse.Namespace:
     add("--faults", nargs="*", choices=faults.WEIGHTS, default=list(faults.WEIGHTS))
     add("--gap", type=float, default=3, help="the mean seconds between faults")
     add("--overlap", type=int, default=2, help="the most faults at once")
-    add("--workloads", nargs="+", choices=workloads.WEIGHTS, default=list(workloads.WEIGHTS))
+    add("--workloads", nargs="+", choices=workloads.WEIGHTS, default=workloads.usual())
     add("--clients", type=int, default=3)
     add("--threads", type=int, default=3, help="in each client")
     add("--workers", type=int, default=4)
@@ -49,6 +52,10 @@ def parse() -> argparse.Namespace:
     add("--lease", type=float, default=15)
     add("--storage", action="store_true", help="give the scheduler a --checkpoint-dir")
     add("--multiplexer", action="store_true", help="give it --direct-connections 0")
+    add("--standby", action="store_true", help="run a second scheduler, on another machine")
+    add("--mirror", action="store_true", help="give it a --state-mirror")
+    add("--disks", type=int, metavar="MB", help="give each of those folders a disk, with faults")
+    add("--spill-disks", type=int, metavar="MB", help="the same for each worker's --spill-dir")
     return parser.parse_args()
 
 
@@ -61,7 +68,13 @@ def start_clients(cluster: Cluster, machines: list, threads: int) -> None:
 
 def await_clients(cluster: Cluster) -> None:
     """For longer than any operation is allowed. Those that are left show where they are."""
-    until(lambda: all(x.has_ended() for x in cluster.clients), PROMISE_SECONDS + 40)
+
+    def recorded() -> int:
+        return sum(x.stat().st_size for x in (cluster.folder / "record").glob("c*.*"))
+
+    before = -1
+    while before < (before := recorded()):  # an audit of much data takes long
+        until(lambda: all(x.has_ended() for x in cluster.clients), PROMISE_SECONDS + 40)
     for machine in cluster.clients:
         if not machine.has_ended():
             status = cluster.command("status", "--json").stdout
@@ -96,6 +109,8 @@ def run(folder: Path, options: argparse.Namespace) -> None:
         await_clients(cluster)
         start_clients(cluster, cluster.clients[: len(USERS)], threads=0)
         await_clients(cluster)
+        status = cluster.command("status", "--json").stdout
+        (folder / "output" / "status").write_text(status)
         cluster.note("end")
     finally:
         cluster.close()
@@ -117,7 +132,7 @@ def main() -> int:
     if not (folder := options.check):
         if os.environ.get("OUTSIDE_UNSHARED") != str(os.getpid()):
             own = {"OUTSIDE_UNSHARED": str(os.getpid()), "AWS_EC2_METADATA_DISABLED": "true"}
-            os.execvpe("unshare", ["unshare", "--net", *sys.orig_argv], os.environ | own)
+            os.execvpe("unshare", ["unshare", "--net", "--mount", *sys.orig_argv], os.environ | own)
         for number in signal.SIGTERM, signal.SIGINT:  # children would inherit an ignored one
             signal.signal(number, signal.default_int_handler)
         folder = Path(options.folder or tempfile.mkdtemp(prefix="outside-")).resolve()

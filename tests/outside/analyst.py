@@ -126,6 +126,8 @@ class Analyst:
         for number in range(workloads.REGISTERS):
             self.do("read_array", number)
             self.do("read_name", number)
+            self.do("read_netcdf", number)
+        self.do("read_ledger")
 
 
 def main(folder: str, user: str, seed: str, threads: str, *kinds: str) -> None:

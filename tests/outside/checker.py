@@ -35,12 +35,14 @@ class Verdict:
 def check(record: list[dict]) -> Verdict:
     timeline, verdict = Timeline(record), Verdict()
     roles = {"s": "scheduler", "w": "worker", "c": "client"}
-    verdict.counts.update(f"fault: {x.verb} {roles[x.machine[0]]}" for x in timeline.faults)
+    verdict.counts.update(
+        f"fault: {x.verb} {roles.get(x.machine[0], x.machine)}" for x in timeline.faults
+    )
     verdict.counts.update(f"operation: {op.kind}" for op in timeline.ops.values())
     for op in timeline.ops.values():
         for judge in _answers, _errors, _deadlines, _refusals, _runs, _stops:
             judge(timeline, op, verdict)
-    for judge in _draws, _registers, _processes:
+    for judge in _draws, _registers, _ledger, _processes:
         judge(timeline, verdict)
     return verdict
 
@@ -177,13 +179,25 @@ def _registers(timeline: Timeline, verdict: Verdict) -> None:
         verdict.require("the latest write is read", allowed.issuperset(x["values"]), how)
 
 
+def _ledger(timeline: Timeline, verdict: Verdict) -> None:
+    for x in timeline.events["ledger"]:
+        done = [y for y in timeline.events["appended"] if y["t"] < timeline.ops[x["op"]].start]
+        lost = [y["op"] for y in done if y["part"] not in x["parts"]]
+        verdict.require("an append stays", not lost, f"{x['op']} lacks the rows of {lost}")
+
+
 def _processes(timeline: Timeline, verdict: Verdict) -> None:
     events = timeline.events
     for x in events["gone"]:
         how = f"worker {x['worker']} at {x['t'] - timeline.start:.1f} s: {x['reason']}"
         verdict.require("a worker is given up for cause", timeline.cause_of_death(x["worker"]), how)
+    for x in events["exited"]:
+        is_refused = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill"])
+        leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"]]
+        is_superseded = x["machine"] in leaders[-2:-1] and leaders[-1] != x["machine"]
+        may_end = x["machine"] in ("s", "standby") and (is_refused or is_superseded)
+        verdict.require("no process ends by itself", may_end, str(x))
     for event, promise in {
-        "exited": "no process ends by itself",
         "lingered": "a process exits when told",
         "traceback": "no process logs a traceback",
         "harness": "the harness works",

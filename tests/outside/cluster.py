@@ -9,11 +9,13 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import psutil
 
 import tidegraph
+from tests.outside.disks import Disk
 from tests.outside.record import Recorder
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -105,7 +107,7 @@ class Cluster:
     """Make one only in a network namespace of its own."""
 
     def __init__(self, folder: Path, options):
-        for name in "record", "output", "data", "tmp", "private", "checkpoints", "board":
+        for name in "record", "output", "data", "tmp", "private", "board":
             (folder / name).mkdir(parents=True)
         self.folder, self.options, self.note = folder, options, Recorder(folder, "cluster")
         self.file, self.logs = folder / "private" / "cluster.json", folder / "private" / "logs"
@@ -113,13 +115,22 @@ class Cluster:
         self._closed = threading.Event()
         shell("ip link set lo up; ip link add br0 type bridge")
         shell("ip addr add 10.77.0.1/24 dev br0; ip link set br0 up")
-        self.scheduler = self._machine("s")
+        self.schedulers = [self._machine(x) for x in ["s", "standby"][: 1 + options.standby]]
+        self.scheduler, self._starts = self.schedulers[0], Counter()  # the last one to listen
+        self.disks: dict[str, list[Disk]] = defaultdict(list)
         self.workers = [self._machine(f"w{i}") for i in range(options.workers)]
         self.clients = [self._machine(f"c{i}") for i in range(options.clients)]
 
     def _machine(self, name: str) -> Machine:
         self.machines.append(Machine(self.folder, name, 2 + len(self.machines)))
         return self.machines[-1]
+
+    def _folder(self, role: str, name: str, megabytes: int | None) -> Path:
+        if not megabytes:
+            (self.folder / name).mkdir()
+            return self.folder / name
+        self.disks[role].append(disk := Disk(self.folder, name, megabytes))
+        return disk.folder
 
     def command(self, *words) -> subprocess.CompletedProcess:
         command = [*TIDEGRAPH, *map(str, words)]
@@ -128,12 +139,20 @@ class Cluster:
 
     def start(self) -> None:
         options, for_workers = self.options, self.file.with_name("worker.json")
-        flags = ["--listen", f"{self.scheduler.ip}:7786", "--lease", options.lease]
-        flags += ["--checkpoint-dir", self.folder / "checkpoints"] * options.storage
+        flags = ["--lease", options.lease]
+        for flag, role, is_given in [
+            ("--state-dir", "state", options.disks),
+            ("--state-mirror", "mirror", options.mirror),
+            ("--checkpoint-dir", "checkpoints", options.storage),
+        ]:
+            flags += [flag, self._folder(role, role, options.disks)] if is_given else []
+        flags += ["--standby"] * options.standby
         flags += ["--direct-connections", 0] * options.multiplexer
         flags += ["--cluster-file", self.file, "--log-dir", self.logs]
-        self.start_scheduler(*TIDEGRAPH, "scheduler", *flags)
-        assert until(self.file.exists, 30)
+        threading.Thread(target=self._watch_schedulers, daemon=True).start()
+        for machine in self.schedulers:
+            machine.start(*TIDEGRAPH, "scheduler", "--listen", f"{machine.ip}:7786", *flags)
+            assert until(lambda: self.starts() and self.file.exists(), 60)
         self.command("worker-file", "-o", for_workers).check_returncode()
         for user in USERS:
             file = self.file.with_name(f"{user}.json")
@@ -142,6 +161,8 @@ class Cluster:
             flags = ["--slots", options.slots, "--memory-limit", options.memory_limit]
             flags += ["--machine", worker.name, "--no-share-memory", "--read-only", ROOT]
             flags += ["--cluster-file", for_workers, "--log-dir", self.logs]
+            if options.spill_disks:
+                flags += ["--spill-dir", self._folder("spill", worker.name, options.spill_disks)]
             worker.start(*TIDEGRAPH, "worker", *flags)
         client = tidegraph.Client(self.file, default=False, progress=False)
         client.wait_for_workers(len(self.workers), 120)
@@ -151,16 +172,16 @@ class Cluster:
         threading.Thread(target=self._watch_workers, args=(client,), daemon=True).start()
         threading.Thread(target=self._watch_processes, daemon=True).start()
 
-    def start_scheduler(self, *command) -> None:
-        """Returns once it listens."""
+    def starts(self) -> int:
+        """How often a scheduler has begun to listen."""
+        return self._starts.total()
 
-        def starts() -> int:
-            output = self.scheduler.output
-            return output.read_text().count("scheduler at ") if output.exists() else 0
-
-        before = starts()
-        self.scheduler.start(*command)
-        until(lambda: starts() > before or self.scheduler.has_ended(), 60)
+    def _watch_schedulers(self) -> None:
+        while not self._closed.wait(0.05):
+            for x in [x for x in self.schedulers if x.output.exists()]:
+                if (starts := x.output.read_bytes().count(b"scheduler at ")) > self._starts[x.name]:
+                    self.scheduler, self._starts[x.name] = x, starts
+                    self.note("leads", machine=x.name)
 
     def _hear_tasks(self, ear: socket.socket) -> None:
         note = Recorder(self.folder, "tasks")
@@ -170,11 +191,16 @@ class Cluster:
     def _watch_workers(self, client: tidegraph.Client) -> None:
         """Record which machine each worker is on, and when the scheduler is seen to give it up."""
         names, joined, gone = {x.ip: x.name for x in self.workers}, set(), set()
+        before = {}
         while not self._closed.wait(0.25):
             try:
                 view = client.status().cluster
             except tidegraph.ClusterError:
                 continue
+            states = {x.worker: x.state for x in view.workers}
+            if states != before:
+                held = {x.worker: [x.memory, x.spilled] for x in view.workers}
+                self.note("states", states=(before := states), held=held)
             for x in [*view.workers, *view.deaths]:
                 if x.worker not in joined:
                     joined.add(x.worker)
@@ -187,7 +213,7 @@ class Cluster:
 
     def _watch_processes(self) -> None:
         while not self._closed.wait(0.5):
-            for machine in self.scheduler, *self.workers:
+            for machine in *self.schedulers, *self.workers:
                 if machine.has_ended() and machine.busy.acquire(blocking=False):
                     if machine.has_ended() and not self._closed.is_set():
                         self.note("exited", machine=machine.name, status=machine.process.returncode)
@@ -196,5 +222,7 @@ class Cluster:
 
     def close(self) -> None:
         self._closed.set()
+        for disk in [disk for disks in self.disks.values() for disk in disks]:
+            disk.close()
         for machine in self.machines:
             machine.close()

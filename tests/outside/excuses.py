@@ -27,7 +27,8 @@ def keys_to_explain(timeline: Timeline) -> set[tuple[str, str]]:
 def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
     types, text, t, source = error["types"], error["text"], error["t"], timeline.source(op)
     if "SchedulerUnavailable" in types:
-        faults = timeline.on(["s", op.machine], t - REFUSAL_SECONDS, t)
+        faults = timeline.on(["s", op.machine, "disk-state"], t - REFUSAL_SECONDS, t)
+        faults += timeline.on(["disk-mirror"], t - REFUSAL_SECONDS, t, ["slow", "hang"])
         return f"no scheduler in reach: {timeline.tell(*faults)}" if faults else None
     if "CannotRetry" in types:
         return _cannot_retry(op, t)
@@ -36,6 +37,12 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
         faults += timeline.on(["s"], op.start, t, ["cut"])
         faults = [x for x in faults if x.over - x.start >= timeline.lease * 13 / 15]
         return f"its client was silent for a lease: {timeline.tell(*faults)}" if faults else None
+    if "there is no room for" in text:
+        return _cluster_was_full(timeline, op, t)
+    if "to its spool disk or its state" in text:
+        faults = timeline.on(["disk-state"], op.start, t, ["fill"])
+        is_unsaved = faults and source is op and not op["confirmed"]
+        return f"its graph could not be saved: {timeline.tell(*faults)}" if is_unsaved else None
     if "been freed" in text and op["opens"]:
         own = [x for x in timeline.events["write"] if x["register"] == op["opens"][0]["register"]]
         own = [x for x in own if x["t"] < t and timeline.ops[x["op"]].when("return") > op.start]
@@ -60,6 +67,14 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
     if "crashed its process" in text and "SIGKILL" in text:
         return _executors_killed(timeline, source, error, 3)
     return None
+
+
+def _cluster_was_full(timeline: Timeline, op: Operation, t: float) -> str | None:
+    """Each of the workers must have been seen to be, during this operation."""
+    seen = [x for x in timeline.events["states"] if x["t"] <= t]
+    seen = [x["states"] for x in seen[max(sum(x["t"] < op.start for x in seen) - 1, 0) :]]
+    full = {worker for states in seen for worker, state in states.items() if state == "full"}
+    return f"every worker was full: {sorted(full)}" if full and full >= set(seen[-1]) else None
 
 
 def _cannot_retry(op: Operation, t: float) -> str | None:

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import shutil
 import signal
 import threading
 import time
@@ -11,6 +12,7 @@ import traceback
 import psutil
 
 from tests.outside.cluster import Cluster, Machine, send, until
+from tests.outside.disks import Disk
 
 WEIGHTS = {
     "kill_worker": 6,
@@ -22,6 +24,9 @@ WEIGHTS = {
     "orphan_worker": 1,  # cut off from the scheduler alone
     "drain_worker": 3,
     "kill_scheduler": 2,
+    "unplug_scheduler": 2,  # a kill, in which its state's disk loses what was not synced
+    "wipe_scheduler": 1,  # or comes back empty
+    "rewind_scheduler": 1,  # or as it was at the last such fault
     "stop_scheduler": 1,
     "pause_scheduler": 1,
     "cut_scheduler": 1,
@@ -29,6 +34,9 @@ WEIGHTS = {
     "pause_client": 1,
     "cut_client": 1,
 }
+for _disk, _weight in {"state": 1, "mirror": 1, "checkpoints": 1, "spill": 2}.items():
+    WEIGHTS |= {f"{verb}_{_disk}": _weight for verb in ("fill", "slow", "hang")}
+_KILLS = "unplug", "wipe", "rewind"
 _LEASES = 0.07, 0.17, 0.3, 0.3, 0.5, 0.8, 0.97, 1.07, 1.3  # how long a silence lasts
 
 
@@ -40,7 +48,9 @@ class Faults:
     def run(self, kinds: list[str], seconds: float, gap: float, overlap: int) -> None:
         """Returns once all are over, and every process has been started again."""
         cluster, acting, deadline = self.cluster, [], time.monotonic() + seconds
-        roles = {"worker": cluster.workers, "client": cluster.clients}
+        roles = {"worker": cluster.workers, "client": cluster.clients, **cluster.disks}
+        kinds = [kind for kind in kinds if kind.split("_")[1] in ("scheduler", *roles)]
+        kinds = [kind for kind in kinds if self._is_survivable(kind, kinds)]
         try:
             while time.monotonic() < deadline:
                 time.sleep(min(self.random.expovariate(1 / gap), 3 * gap))
@@ -58,17 +68,31 @@ class Faults:
             for thread in acting:
                 thread.join()
 
+    def _is_survivable(self, kind: str, kinds: list[str]) -> bool:
+        """A state may be destroyed only if its mirror is sure to be current."""
+        if kind.split("_")[0] not in _KILLS:
+            return True
+        options = self.cluster.options
+        has_mirror = options.mirror or options.storage
+        has_mirror &= not any(x.endswith(("_mirror", "_checkpoints")) for x in kinds)
+        return options.disks and not options.standby and (has_mirror or kind.startswith("unplug"))
+
     def _inflict(self, verb: str, machine: Machine) -> None:
         note, number = self.cluster.note, next(self._numbers)
-        note("fault", fault=number, verb=verb, machine=machine.name, life=machine.lives)
+        name = "s" if machine in self.cluster.schedulers else machine.name  # whichever leads
+        how, verb = verb, "kill" if verb in _KILLS else verb
+        note("fault", fault=number, verb=verb, how=how, machine=name, life=machine.lives)
+        starts = self.cluster.starts()
         try:
-            getattr(self, f"_{verb}")(machine)
+            getattr(self, f"_{how}")(machine)
             has_ended = verb in ("kill", "interrupt", "drain", "stop")
-            if has_ended and machine is self.cluster.scheduler:
+            if has_ended and name == "s":
                 note("down", fault=number)
-                self._ending.wait(self.random.choice([0, 0, 1, 3, 9, 20]))
+                if not self.cluster.options.standby:
+                    self._ending.wait(self.random.choice([0, 0, 1, 3, 9, 20]))
                 note("over", fault=number)
-                self.cluster.start_scheduler()
+                machine.start()
+                until(lambda: self.cluster.starts() > starts or machine.has_ended(), 60)
                 note("listening", fault=number)
             else:
                 note("over", fault=number)
@@ -90,6 +114,25 @@ class Faults:
 
     def _kill(self, machine: Machine) -> None:
         machine.kill()
+
+    def _unplug(self, machine: Machine) -> None:
+        with (disk := self.cluster.disks["state"][0]).busy:
+            machine.kill()
+            disk.lose_power()
+
+    def _wipe(self, machine: Machine) -> None:
+        with (disk := self.cluster.disks["state"][0]).busy:
+            machine.kill()
+            shutil.rmtree(disk.folder)
+
+    def _rewind(self, machine: Machine) -> None:
+        with (disk := self.cluster.disks["state"][0]).busy:
+            machine.kill()
+            if (old := self.cluster.folder / "private" / "old-state").exists():
+                shutil.rmtree(disk.folder)
+                shutil.move(old, disk.folder)
+            else:
+                shutil.copytree(disk.folder, old)
 
     def _stop(self, machine: Machine, number: int = signal.SIGTERM) -> None:
         machine.process.send_signal(number)
@@ -122,7 +165,34 @@ class Faults:
         machine.mend()
 
     def _isolate(self, machine: Machine) -> None:
-        self._cut(machine, f"!= {self.cluster.scheduler.ip}")
+        self._cut(machine, f"!= {self._schedulers()}")
 
     def _orphan(self, machine: Machine) -> None:
-        self._cut(machine, self.cluster.scheduler.ip)
+        self._cut(machine, self._schedulers())
+
+    def _schedulers(self) -> str:
+        return "{ " + ", ".join(x.ip for x in self.cluster.schedulers) + " }"
+
+    def _spell(self, step: float):
+        """Yields every ``step`` seconds while a disk's trouble lasts."""
+        end = time.monotonic() + 2 * self.random.choice(_LEASES) * self.cluster.options.lease
+        yield
+        while time.monotonic() < end and not self._ending.wait(step):
+            yield
+
+    def _fill(self, disk: Disk) -> None:
+        for _ in self._spell(self.random.choice([0.05, 2])):
+            disk.fill()
+        disk.empty()
+
+    def _slow(self, disk: Disk) -> None:
+        seconds = self.random.choice([0.1, 0.5, 1.5])
+        for _ in self._spell(0.005):
+            disk.freeze()
+            self._ending.wait(seconds)
+            disk.thaw()
+
+    def _hang(self, disk: Disk) -> None:
+        disk.freeze()
+        self._last()
+        disk.thaw()

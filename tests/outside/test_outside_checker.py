@@ -58,6 +58,7 @@ OUTAGE = fault("kill", "s", 1, 30) + at(2, "submit")
 CANCELLED = run(2, "beat", 1) + at(3, "cancelled", is_detached=True)
 TWICE = at(1, "options", speculate=False) + run(2, "", 1) + run(9, "", 2)
 WRITTEN = run(2, "write", 1) + run(3, "write", 1, "finish") + run(11, "write", 2)
+APPENDED = at(2, "appended", part=7) + operation(41, 43, "b")
 TWINS = {
     "the serial answer": (at(2, "answer", got=1, **ANSWER), at(2, "answer", got=2, **ANSWER)),
     "a value never changes": (SEEN + SEEN, SEEN + at(4, "draws", of="a", draws=OTHER)),
@@ -98,6 +99,10 @@ TWINS = {
     "no process ends by itself": ([], at(2, "exited", None, machine="s", status=1)),
     "a process exits when told": ([], at(2, "lingered", None, machine="w1")),
     "no process logs a traceback": ([], at(2, "traceback", None, machine="w1")),
+    "an append stays": (
+        APPENDED + at(42, "ledger", "b", parts=[7]),
+        APPENDED + at(42, "ledger", "b", parts=[]),
+    ),
     "the logs replay": ([], at(2, "replay", None, status=1, text="")),
 }
 
@@ -191,6 +196,36 @@ def test_a_refusal_needs_a_scheduler_out_of_reach():
     assert broken(refused, fault("cut", "c0", 19, 26)) == []
     assert broken(refused, fault("cut", "c1", 19, 26)) == [ERROR]
     assert broken(refused, fault("kill", "s", 10, 15)) == [ERROR]
+
+
+def test_only_the_states_disks_excuse_a_refusal():
+    refused = operation(20, 30) + raised(25, "SchedulerUnavailable")
+    assert broken(refused, fault("fill", "disk-state", 19, 26)) == []
+    assert broken(refused, fault("hang", "disk-mirror", 19, 26)) == []
+    assert broken(refused, fault("fill", "disk-mirror", 19, 26)) == [ERROR]
+    assert broken(refused, fault("slow", "disk-checkpoints", 19, 26)) == [ERROR]
+
+
+def test_a_lack_of_room_needs_every_worker_to_have_been_full():
+    failed = operation(20, 30) + raised(25, "ClusterError", "there is no room for it")
+    full = at(10, "states", None, states={"1": "full", "2": "full"})
+    assert broken(failed, full) == []
+    assert broken(failed, full, at(15, "states", None, states={"1": "full", "2": ""})) == [ERROR]
+    assert broken(failed) == [ERROR]
+
+
+def test_a_full_state_disk_excuses_only_what_was_not_confirmed():
+    failed = operation(20, 30) + raised(25, "ClusterError", "to its spool disk or its state")
+    assert broken(failed, fault("fill", "disk-state", 19, 22)) == []
+    assert broken(failed, fault("fill", "disk-state", 19, 22), at(21, "confirmed")) == [ERROR]
+    assert broken(failed) == [ERROR]
+
+
+def test_a_scheduler_may_end_if_its_disk_is_full_or_another_has_taken_over():
+    ended = at(0, "leads", None, machine="s") + at(9, "exited", None, machine="s", status=1)
+    assert broken(ended, fault("fill", "disk-state", 5, 20)) == []
+    assert broken(ended, at(8, "leads", None, machine="standby")) == []
+    assert broken(ended, fault("hang", "disk-state", 5, 20)) == ["no process ends by itself"]
 
 
 def test_an_at_most_once_task_fails_only_if_the_fault_hit_it():

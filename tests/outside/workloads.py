@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import hashlib
+import io
 import operator
 import os
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 import dask
 import dask.array as da
 import dask.dataframe as dd
+import h5py
 import numpy as np
 import pandas as pd
 import xarray as xr
@@ -23,6 +25,7 @@ from tests.outside.tasks import Step
 WEIGHTS: dict[str, float] = {}
 REGISTERS = 6  # arrays that all overwrite, and names that each user publishes over
 _SIZES = 0, 0, 320, 6400, 64_000, 640_000, 1_920_000
+_LARGE = 3_200_000, 9_600_000, 24_000_000
 
 
 def workload(weight: float):
@@ -31,6 +34,11 @@ def workload(weight: float):
         return function
 
     return register
+
+
+def usual() -> list[str]:
+    """All but those that are there to fill the cluster."""
+    return [kind for kind in WEIGHTS if not kind.endswith("_large")]
 
 
 class Graph:
@@ -191,9 +199,9 @@ def shuffle(op):
 # Data that is kept
 
 
-def _persist(op, may_go_on: bool = False):
+def _persist(op, may_go_on: bool = False, sizes=_SIZES):
     share = op.random.choice([0, 0.4])
-    graph = Graph(op, [4, 10], random=share)
+    graph = Graph(op, [4, 10], sizes, random=share)
     op.note("keeps", keys=graph.outputs)
     wait = bool(share) or not may_go_on or op.random.random() < 0.5
     with op.submitting():
@@ -204,8 +212,8 @@ def _persist(op, may_go_on: bool = False):
 
 
 @workload(2)
-def persist(op):
-    kept, wanted = _persist(op, may_go_on=True)
+def persist(op, sizes=_SIZES):
+    kept, wanted = _persist(op, may_go_on=True, sizes=sizes)
     for _ in range(op.random.randint(2, 5)):
         some = sorted({op.hot(len(kept)) for _ in kept})
         values = op.insist(lambda some=some: op.client.compute(*[kept[i] for i in some]))
@@ -257,11 +265,27 @@ def scatter(op):
 
 
 @workload(1.5)
-def publish(op):
-    kept, wanted = _persist(op)
+def publish(op, sizes=_SIZES):
+    kept, wanted = _persist(op, sizes=sizes)
     readers = [x for x in USERS if x != op.user and op.random.random() < 0.7]
     op.client.publish_dataset(kept, name=op.name, readers=readers)
     op.post("dataset", owner=op.user, readers=readers, wanted=wanted)
+
+
+@workload(3)
+def publish_large(op):
+    publish(op, _LARGE)
+
+
+@workload(2)
+def persist_large(op):
+    persist(op, _LARGE)
+
+
+@workload(1)
+def compute_large(op):
+    graph = Graph(op, [30], _LARGE, random=0.1)
+    op.values(op.client.get(graph.plain(), graph.outputs), graph.wanted)
 
 
 @workload(4)
@@ -528,6 +552,45 @@ def overwrite_array(op):
 def read_array(op, number=None):
     name = f"array-{op.hot(REGISTERS) if number is None else number}.zarr"
     op.note("read", register=name, values=np.unique(_read(os.path.abspath(name))).tolist())
+
+
+@workload(1.5)
+def overwrite_netcdf(op):
+    name, value = f"file-{op.hot(REGISTERS)}.nc", op.random.getrandbits(40) + 1
+    x = da.full(60, value, chunks=10)
+    op.costs(6 * (seconds := op.random.choice([0, 0.2])))
+    x = x.map_blocks(tasks.slowly, seconds, meta=x._meta)
+    op.note("write", register=name, value=value)
+    op.note("commits")
+    xr.Dataset({"a": ("t", x)}).to_netcdf(os.path.abspath(name), engine="h5netcdf")
+    op.note("written")
+
+
+@workload(1.5)
+def read_netcdf(op, number=None):
+    path, values = Path(f"file-{op.hot(REGISTERS) if number is None else number}.nc"), [0]
+    with contextlib.suppress(FileNotFoundError), h5py.File(io.BytesIO(path.read_bytes())) as file:
+        values = np.unique(file["a"]).tolist()
+    op.answer("a file is the old one or the new", len(values), 1)
+    op.note("read", register=path.name, values=values)
+
+
+@workload(1.5)
+def append_to_ledger(op):
+    """All clients add to one Parquet data set."""
+    lazy, _ = _frame(op, part := op.random.getrandbits(40))
+    op.note("commits")
+    lazy.to_parquet(os.path.abspath("ledger"), write_index=False, append=True)
+    op.note("appended", part=part)
+
+
+@workload(0.5)
+def read_ledger(op):
+    if paths := glob.glob("ledger/*.parquet"):
+        rows = pd.concat([pd.read_parquet(io.BytesIO(Path(x).read_bytes())) for x in paths])
+        op.answer("no row is appended twice", rows.i.is_unique, True)
+        counts = (rows.i // 800).value_counts()
+    op.note("ledger", parts=counts.index[counts == 800].tolist() if paths else [])
 
 
 def close(op):
