@@ -6,4 +6,6 @@
 
 **Cause.** `_Worker._end_incarnation` stops the process if the incarnation was draining. A drain of the next one, and its `Bequeather`, know nothing of `Remains`, and `reinstating.on_offer` takes nothing from a worker that is not accepting work.
 
+**Fix.** A worker with such values joins again if it must, and offers them for up to half its grace. Then it drains as usual.
+
 **Test.** `tests/bugs/operating/drain_drops_what_a_worker_brings_back.py`.

@@ -14,13 +14,14 @@
 The scheduler records an irreplaceable value as *missing* if it is lost within ten minutes of a silence. That time runs only while some worker accepts work. If the value is then made again and differs, its readers fail as before, but the record stays, and an offer reinstates it. A future goes from `error` back to `finished`.
 
 **Why unknown code waits to be asked.** A task may save a random model and return its scores. If it ran again unasked and the old scores came back, file and scores would disagree with no error. So it runs again only for a reader, who then hears of the difference.
-After ten minutes it runs anyway, since a deterministic value should be remade before its source files change. A value that returns after that is still taken back, so a write that is not repeatable can then disagree with it. Values of graphs with Dask's writers are not taken back after a second run.
+At first it also ran after ten minutes, or for a harmless value made from it, and that was [V100](bug-v100-returned-value-disagrees-with-its-file.md). Values of graphs with Dask's writers are not taken back after a second run.
 
 **Costs.**
 
 - After a real loss of both holders by silence, a reader waits 5 s more, or 30 s for an `at_most_once` value.
+- A deterministic value of unknown code is then made again only when it is read, so its source files must last until then.
 - An errored future that had a large value keeps its graph open until it is dropped.
 - A worker holds its old values for one round trip after it rejoins, and does not count them as memory in use.
 - Protocol 7.
 
-**Not covered.** A worker that is drained or stopped before its offer is taken up.
+**Not covered.** A second run of unknown code that differs after its reader has stopped waiting. Its value then stays an error, unless it is a dataset's, whose next reader fails and so frees it.

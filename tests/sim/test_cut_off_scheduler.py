@@ -50,9 +50,9 @@ def test_a_reader_fails_meanwhile_and_destroys_nothing(harmless):
 
 
 def test_unknown_code_is_not_run_again_unasked_while_its_worker_may_return():
-    world, client, job = cut_off(2, kept(harmless=False), 100.0)
+    world, client, job = cut_off(2, kept(harmless=False), 1000.0)
     world.add_worker(Machine("near", "near"))
-    world.run_for(120.0)
+    world.run_for(1020.0)
     assert outcomes(world, client, job) == {"answered"}
     assert not world.scheduler.core.counters["tasks recomputed"]
 

@@ -198,8 +198,8 @@ class Incarnation:
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
-        for graph, lane in self._core.core.lanes.items():
-            self._remains.keep(graph, self._store.whereabouts(lane.owned))
+        for lane in self._kept_lanes():
+            self._remains.keep(lane.graph, self._store.whereabouts(lane.owned))
         self._store.close()
         self._core.close()
         return ended
@@ -217,6 +217,10 @@ class Incarnation:
     def gave_up(self) -> bool:
         """Whether it is leaving because it can run nothing."""
         return self._executors.hopeless
+
+    @property
+    def grace_left(self) -> float:
+        return max(0.0, self._core.core.exit_at - clock())
 
     def rejoin(self, welcome: wire.Welcome) -> None:
         """Carry on with a restarted scheduler, over a new stream."""

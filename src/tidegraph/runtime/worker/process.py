@@ -62,6 +62,7 @@ GAVE_UP: Final = os.EX_TEMPFAIL
 
 _REJECTED_SECONDS: Final = 2.0  # time for a restarting scheduler to write its new credentials
 _EXIT_SECONDS: Final = 5.0
+_OFFERING_SECONDS: Final = 0.1
 
 
 def run_worker(config: WorkerConfig) -> int:
@@ -215,10 +216,27 @@ class _Worker:
             server.hang_up()
 
     def _drain(self) -> None:
-        if self.holdings is None:
-            self._stop()
+        self._leave_within(float(self._config.drain_grace))
+
+    def _leave_within(self, grace: float) -> None:
+        """Values that it is bringing back get up to half of that, since a drain restores none."""
+
+        def leave() -> None:
+            if self.holdings is None:
+                self._stop()
+            else:
+                self.holdings.notice(min(grace, max(0.0, deadline - clock())))
+
+        async def offer_first() -> None:
+            while self._remains and clock() < deadline - grace / 2:
+                await asyncio.sleep(_OFFERING_SECONDS)
+            leave()
+
+        deadline = clock() + grace
+        if self._remains and not self._status.done():
+            self._guard(offer_first())
         else:
-            self.holdings.notice(float(self._config.drain_grace))
+            leave()
 
     async def _unwind_and_die(self) -> None:
         if self.holdings is not None:
@@ -241,7 +259,7 @@ class _Worker:
             for server in list(self._servers):
                 server.hang_up()
             if ending.draining:
-                self._stop()
+                self._leave_within(min(ending.grace_left, float(self._config.drain_grace)))
 
     def _broke(self, error: BaseException) -> None:
         """After a bug nothing here can be trusted, and the cluster knows how to lose a worker."""

@@ -25,6 +25,9 @@ class Remains:
         self._graphs: dict[int, dict[int, Stored | Place]] = {}
         self._readers = DaemonPool(1, "tidegraph-remains")
 
+    def __bool__(self) -> bool:
+        return bool(self._graphs)
+
     def enter(self, origin: int) -> None:
         """Their names mean nothing to a scheduler that began with another state."""
         if origin != self._origin:

@@ -219,6 +219,7 @@ class Missing:
     old: Unread  # with no pack, if a worker may bring it
     is_awaited: bool  # so it is not to be made again
     failure: GraphFailed | None = None  # for which it had been dropped, before it was reinstated
+    is_heard: bool = False  # a reader has been told that it could not be made again
     strikes: int = 0  # times that a worker has offered it, and then not had it
 
 
@@ -438,6 +439,15 @@ class Graph:
         if self.copies.pinned:
             wanted |= np.isin(tasks, ints(self.copies.pinned))
         return wanted
+
+    def lineage(self) -> "list[Graph]":
+        """This graph, and all that it imports from, however indirectly."""
+        found, pending = {self.id: self}, [self]
+        while pending:
+            fresh = [x for x in pending.pop().lending.sources.values() if x.id not in found]
+            found.update((x.id, x) for x in fresh)
+            pending += fresh
+        return list(found.values())
 
     def pack_of(self, task: int) -> int:
         return self.copies.saved[task] if self.copies.saved else 0

@@ -75,7 +75,7 @@ def on_find(s: Cluster, g: Graph, find: Find) -> None:
             found.assignments.append(g.assignment[task])
             found.sizes.append(g.size[task])
             found.holders.append(s.workers[holder].peer if holder else None)
-        elif g.state[task] == RESTORING:
+        elif g.state[task] == RESTORING or task in g.copies.missing:
             g.copies.sought[task] = s.now
     s.tell_client(g.client, found)
 

@@ -7,6 +7,9 @@ read as a pack is, under their old assignments.
 So an irreplaceable value that is lost soon after a silence is only *missing*. It is ``RESTORING``
 for a while, and is then made again. If that fails, it is dropped, and whoever was waiting fails.
 But it is still reinstated when it is offered. The same goes for a call whose pack was unreadable.
+
+A second run may rewrite files that the old value speaks of. So code with effects runs again only
+for a reader, and its old value returns only once a reader has been told of the difference.
 """
 
 from typing import Final
@@ -28,6 +31,7 @@ from tidegraph.core.scheduler.tuning import (
     TICKS_PER_LEASE,
 )
 from tidegraph.protocol.control import Offer, Unwanted
+from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT, REMAINS
 
 _STRAGGLING_TICKS: Final = 5  # workers that were cut off together do not join together
@@ -56,14 +60,18 @@ def _out_of_reach(s: Cluster, g: Graph, names: list[int]) -> list[int]:
     return [task for task in tasks.tolist() if keeping.is_worth_taking_back(g, task)]
 
 
+def _rests_on_effects(g: Graph) -> bool:
+    return any(x.has_effects for x in g.lineage())
+
+
 def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
-    tasks = []
+    tasks, has_effects = [], bool(offered) and _rests_on_effects(g)
     for task in offered:
         missing = g.copies.missing[task]
         if missing.old.size > w.memory_limit:
             continue
         if task in g.lending.dropped:
-            _undrop(s, g, task)
+            _undrop(s, g, task, has_effects)
         elif g.state[task] == ABSENT and missing.is_awaited and g.needed[task]:
             repair.activate(s, g, task)
         is_free = g.state[task] == RESTORING and g.copies.backups[0][task] == NO_WORKER
@@ -73,14 +81,17 @@ def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
         copies.order(s, g, w, columns.ints(tasks), np.full(len(tasks), -REMAINS))
 
 
-def _undrop(s: Cluster, g: Graph, task: int) -> None:
+def _undrop(s: Cluster, g: Graph, task: int, has_effects: bool) -> None:
     """Make it an output again, once all that its failure set off has been seen through."""
     is_settling = g.flags[task] & OUTPUT or g.state[task] != ABSENT or g.repairs.undoing
     is_settling = is_settling or any(x.repairs.pending for x in [g, *g.lending.importers.values()])
     if is_settling or g.trial.unread or g.is_in_doubt:
         return
+    missing, ending = g.copies.missing[task], g.lending.dropped[task]
+    has_not_run = ending is not None and ending.ending is Ending.NOT_REPEATABLE
+    if has_effects and not (missing.is_heard or has_not_run):
+        return
     s.counters["values reinstated"] += 1
-    missing = g.copies.missing[task]
     old, missing.failure = missing.old, g.lending.dropped.pop(task)
     g.assignment[task], g.size[task] = old.assignment, old.size
     g.fingerprint[task], missing.is_awaited = old.fingerprint, not old.pack
@@ -92,7 +103,7 @@ def _undrop(s: Cluster, g: Graph, task: int) -> None:
 
 def tend(s: Cluster, g: Graph) -> None:
     """Stop waiting for what is overdue, and forget what nobody could read any more."""
-    lending = g.lending
+    lending, has_effects = g.lending, _rests_on_effects(g)
     for task, missing in list(g.copies.missing.items()):
         is_let_go = lending.retired or task in lending.unwanted
         is_spare = is_let_go and not (lending.claims.get(task) or task in lending.holds)
@@ -100,18 +111,21 @@ def tend(s: Cluster, g: Graph) -> None:
             if is_spare:
                 del g.copies.missing[task]
             elif missing.old.pack:
-                _undrop(s, g, task)
+                _undrop(s, g, task, has_effects)
         elif missing.is_awaited and g.state[task] == RESTORING and not g.copies.backups[0][task]:
             if g.needed[task] == g.copies.kept[task] + (task in g.copies.pinned):
                 g.state[task] = TO_ABSENT[RESTORING]
-            elif _is_overdue(s, g, task, is_spare):
+            elif _is_overdue(s, g, task, is_lazy=is_spare or has_effects):
                 storage.give_up(s, g, task)
             if missing.strikes >= PRECIOUS_STRIKES:
                 g.copies.missing.pop(task, None)
+    if any(w.joined_at == s.now for w in s.workers.values()):  # it may have the storage
+        for task, missing in g.copies.missing.items():
+            if missing.failure and missing.old.pack and g.state[task] == RESTORING:
+                storage.tell_of_return(s, g, task)
 
 
-def _is_overdue(s: Cluster, g: Graph, task: int, is_spare: bool) -> bool:
-    """A second run could rewrite files that the old value speaks of, so it waits to be needed."""
+def _is_overdue(s: Cluster, g: Graph, task: int, *, is_lazy: bool) -> bool:
     missing, waited = g.copies.missing[task], ABSENCE_TICKS - g.copies.absence
     if missing.strikes >= PRECIOUS_STRIKES:
         return True
@@ -120,4 +134,4 @@ def _is_overdue(s: Cluster, g: Graph, task: int, is_spare: bool) -> bool:
         return False
     if g.trial.unread or not storage.is_only_kept(s, g, task):
         return True
-    return not (is_hopeless or is_spare or (g.has_effects and g.copies.absence))
+    return not (is_hopeless or is_lazy)

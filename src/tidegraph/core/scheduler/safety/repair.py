@@ -11,6 +11,7 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph, Missing
+from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.model.tasks import (
     ABSENT,
     AHEAD,
@@ -41,6 +42,7 @@ from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT, SP
 _SWEPT_PER_UNIT: Final = 48
 _BLANKS_PER_UNIT: Final = 2000
 _HELD_PER_UNIT: Final = 200
+_POLLING_SECONDS: Final = 1.5  # a client that waits for a value asks again within this
 
 
 def start_sweep(s: Cluster, g: Graph) -> None:
@@ -111,6 +113,8 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
     """Stop a task that has failed or been cancelled, free its value, and fail its readers."""
     if (missing := unsave(s, g, task)) and _may_be_reinstated(g, task):
         g.copies.missing[task] = missing
+        if g.copies.sought.pop(task, -NEVER) >= s.now - _POLLING_SECONDS:
+            _note_heard(g)
     if g.state[task] < DONE:
         abandon(s, g, task)
         g.tally.outputs_left += bool(g.flags[task] & OUTPUT)
@@ -125,6 +129,12 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
         s.drop_readers(g, failure)
     was_doubted = g.lending.doubted.pop(task, None)
     imports.wake_watchers(s, g, list(g.lending.watchers) if was_doubted else [task])
+
+
+def _note_heard(g: Graph) -> None:
+    for x in g.lineage():
+        for missing in x.copies.missing.values():
+            missing.is_heard |= not missing.is_awaited
 
 
 def _may_be_reinstated(g: Graph, task: int) -> bool:
@@ -268,6 +278,10 @@ def _park_for_imports(s: Cluster, g: Graph, task: int) -> bool:
     for source, x in reversed(g.imported_inputs(task)):
         if source.running and source.flags[x] & (OUTPUT | INLINE) != OUTPUT:
             failure = source.lending.dropped.get(x)
+            is_awaited = g.flags[task] & INLINE if g.submit.separate else not g.reported
+            lost = source.copies.missing.get(x)
+            if lost and not lost.is_heard and is_awaited and not g.closed:
+                _note_heard(source)
             s.fail(g, Ending.SOURCE_LOST, task, cause=failure and failure.origin)
         elif source.running and source.state[x] == DONE and source.holder[x] not in s.workers:
             review(s, source, x)

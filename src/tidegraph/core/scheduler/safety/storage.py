@@ -116,8 +116,7 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     g.attempts.bounces.pop(tries, None)
     g.copies.sought.pop(task, None)
     if (missing := g.copies.missing.pop(task, None)) and missing.failure:
-        s.must_sync = True
-        s.tell_client(g.client, Made(g.id, [task], [g.assignment[task]], [KEPT]))
+        tell_of_return(s, g, task)
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -133,6 +132,12 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
         imports.release_unclaimed(s, g, [task])
     s.schedule_review(g, task)  # it may be pinned, or on a worker that has begun to drain
     g.repairs.unneeded.append(task)  # or its readers may have done without it
+
+
+def tell_of_return(s: Cluster, g: Graph, task: int) -> None:
+    """Its client has been told that this value is lost, and may now ask for it again."""
+    s.must_sync = True
+    s.tell_client(g.client, Made(g.id, [task], [g.assignment[task]], [KEPT]))
 
 
 def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
@@ -228,7 +233,6 @@ def _has_reader(g: Graph, task: int) -> bool:
 
 def give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
-    g.copies.sought.pop(task, None)
     if (old := g.as_unread(task)).pack:
         trials.begin(g, task)
     missing = repair.unsave(s, g, task)
