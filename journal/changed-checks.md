@@ -1622,3 +1622,14 @@ An independent tester judged these by reading.
 | T88's sticky folders, a retried region, and the split expected failures of N106, T56, V83, V85, N86 and N105 | Partial fixes | Stricter |
 | The simulator excuses a parked task that is finishing, a blind worker for 61 pings, and the cancelling of a retired graph | New states and faults | Accepted |
 | The model in `test_begun_core.py` remembers a granted rewriter, and excuses no mere request | It forgot the first when a refused run asked (seed 312) | As strict |
+
+Another judged these by reading.
+
+| Change | Why | Verdict |
+|---|---|---|
+| The witness gives every silent worker one lease again | Leases no longer stand still | Stricter |
+| A job with reinstated values is judged by `check_remains` | J105 | As strict as while they were dropped. It would not have shown V100 |
+| The witness and the audit admit restores from a worker's remains | J105 | Accepted. No random run demands that an offered value is taken back, and only scripted ones reinstate any |
+| A rejoining client frees its graphs' sources in the witness | It demanded H89 | It also did so for a client that left, and no longer does |
+| `test_bounded_waits.py` and `test_cut_off_scheduler.py` | K15, J105 | Stricter |
+| Four scenarios gain `Unwanted` | Offers | As strict |

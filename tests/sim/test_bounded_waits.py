@@ -13,7 +13,7 @@ from tidegraph.sim.model.nodes import Machine
 from tidegraph.sim.model.plans import Plan
 
 SHORT = open_bug("K15: a graph gets less than its share")
-UNEVEN = [pytest.param(seed, marks=SHORT) for seed in (66, 69)]
+UNEVEN = [pytest.param(seed, marks=SHORT) for seed in (66, 69, 76)]
 
 
 def bound(plan, slots):

@@ -64,3 +64,15 @@ def test_what_can_be_made_again_does_not_wait_for_machines_that_have_gone():
     world.run_for(25.0)
     assert len(world.scheduler.members()) == 1
     assert outcomes(world, client, job) == {"answered"}
+
+
+def test_paused_workers_bring_back_many_graphs_values():
+    client = (world := cluster(2)).add_client()
+    jobs = [client.submit(draws(f"kept{n}", persist=True)) for n in range(30)]
+    world.run_for(60.0)
+    for worker in world.living_workers():
+        worker.freeze()
+        world.outside.after(30.0, worker.thaw)
+    world.run_for(33.0)
+    assert not any(g.tally.outputs_left for g in world.scheduler.core.graphs.values())
+    assert outcomes(world, client, jobs[-1]) == {"answered"}

@@ -33,10 +33,10 @@ def scenario():
         long = [client.submit(work, 600) for client in (ada, bob)]  # noqa: F841
         until(lambda: running() == ["ada", "bob"], 30, "the slots to fill")
         light = cy.submit(work, 3 if CONTROL else 600)
-        wait_until(lambda: "cy" in running() or light.done(), 25)
-        back = wait_until(lambda: running() == ["ada", "bob"], 35)
+        served = wait_until(lambda: "cy" in running() or light.done(), 60)
+        taken = wait_until(lambda: cluster.status()["counters"].get("preemptions"), 5)
         print("the slots are held by", running())
-        return not back
+        return not served or taken or running()[:2] != ["ada", "bob"]
 
 
 main(scenario)

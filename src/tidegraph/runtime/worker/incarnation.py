@@ -423,7 +423,7 @@ class Incarnation:
 
     def _get(self, fetch: io.Fetch) -> Awaitable[dict[int, Stored]]:
         if fetch.peer.worker == -REMAINS:
-            return self._remains.restore(int(fetch.peer.address), fetch.values, self._store.pool)
+            return self._remains.restore(fetch.values, self._store.pool)
         if fetch.peer.worker < 0:
             return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
         # A slow neighbour on this machine is only busy, and asking twice would make it busier.

@@ -51,11 +51,11 @@ class Remains:
             for start in range(0, len(names), CHUNK_ITEMS):
                 yield Offer(graph, names[start : start + CHUNK_ITEMS])
 
-    async def restore(self, graph: int, names: list[int], pool: SegmentPool) -> dict[int, Stored]:
+    async def restore(self, names: list[int], pool: SegmentPool) -> dict[int, Stored]:
         """Those of the values that are intact. Raises ``TimeoutError`` if the disk hangs."""
         found: dict[int, Stored] = {}
         for name in names:
-            value = self._graphs.get(graph, {}).get(name)
+            value = next((kept[name] for kept in self._graphs.values() if name in kept), None)
             if isinstance(value, Place):
                 value = await self._load(name, value, pool)
             elif isinstance(value, Segment):  # whose pool has closed

@@ -280,7 +280,9 @@ class Witness:
 
     def note_client_heard_of(self, client: int) -> None:
         """It has rejoined, or left."""
-        self.unattended = {x for x in self.unattended if not self.histories[x].is_for(client)}
+        self.unattended = {x for x in self.unattended if split_graph_id(x)[0] != client}
+        if client in self._scheduler.sessions:
+            self.unattended = {x for x in self.unattended if not self.histories[x].is_for(client)}
 
     def _note_inventory(self, worker: int, inventory: control.Inventory) -> None:
         ledger, whole = self._scheduler.ledgers[worker], inventory.since <= self.heard[worker]

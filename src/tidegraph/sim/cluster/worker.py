@@ -1,5 +1,6 @@
 """One incarnation of a worker: its core, and a driver that keeps to ``protocol.worker_io``."""
 
+from collections import ChainMap
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Final
@@ -269,7 +270,7 @@ class Worker(JudgedWorker):
     def _fetch(self, fetch: io.Fetch) -> None:
         self.begin(fetch.fetch)
         if fetch.peer.worker == -REMAINS:
-            kept = self.remains.get(int(fetch.peer.address), {})
+            kept = ChainMap(*self.remains.values())
             found = {name: kept[name] for name in fetch.values if name in kept}
             self.world.tempt("restore", self)
             self.after(self.world.turn(), self._fetched, fetch.fetch, found, False)
