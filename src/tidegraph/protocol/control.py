@@ -204,6 +204,13 @@ class Drain(Record):
     grace: float
 
 
+class Unwanted(Record):
+    """Answers an ``Offer``: these need be kept no longer."""
+
+    graph: int
+    assignments: list[int]
+
+
 # Worker to scheduler.
 
 
@@ -326,7 +333,7 @@ class Retracted(Record):
 class Stopped(Record):
     graph: int
     ticket: int
-    # With any, this is a first answer to ``Manner.FINISH``: only these tasks' runs may go on.
+    # With any, it is an interim answer to ``Manner.FINISH``: only these tasks' runs may go on.
     but: list[int] = []
 
 
@@ -343,6 +350,13 @@ class StatusChanged(Record):
 
 class Goodbye(Record):
     """The worker has stopped its executors and is exiting."""
+
+
+class Offer(Record):
+    """These values are in its pack ``REMAINS``. Its driver says so until each is ``Unwanted``."""
+
+    graph: int
+    assignments: list[int]
 
 
 class Holdings(Record):
@@ -386,6 +400,7 @@ SchedulerMessage = (
     | Preempt
     | Grant
     | Drain
+    | Unwanted
 )
 
 WorkerMessage = (
@@ -403,6 +418,7 @@ WorkerMessage = (
     | Stopped
     | StatusChanged
     | Goodbye
+    | Offer
     | Inventory
 )
 

@@ -46,7 +46,7 @@ _REASONS: Final = {
     tasks.ASSIGNED: "it is running or queued on a worker",
     tasks.DONE: "it has finished",
     tasks.ABSENT: "it has run, and its value was released or lost",
-    tasks.RESTORING: "its value was lost, and is being read back from shared storage",
+    tasks.RESTORING: "its value was lost, and is awaited from shared storage or an absent worker",
 }
 
 
@@ -98,6 +98,12 @@ def borrows(s: Cluster, graph: int) -> bool:
     """Whether it reads another user's dataset."""
     g = s.graphs.get(graph)
     return g is not None and any(x.user is not g.user for x in g.lending.sources.values())
+
+
+def is_kept(s: Cluster, graph: int) -> bool:
+    """Whether it may come to have irreplaceable values."""
+    g = s.graphs.get(graph)
+    return g is not None and (keeping.is_kept(g) or not g.fully_arrived)
 
 
 def progress(s: Cluster, graph: int) -> GraphView | None:
