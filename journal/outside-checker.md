@@ -122,7 +122,7 @@ None of 3,075 answers was wrong.
 
 | Seed | Count | Cause |
 |---|---|---|
-| 104 | 7 | H91 held three calls. Later, with every worker full, two users' reads neither ran nor failed for 100 s, since a third user's next read was always the job to be ended. That has no script. One was the harness's, as in 108 |
+| 104 | 7 | H91 held three calls. Later, with every worker full, two users' reads neither ran nor failed for 100 s, since a third user's next read was always the job to be ended (H94). One was the harness's, as in 108 |
 | 108 | 2 | Two datasets were lost, some 15 s after their second copies had gone. Following this up found J120 and J121 |
 | 111, 112 | 6 | Workers were given up after less than a lease of silence, as in J109. One cost an `at_most_once` graph |
 | 106, 113 | 25 | **No script yet.** Submissions were refused while checkpoint storage stalled for up to 1.5 s at a time. Its mirror is left behind only if one call takes 2 s. With only syncs delayed by 1.5 s nothing was refused, but a chain of ten futures took over 70 s |
@@ -140,3 +140,16 @@ Four excuses were added after seeds 102, 104 and 105 had failed without them. Th
 ### Seed 13
 
 Its record is gone, so its fault was repeated on 98091418, with eight workers and a lease of 5 s. Cutting off the scheduler for 3.9 to 4.6 s gave up 82 workers of 88. A second after the mending, `ss` showed the old connections with 1.4 kB unacknowledged and 1.4 to 2 s left on their timers, and most were not dialing. That is J109, which so needs less than a lease of silence. Cuts at the workers' ends, of 12.5 to 14.8 s in a lease of 15, gave up none of 32.
+
+## On 652a04fa
+
+With J109's fix, the same cuts of the scheduler gave up none of 88 workers.
+
+| Seed | Like | Faults | Operations | Excuses | Breaches |
+|---|---|---|---|---|---|
+| 116 | 111 | 86 | 289 | 25 | 2 |
+| 117 | 108 | 43 | 275 | 20 | 0 |
+
+None of 394 answers was wrong. Both breaches are the harness's, and are not mended: it dates a death too late if it first hears of it after a restart. The scheduler's log has them after a lease of silence.
+
+Seed 117's excuses were for datasets whose holders were killed at most 3.1 s apart. For some, a draining worker had just let go of the second copy, with 28 s of its grace left, since only one other worker was there.
