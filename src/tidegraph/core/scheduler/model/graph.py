@@ -59,6 +59,9 @@ class Copies:
     awaited_since: float = 0.0  # when the last of their copies came
     lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
+    # See ``safety.reinstating``.
+    missing: "dict[int, Missing]" = field(default_factory=dict)  # by task
+    absence: int = 0  # ticks left for a worker that was given up to come back, while others work
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
@@ -209,6 +212,16 @@ class Unread:
     fingerprint: int
 
 
+@dataclass
+class Missing:
+    """A lost value that may turn up again."""
+
+    old: Unread  # with no pack, if a worker may bring it
+    is_awaited: bool  # so it is not to be made again
+    failure: GraphFailed | None = None  # for which it had been dropped, before it was reinstated
+    strikes: int = 0  # times that a worker has offered it, and then not had it
+
+
 @dataclass(eq=False)
 class Trial:
     """See ``safety.trials``."""
@@ -246,6 +259,7 @@ class Tally:
 
 class Graph:
     unsynced = 0  # how many of its start and retries have yet to reach the disk
+    resting = 0  # ticks until it tries again to remake values for which there was no room
 
     def __init__(self, submit: Submit, user: User, client: int, state: StateColumn) -> None:
         self.id = submit.graph
@@ -425,6 +439,13 @@ class Graph:
             wanted |= np.isin(tasks, ints(self.copies.pinned))
         return wanted
 
+    def pack_of(self, task: int) -> int:
+        return self.copies.saved[task] if self.copies.saved else 0
+
+    def as_unread(self, task: int) -> Unread:
+        columns = self.assignment, self.size, self.fingerprint
+        return Unread(self.pack_of(task), *(column[task] for column in columns))
+
     def load_on(self, worker: int) -> Load:
         return self.loads.get(worker) or self.loads.setdefault(worker, Load())
 
@@ -458,6 +479,7 @@ class Graph:
         return (
             awaits_client
             or self.unsynced > 0
+            or self.resting > 0
             or self.deferred
             or self.setback.is_suspended
             or self.unaccounted

@@ -22,7 +22,7 @@ from tidegraph.core.scheduler.tuning import (
     PRECIOUS_STRIKES,
 )
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT, SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, OUTPUT, SIDE_EFFECTS
 
 _REAL_ROOM: Final = 0.01  # of a worker's memory
 
@@ -36,16 +36,26 @@ def is_fragile(g: Graph) -> bool:
     return bool(sealed or g.any_flags & AT_MOST_ONCE or g.attempts.losable_writes)
 
 
+def is_kept(g: Graph) -> bool:
+    return bool(g.submit.persist or g.submit.keep_seconds or g.any_flags & AT_MOST_ONCE)
+
+
 def holds_irreplaceable(g: Graph) -> bool:
     """Whether workers have values of it that its user relies on, and that may not come again."""
-    relied_on = g.submit.persist or g.submit.keep_seconds or g.any_flags & AT_MOST_ONCE
-    return bool(relied_on and g.tally.held_bytes) and not g.shelf.saved
+    return is_kept(g) and bool(g.tally.held_bytes) and not g.shelf.saved
 
 
 def is_irreplaceable(g: Graph, task: int) -> bool:
     """Whether making this value again is forbidden, repeats a write, or may fail its graph."""
     is_sealed = g.flags[task] & OUTPUT and task in g.lending.sealed
     return bool(is_sealed or g.flags[task] & SIDE_EFFECTS)
+
+
+def is_worth_taking_back(g: Graph, task: int) -> bool:
+    """Whether its user was told that this value is kept, or it cannot be made again."""
+    is_told = task in g.lending.sealed or (g.submit.separate and not g.flags[task] & INLINE)
+    is_kept = g.flags[task] & OUTPUT and is_told
+    return bool(is_kept or g.flags[task] & AT_MOST_ONCE) and not g.shelf.saved
 
 
 def may_write_off(g: Graph) -> bool:
@@ -78,7 +88,10 @@ def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
 
 
 def may_lose_second_copies(s: Cluster, g: Graph, w: Worker, size: int) -> bool:
-    """On a full worker, where its user's take so much. A dataset's do not go for strangers."""
+    """On a full worker, where its user's take so much.
+
+    A dataset's go only for its owner's or readers' work, and only if they have filled the cluster.
+    """
     if not is_real_room(w, size):
         return False
     if not any(x.submit.publication for x in g.lending.importers.values()):
@@ -87,7 +100,9 @@ def may_lose_second_copies(s: Cluster, g: Graph, w: Worker, size: int) -> bool:
     own = [x for x in busy if x.user is g.user or g.id in x.lending.sources]
     if any(is_real_room(w, x.tally.held_bytes) for x in busy if x not in own):
         return False
-    return bool(short_of_room(s, w, own))
+    theirs = [x for x in s.graphs.values() if x.user is g.user or x in own]
+    held, in_all = (sum([x.tally.held_bytes for x in xs]) for xs in (theirs, s.graphs.values()))
+    return 2 * held >= in_all and bool(short_of_room(s, w, own))
 
 
 def is_real_room(w: Worker, size: int) -> bool:
@@ -125,8 +140,7 @@ def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
     """Whether storage is to stand in for a second worker, and has not failed at that."""
     failed = (n >= MAX_STRIKES and x in s.workers for x, n in g.copies.failed_saves.items())
     wanted = s.settings.storage and len(s.accepting) < 2 and not any(failed)
-    pack = g.copies.saved[task] if g.copies.saved else 0
-    return wanted and not is_fresh(s, g, pack, g.holder[task])
+    return wanted and not is_fresh(s, g, g.pack_of(task), g.holder[task])
 
 
 def is_fresh(s: Cluster, g: Graph, pack: int, holder: int) -> bool:
