@@ -6,6 +6,8 @@
 
 **Cause.** While the link looks up, `submit` returns before the dispatcher sends the call. The refusal then only fails the future, and `await_at_close` lets go of it whatever its outcome. A fired call's own error is unreported too.
 
-**Fix.** None yet.
+**Fix.** A fired call that is refused is sent again, and waits for the scheduler like work under way. That is only while its session lasts, so that it cannot have started. Closing logs how many fired calls have failed, for that or any other reason. Having `fire_and_forget` wait for the call's acceptance would have made a graph of each call in a loop.
 
 **Test.** `tests/bugs/client/refused_call_is_forgotten_in_silence.py`.
+
+**Cost.** Closing can wait out an outage for such a call.

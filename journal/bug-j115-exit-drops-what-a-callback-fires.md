@@ -6,6 +6,8 @@
 
 **Cause.** `Dispatcher.finish_awaited` lists the awaited calls once, before `Chores.finish` lets the callbacks run.
 
-**Fix.** None yet.
+**Fix.** Closing waits for fired calls and for callbacks by turns, until the callbacks have fired nothing more.
 
 **Test.** `tests/bugs/client/exit_drops_what_a_callback_fires.py`.
+
+**Cost.** A chain of callbacks that fires for ever keeps the client from closing.

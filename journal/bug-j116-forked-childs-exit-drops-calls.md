@@ -6,6 +6,8 @@
 
 **Cause.** The wait at exit is a `weakref.finalize`, and so an `atexit` hook. A forked child ends by `os._exit`, after only `multiprocessing`'s finalizers and `threading`'s hooks.
 
-**Fix.** None yet.
+**Fix.** In such a child, one of `multiprocessing`'s finalizers starts a thread that closes the client once all other threads have ended. To close it in the finalizer itself would cut off the child's own threads, which are joined later.
 
 **Test.** `tests/bugs/client/forked_childs_exit_drops_its_calls.py`.
+
+**Cost.** None.

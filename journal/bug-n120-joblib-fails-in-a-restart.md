@@ -6,6 +6,8 @@
 
 **Cause.** Later batches are submitted from callbacks as new calls, which are refusable, though they are part of work under way.
 
-**Fix.** None yet.
+**Fix.** Batches after a `Parallel`'s first ones, and what they scatter, wait for the scheduler like calls that have waited for their inputs.
 
 **Test.** `tests/bugs/client/joblib_fails_in_a_restart.py`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause.** `Dispatcher._ready_after` is still failing the readers with the outcome that it read, without `_retrying`. `retry` revives only those that have failed so far.
 
-**Fix.** None yet.
+**Fix.** The readers are failed under the lock that a retry takes, so it finds all of them failed or none.
 
 **Test.** `tests/bugs/client/prompt_retry_leaves_readers_failed.py`.
+
+**Cost.** None.

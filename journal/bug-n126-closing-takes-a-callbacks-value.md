@@ -6,6 +6,8 @@
 
 **Cause.** `Chores.finish` waits for due callbacks only at exit. An explicit `close` frees held values first.
 
-**Fix.** None yet.
+**Fix.** Closing waits for the callbacks that are due, unless one of them closes. A callback may be waiting for the closer, so an explicit `close` gives up once a single one has taken a minute.
 
 **Test.** `tests/bugs/client/closing_takes_a_value_from_its_callback.py`.
+
+**Cost.** `close` takes as long as those callbacks.

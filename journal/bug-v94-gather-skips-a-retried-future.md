@@ -6,6 +6,8 @@
 
 **Cause.** `as_settled` gives each call once, and `results` and `wait` do not look again. A revived call has no outcome, which `results` takes for a failure.
 
-**Fix.** None yet.
+**Fix.** `results`, `wait` and `Future.exception` look again whenever a call has been retried or given back its value meanwhile. One whose retry comes only after all have ended is still reported as failed, as it then was.
 
 **Test.** `tests/bugs/client/gather_skips_a_future_that_is_being_retried.py`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause.** `ClientExecutor.shutdown` waits with `concurrent.futures.wait`, which returns as a result is set, before its callbacks run in the fetchers' threads. The standard library joins those threads.
 
-**Fix.** None yet.
+**Fix.** `shutdown` also waits until each future's callbacks have run, unless one of those calls it.
 
 **Test.** `tests/bugs/client/executors_shutdown_leaves_callbacks_running.py`.
+
+**Cost.** None.

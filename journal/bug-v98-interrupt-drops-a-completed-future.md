@@ -6,6 +6,8 @@
 
 **Cause.** `as_completed._give` takes the future off its list before it waits for the seal or the value, and does not put it back.
 
-**Fix.** None yet.
+**Fix.** A future is put back if it is interrupted before it is given, or its seal times out. So are those that `next_batch` had collected, if it raises.
 
 **Test.** `tests/bugs/client/interrupt_drops_a_future_from_as_completed.py`.
+
+**Cost.** None.

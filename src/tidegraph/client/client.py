@@ -29,7 +29,7 @@ from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
 from tidegraph.client.environment import Module, archive_modules
-from tidegraph.client.futures import cancelling, waiting
+from tidegraph.client.futures import cancelling, chores, waiting
 from tidegraph.client.futures.dispatcher import Dispatcher
 from tidegraph.client.futures.executor import ClientExecutor
 from tidegraph.client.futures.future import Deadline, Future, as_settled, seal_values
@@ -157,6 +157,7 @@ class Client(Publishing):
         self._dispatcher = Dispatcher(self._connection)
         parts = self._connection, own, self._writing, self._dispatcher
         self._close = weakref.finalize(self, _close, *parts)
+        chores.call_as_a_child_exits(self._close)
         finishing.connections.add(self._connection)
         current.enter(self._connection, self)
         # Collections choose how to shuffle when they are built, which may be outside any block.

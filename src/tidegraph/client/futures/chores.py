@@ -5,14 +5,18 @@ The standard library's pools take no work once the main thread has ended, though
 
 import concurrent.futures
 import logging
+import math
+import multiprocessing.util
 import os
 import queue
 import threading
+import time
 import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.client import notices
+from tidegraph.client.call_state import Call
 from tidegraph.client.connection import TICK
 from tidegraph.client.job import Job
 
@@ -21,6 +25,8 @@ logger = logging.getLogger(__name__)
 _WHILE_CLOSING: Final = (
     "closing the client cancels {} of its executor's calls: call the executor's shutdown() first"
 )
+_AT_EXIT: Final = "tidegraph-exit"
+_CALLBACK_SECONDS: Final = 60.0  # that closing waits for one, which may be waiting for the closer
 
 _Work = queue.SimpleQueue[Callable[[], object] | None]
 
@@ -30,7 +36,8 @@ class Pool:
 
     def __init__(self, most: int, name: str, delays_exit: bool = False) -> None:
         self._most, self._name, self._delays_exit = most, name, delays_exit
-        self._threads = 0
+        self._threads: list[threading.Thread] = []
+        self._given = 0
         self._lock = threading.Lock()
         self._work: _Work = queue.SimpleQueue()
         weakref.finalize(self, self._work.put, None).atexit = False
@@ -38,20 +45,53 @@ class Pool:
     def prepare(self) -> None:
         """Call this some time before each ``put``: Python starts no thread while it exits."""
         with self._lock:
-            if self._threads < self._most:
-                threading.Thread(None, _serve, self._name, (self._work,), daemon=True).start()
-                self._threads += 1
+            if len(self._threads) < self._most:
+                thread = threading.Thread(None, _serve, self._name, (self._work,), daemon=True)
+                thread.start()
+                self._threads.append(thread)
                 if self._delays_exit:  # the newest finalizer runs first, so before the client's
                     weakref.finalize(self, _catch_up_at_exit, weakref.ref(self), os.getpid())
 
     def put(self, work: Callable[[], object]) -> None:
+        self._given += 1
         self._work.put(work)
 
-    def catch_up(self) -> None:
-        """Wait until all that was put has been started, and with one thread has ended."""
-        if self._threads:
+    def is_current(self) -> bool:
+        return threading.current_thread() in self._threads
+
+    def catch_up(self, patience: float = math.inf) -> None:
+        """Wait until all that was put has been started, and with one thread has ended.
+
+        It gives up if nothing is started for so many seconds.
+        """
+        if self._threads and not self.is_current():
             self.put((reached := threading.Event()).set)
-            reached.wait()
+            started, since = 0, time.monotonic()
+            while not reached.wait(TICK) and time.monotonic() < since + patience:
+                if started != (started := self._given - self._work.qsize()):
+                    since = time.monotonic()
+
+
+def call_as_a_child_exits(close: Callable[[], object]) -> None:
+    """One that ``multiprocessing`` has forked runs no ``atexit`` hook, but joins its threads."""
+
+    def last() -> None:
+        while others := [x for x in threading.enumerate() if _delays_exit(x)]:
+            others[0].join()
+        close()
+
+    if multiprocessing.parent_process() is not None:
+        thread = threading.Thread(target=last, name=_AT_EXIT, daemon=False)
+        multiprocessing.util.Finalize(None, thread.start, exitpriority=0)
+
+
+def _delays_exit(thread: threading.Thread) -> bool:
+    return not thread.daemon and thread.name != _AT_EXIT and thread.is_alive()
+
+
+def _is_exiting() -> bool:
+    main, own = threading.main_thread(), threading.current_thread()
+    return own.name == _AT_EXIT or (own is main and not main.is_alive())
 
 
 def _catch_up_at_exit(reference: "weakref.ref[Pool]", process: int) -> None:
@@ -75,6 +115,16 @@ class Chores:
         self.of_executors: set[concurrent.futures.Future[Any]] = set()  # unfinished
         self._jobs: dict[Job, object] = {}  # each with whatever keeps its outputs wanted
         self._watcher = Pool(1, "tidegraph-awaited")
+        self._promised: dict[Callable[[], object], Call] = {}  # callbacks that are yet to be put
+
+    def call_back(self, call: Call, callback: Callable[[], object]) -> None:
+        def put(_: Call) -> None:
+            self.callbacks.put(callback)
+            del self._promised[callback]
+
+        self.callbacks.prepare()
+        self._promised[callback] = call
+        call.watch(put)
 
     def await_at_close(self, job: Job, owner: object) -> None:
         job._on_retry = lambda retried: self.await_at_close(retried, retried)
@@ -83,15 +133,21 @@ class Chores:
             self._jobs[job] = owner
             self._watcher.put(self._watch)
 
-    def finish(self) -> None:
-        """Before the client closes. As with any executor, exiting waits for its calls."""
+    def finish(self) -> bool:
+        """Before the client closes. As with any executor, exiting waits for its calls.
+
+        Gives whether a callback has left more to wait for.
+        """
         for job in list(self._jobs):
             job._done.wait()
-        main = threading.main_thread()
-        if threading.current_thread() is main and not main.is_alive():
-            while unfinished := list(self.of_executors):
-                concurrent.futures.wait(unfinished, TICK)
-            self.callbacks.catch_up()
+        is_exiting = _is_exiting()
+        while is_exiting and (unfinished := list(self.of_executors)):
+            concurrent.futures.wait(unfinished, TICK)
+        if any(call.status != "pending" for call in list(self._promised.values())):
+            time.sleep(TICK)  # another thread is just telling its watchers
+        self.callbacks.catch_up(math.inf if is_exiting else _CALLBACK_SECONDS)
+        has_jobs = not all(job._done.is_set() for job in list(self._jobs))
+        return has_jobs or (is_exiting and bool(self.of_executors))
 
     def warn_of_unfinished(self) -> None:
         if count := sum(not future.done() for future in list(self.of_executors)):

@@ -5,12 +5,14 @@ next builds up, so a lone call goes at once and a loop of them needs few graphs.
 
 While the scheduler is away a new call is refused, like any submission. One that has waited for its
 inputs is part of work under way, so it goes on waiting, as the tasks of a graph do. So does one
-that has waited for an earlier graph to write what it reads.
+that has waited for an earlier graph to write what it reads, and one that was given to
+``fire_and_forget``, of whose refusal nobody would hear.
 """
 
 import contextlib
 import functools
 import itertools
+import logging
 import marshal
 import queue
 import secrets
@@ -19,6 +21,7 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
@@ -33,6 +36,7 @@ from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
 from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
 from tidegraph.client.job import Job, Plan
+from tidegraph.client.session import Session
 from tidegraph.errors import (
     CannotRetry,
     ClusterError,
@@ -50,10 +54,14 @@ from tidegraph.graph.writes import claims, reads
 from tidegraph.protocol.wire import Printed
 from tidegraph.values import classes
 
+logger = logging.getLogger(__name__)
+
 # Graphs with work left cost the scheduler time at every step. So the more of them a client has,
 # the longer it lets calls gather.
 _PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
+_PAUSE_PER_BYTE: Final = 2e-8  # of the modules' values, which each graph uploads again
 _MOST_NOTICES: Final = 10_000
+_MOST_ERRORS: Final = 100  # of fired calls, that are kept to be told of
 _POLL_SECONDS: Final = 0.02  # for the end of a write
 _ASK_SECONDS: Final = 0.25
 _ROOM_SECONDS: Final = 0.25
@@ -68,6 +76,9 @@ _NOT_KEPT: Final = (
 # may outlive the future. So no key is ever used again.
 _naming: Final = threading.Lock()
 
+is_under_way: Final = ContextVar("is_under_way", default=False)
+"""Whether new calls are a later part of some work, and so wait for a scheduler that is away."""
+
 
 class Terms(NamedTuple):
     """Calls share a graph only if these are equal."""
@@ -75,7 +86,8 @@ class Terms(NamedTuple):
     options: submission.Options
     environment: Environment
     annotations: dict[str, Any]
-    refusable: bool = True
+    session: Session  # in which they were submitted
+    refusable: bool
 
 
 class Again:
@@ -116,6 +128,8 @@ class Dispatcher:
         self.chores = Chores()
         self._awaited: dict[Call, Key] = {}
         self._ever_awaited = weakref.WeakSet[Call]()  # for their retries
+        self._fired = 0
+        self._failed: dict[str, Any] = {}  # their keys, and the first few outcomes
         self._connection = connection
         self._notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self._versions: deque[dict[str, str]] = deque()
@@ -150,7 +164,8 @@ class Dispatcher:
         annotations: dict[str, Any],
     ) -> list[Future]:
         """Call a function with each row of arguments. ``names`` are their keys, or a prefix."""
-        session = self._connection.session(Patience())
+        refusable = not is_under_way.get()
+        session = self._connection.session(Patience(), linked=refusable)
         self._versions = session.worker_versions
         described = environment.describe(
             session.address,
@@ -158,7 +173,7 @@ class Dispatcher:
             self._connection.editions,
             self._connection.name_in(session),
         )
-        terms = Terms(options, described, annotations)
+        terms = Terms(options, described, annotations, session, refusable)
         drawn: list[tuple[Any, ...]] = []
 
         def named() -> Iterator[tuple[Key, tuple[Any, ...]]]:
@@ -299,13 +314,35 @@ class Dispatcher:
 
     def await_at_close(self, key: Key) -> None:
         self._awaited[key.call] = key
+        self._fired += 1
         self._ever_awaited.add(key.call)
-        key.call.watch(lambda call: self._awaited.pop(call, None))
+        self._failed.pop(text := str.__str__(key), None)
+
+        def let_go(call: Call) -> None:
+            outcome = call.outcome
+            if call.status == "error":
+                self._failed[text] = outcome if len(self._failed) < _MOST_ERRORS else None
+            kept = self._awaited.pop(call, None)
+            if kept is not None and call.status == "pending":  # a callback has retried it already
+                self.await_at_close(kept)
+
+        key.call.watch(let_go)
 
     def finish_awaited(self) -> None:
-        if not self._connection.is_forked:
+        """Their callbacks may fire more."""
+        if self._connection.is_forked:
+            return
+        has_more = True
+        while has_more:
+            fired = self._fired
             list(as_settled(list(self._awaited.values()), Deadline(None)))
-            self.chores.finish()
+            has_more = self.chores.finish() or fired != self._fired
+        if failed := self._failed.copy():
+            text, outcome = next(iter(failed.items()))
+            error = outcome() if callable(outcome) else outcome or text
+            logger.error(
+                "%d calls given to fire_and_forget failed, such as: %s", len(failed), error
+            )
 
     def close(self) -> None:
         """After the connection has closed, which ends every call that was sent."""
@@ -316,6 +353,8 @@ class Dispatcher:
         if isinstance(names, str):
             name = f"{names}-{self._prefix}{next(self._numbers):012x}"
             return name, Call(name)
+        if type(names[index]) is tuple:
+            hash(names[index])  # which would otherwise fail its whole batch
         call, text = Call(names[index]), str(names[index])
         with _naming:
             if text in CHOSEN_KEYS:
@@ -354,11 +393,20 @@ class Dispatcher:
             except Exception as error:
                 self._silences += isinstance(error, SchedulerUnavailable)
                 self._fail(items, error)
+        if ready and not self._news.empty():  # a loop of calls
+            carried = sum(len(x.apart) for x in ready[-1].terms.environment.states)
+            if carried >> 20:
+                time.sleep(_PAUSE_PER_BYTE * carried)
 
     def _fail(self, items: list[Unsent], error: Exception) -> None:
         cancelled = FutureCancelled("its client was closed")
-        for item in items:
-            if item.is_awaited:
+        is_refusal = isinstance(error, SchedulerUnavailable) and not self._connection.closed
+        for item in filter(lambda x: x.is_awaited, items):
+            is_unstarted = is_refusal and item.terms.refusable and item.terms.session.ended is None
+            if is_unstarted and item.key.call in self._awaited:
+                terms, item.attempt = item.terms._replace(refusable=False), -1
+                self._news.put([Unsent(item.key, item.frozen, terms, self._silences)])
+            else:
                 item.key.call.fail(cancelled if self._connection.closed else error)
 
     def _unpostponed(self, news: list[_News]) -> Iterator[list[Unsent] | Call | None]:
@@ -376,15 +424,7 @@ class Dispatcher:
         ready = []
         for event in news:
             if isinstance(event, Call):
-                if (outcome := event.outcome) is None:  # it has been retried since
-                    event.watch(self._news.put)
-                    continue
-                for item in self._readers.pop(event):
-                    item.unfinished -= 1
-                    if not isinstance(outcome, bytes | Held):
-                        _fail_like(item, outcome)
-                    elif not item.unfinished:
-                        ready.append(item)
+                ready += self._tell_readers(event)
                 continue
             for item in event or ():
                 for key in item.frozen.inputs:
@@ -397,6 +437,21 @@ class Dispatcher:
                 if not item.unfinished:
                     ready.append(item)
         return ready
+
+    def _tell_readers(self, call: Call) -> list[Unsent]:
+        """Gives those that are now ready. A retry must find all of them failed, or none."""
+        with self._retrying:
+            if (outcome := call.outcome) is None:  # it has been retried since
+                call.watch(self._news.put)
+                return []
+            ready = []
+            for item in self._readers.pop(call):
+                item.unfinished -= 1
+                if not isinstance(outcome, bytes | Held):
+                    _fail_like(item, outcome)
+                elif not item.unfinished:
+                    ready.append(item)
+            return ready
 
     def _refuse_late(self, terms: Terms, items: list[Unsent]) -> None:
         """Those that queued behind a silence must not wait out another."""

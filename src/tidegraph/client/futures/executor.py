@@ -29,7 +29,7 @@ class ClientExecutor(concurrent.futures.Executor):
     ) -> None:
         self._start = start
         self.awaited = chores.of_executors  # when the process exits
-        self._lock = threading.Lock()
+        self._lock = threading.Condition(threading.Lock())
         self._unfinished: set[concurrent.futures.Future[Any]] = set()
         self._fetchers = Pool(_FETCHERS, "tidegraph-executor")
         self._shut = self._has_failed = self._is_sparing = False
@@ -91,6 +91,8 @@ class ClientExecutor(concurrent.futures.Executor):
             self._is_sparing = False
         if wait:
             concurrent.futures.wait(unfinished)
+            with self._lock:  # and for their callbacks, unless this is one
+                self._lock.wait_for(lambda: self._fetchers.is_current() or not self._unfinished)
 
     def _pass_on(self, inner: Future, outer: concurrent.futures.Future[Any]) -> None:
         self._has_failed |= inner.status == "error"
@@ -100,6 +102,7 @@ class ClientExecutor(concurrent.futures.Executor):
             self.awaited.discard(outer)
             with self._lock:
                 self._unfinished.discard(outer)
+                self._lock.notify_all()
 
 
 def _copy_outcome(inner: Future, outer: concurrent.futures.Future[Any]) -> None:

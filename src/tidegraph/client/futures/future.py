@@ -126,9 +126,14 @@ class Future(TaskRef):
 
     def exception(self, timeout: float | str | None = None) -> Exception | None:
         """Wait, and return what the call raised, if anything. Raises if it was cancelled."""
-        list(as_settled([self.key], deadline := Deadline(timeout)))
-        seal([self.key], deadline)
-        if isinstance(error := self.key.call.error(), FutureCancelled):
+        deadline, error = Deadline(timeout), None
+        while error is None:  # it may be retried meanwhile
+            list(as_settled([self.key], deadline))
+            seal([self.key], deadline)
+            if (call := self.key.call).status == "finished":
+                break
+            error = call.error()
+        if isinstance(error, FutureCancelled):
             raise error
         if error is not None:
             repeats.note_error(self.key.call)
@@ -169,9 +174,7 @@ class Future(TaskRef):
             except BaseException:
                 logger.exception("a callback of %r raised", self)
 
-        callbacks = self.key.owner.chores.callbacks
-        callbacks.prepare()
-        self.key.call.watch(lambda _: callbacks.put(run))
+        self.key.owner.chores.call_back(self.key.call, run)
 
 
 class Deadline:
@@ -225,28 +228,45 @@ def as_settled(keys: Sequence[Key], deadline: Deadline) -> Iterator[Call]:
 
 def results(keys: Sequence[Key], deadline: Deadline, skip: object = None) -> list[Any]:
     """Each one's value. One that has none raises at once, or else gives ``skip`` if that is set."""
-    for call in as_settled(keys, deadline):
-        if skip is None and call.status != "finished" and (error := call.error()):
-            if call.status == "error":
-                repeats.note_error(call, (key.call for key in keys))
-            raise error
-    outcomes = [key.call.outcome for key in keys]
-    held = [outcome for outcome in outcomes if isinstance(outcome, Held)]
-    fetched = _secure(held, True, deadline, keys[0].owner) if held else {}
+    while (blobs := _blobs(keys, deadline, may_skip=skip is not None)) is None:
+        pass
     values = []
-    for key, outcome in zip(keys, outcomes, strict=True):
-        if isinstance(outcome, Held):
-            blob = fetched[outcome.graph].get(outcome.task)
-        else:
-            blob = outcome if isinstance(outcome, bytes) else None
-        if blob is None and skip is None:
-            raise key.call.error() or AssertionError(f"{key} has no value and no error")
+    for key, blob in zip(keys, blobs, strict=True):
         try:
             values.append(skip if blob is None else decode(blob))
         except Exception as error:
             reason = f"returned a value that the client cannot unpickle: {error!r}"
             raise task_error(key.call.name, reason, error) from error
     return values
+
+
+def _blobs(keys: Sequence[Key], deadline: Deadline, *, may_skip: bool) -> list[Any] | None:
+    """None if a call that had failed has meanwhile been retried, or given back its value."""
+    for call in as_settled(keys, deadline):
+        if not may_skip and call.status != "finished" and (error := call.error()):
+            if call.status == "error":
+                repeats.note_error(call, (key.call for key in keys))
+            raise error
+    outcomes = [key.call.outcome for key in keys]
+    if any(outcome is None for outcome in outcomes):
+        return None
+    held = [outcome for outcome in outcomes if isinstance(outcome, Held)]
+    fetched = _secure(held, True, deadline, keys[0].owner) if held else {}
+    blobs = []
+    for key, outcome in zip(keys, outcomes, strict=True):
+        if isinstance(outcome, Held):
+            blob = fetched[outcome.graph].get(outcome.task)
+        else:
+            blob = outcome if isinstance(outcome, bytes) else None
+        if blob is None:
+            now = key.call.outcome
+            failure = now.failure() if isinstance(now, Held) else now
+            if failure is None or isinstance(failure, bytes):
+                return None
+            if not may_skip:
+                raise failure() if callable(failure) else failure
+        blobs.append(blob)
+    return blobs
 
 
 def seal(keys: Iterable[Key], deadline: Deadline) -> None:

@@ -14,7 +14,7 @@ from dask.sizeof import sizeof
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from tidegraph.client import kept_classes, notices
-from tidegraph.client.futures import cancelling, freezing
+from tidegraph.client.futures import cancelling, dispatcher, freezing
 from tidegraph.client.futures.relay import Relay
 from tidegraph.graph.recipes import entangled, settings
 from tidegraph.values import encode
@@ -53,10 +53,12 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         """Later batches come from the callbacks of earlier ones, which pass their context on."""
         context = contextvars.copy_context()
         call = getattr(callback, "parallel_call_id", None)
-        if (known := context.get(_caller)) is None or known[0] != call:
+        is_later = (known := context.get(_caller)) is not None and known[0] == call
+        if not is_later:
             context.run(_caller.set, (call, settings.capture(notices.warn_ignored)))
         try:
             own = context.copy()
+            own.run(dispatcher.is_under_way.set, is_later)
             own.run(self._prepare, func)
             future = self._relay.submit(func, lambda *lent: own.copy().run(self._start, *lent))
         except Exception as error:  # in a callback's thread, nobody would hear of it

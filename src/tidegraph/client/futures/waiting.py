@@ -2,11 +2,22 @@
 
 import contextlib
 import copy
+import functools
+import itertools
 import queue
 import sys
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, KeysView, ValuesView
+from collections.abc import (
+    Callable,
+    Iterable,
+    Iterator,
+    KeysView,
+    Mapping,
+    MutableSequence,
+    Set,
+    ValuesView,
+)
 from concurrent.futures import ALL_COMPLETED, FIRST_COMPLETED, FIRST_EXCEPTION
 from typing import Any, Final, NamedTuple, Self
 
@@ -27,10 +38,12 @@ from tidegraph.client.progress import Progress, open_bar
 from tidegraph.errors import FutureCancelled
 from tidegraph.graph.dask.persisted import OutsideKey, Persisted, PersistedKey
 from tidegraph.graph.dask.task_spec import DataNode, GraphNode, TaskRef
+from tidegraph.values import authors
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
 
-_CONTAINERS: Final = (dict, list, tuple, set, frozenset, Iterator, KeysView, ValuesView)
+_CONTAINERS: Final = (dict, list, tuple, set, frozenset, deque, Iterator, KeysView, ValuesView)
+_OF_CONTAINERS: Final = "builtins", "collections", "weakref"
 _SKIPPED: Final = object()
 
 
@@ -56,7 +69,7 @@ class DoneAndNotDone(NamedTuple):
 
 
 def futures_of(holder: Any) -> list[Future]:
-    """The futures in nested lists, tuples, sets and dictionaries, or in a Dask collection."""
+    """The futures in nested lists, dictionaries and other containers, or in a Dask collection."""
     handles = list(handles_in(holder))
     if any(isinstance(item, Job) for item in handles):
         raise TypeError(
@@ -76,16 +89,40 @@ def handles_in(holder: Any) -> Iterator[Future | Job]:
         yield item if isinstance(item, Future) else _job_of(item)
 
 
-def _leaves(holder: Any) -> Iterator[Future | Job | Chunk]:
+def _leaves(holder: Any, *, is_given: bool = True) -> Iterator[Future | Job | Chunk]:
+    """A mapping's keys count if its values are only labels. Otherwise they may be inputs."""
     if isinstance(holder, Future | Job | Chunk):
         yield holder
-    elif isinstance(holder, _CONTAINERS):
-        for item in holder.values() if isinstance(holder, dict) else holder:
-            yield from _leaves(item)
-    elif is_dask_collection(holder):
+    elif not isinstance(holder, _CONTAINERS) and is_dask_collection(holder):
         yield from _read_by(list(holder.__dask_graph__().values()))
-    elif _is_tree(holder):
-        yield from _leaves([node.variables.values() for node in holder.subtree])
+    else:
+        for items in _contents(holder, is_given):
+            found = [x for item in items if type(item) not in ATOMS for x in _inner_leaves(item)]
+            yield from found
+            if found:
+                break
+
+
+_inner_leaves: Final = functools.partial(_leaves, is_given=False)
+
+
+def _contents(holder: Any, is_given: bool) -> list[Iterable[Any]]:
+    """Going through a library's mapping may read files, and so may an analyst's iterable."""
+    kind = type(holder)
+    package = str(kind.__module__).partition(".")[0]
+    is_own = is_given and isinstance(holder, Iterable) and authors.is_analysts(kind)
+    is_own = is_own and package not in sys.stdlib_module_names
+    if _is_tree(holder):
+        return [[node.variables.values() for node in holder.subtree]]
+    if isinstance(holder, Mapping):
+        is_plain = is_own or isinstance(holder, dict) or package in _OF_CONTAINERS
+        return [holder.values(), holder.keys()] if is_plain else []
+    if package in ("numpy", "pandas") and hasattr(kind, "ndim"):
+        columns = [x for _, x in holder.items()] if kind.__name__ == "DataFrame" else [holder]
+        objects = (x for x in columns if getattr(x, "dtype", None) == "O")
+        return [itertools.chain(*(sys.modules["numpy"].asarray(x).flat for x in objects))]
+    is_listed = isinstance(holder, (*_CONTAINERS, Set, MutableSequence))
+    return [holder] if is_own or (is_listed and not isinstance(holder, bytearray)) else []
 
 
 def _is_tree(holder: Any) -> bool:
@@ -141,13 +178,17 @@ def wait(
         if return_when != ALL_COMPLETED:
             raise ValueError(f"{return_when} is only for futures, which submit(function) returns")
         job.wait(deadline.left)
-    for call in as_settled([future.key for future in waited], deadline):
-        if return_when == FIRST_COMPLETED or (return_when, call.status) == (
-            FIRST_EXCEPTION,
-            "error",
-        ):
-            break
-    done = {future for future in waited if future.key.call.status != "pending"}
+    done: set[Future] = set()
+
+    def is_enough(call: Call) -> bool:
+        is_first_error = (return_when, call.status) == (FIRST_EXCEPTION, "error")
+        return is_first_error or return_when == FIRST_COMPLETED
+
+    while len(done) < len(waited) and not any(is_enough(x.key.call) for x in done):
+        for call in as_settled([x.key for x in waited if x not in done], deadline):
+            if is_enough(call):
+                break
+        done = {x for x in waited if x.key.call.status != "pending"}  # unless it was retried
     seal([future.key for future in waited if future in done], deadline)
     if cancelled := [str(future.key) for future in done if future.cancelled()]:
         raise FutureCancelled(f"{len(cancelled)} futures were cancelled, such as {cancelled[0]}")
@@ -186,8 +227,10 @@ def gather(holder: Any, errors: str) -> Any:
     if errors not in ("raise", "skip"):
         raise ValueError(f"errors cannot be {errors!r}")
     by_key: dict[Key, Any] = {}
-    if (make := _maker(holder, by_key)) is None:
-        return holder
+    make = _maker(holder, by_key) or (lambda: holder)
+    if not (by_key or is_dask_collection(holder) or _is_tree(holder)):
+        items = itertools.chain(*_contents(holder, False))  # which stay, but must have ended
+        by_key = dict.fromkeys(x.key for x in items if isinstance(x, Future))
     keys = list(by_key)
     values = results(keys, Deadline(None), _SKIPPED if errors == "skip" else None)
     by_key.update(zip(keys, values, strict=True))
@@ -228,6 +271,8 @@ def _like(holder: Any, items: list[Any]) -> Any:
         listed = copy.copy(holder)
         listed[:] = items
         return listed
+    if isinstance(holder, deque):
+        return deque(items, holder.maxlen)
     if isinstance(holder, tuple) and hasattr(holder, "_make"):
         return holder._make(items)
     if isinstance(holder, set | frozenset):
@@ -303,7 +348,13 @@ class as_completed:
     def next_batch(self, block: bool = True) -> list[Any]:
         """All that are ready, and with ``block`` at least one."""
         batch = [next(self)] if block else []
-        return batch + [next(self) for _ in range(self._arrivals.qsize())]
+        try:
+            for _ in range(self._arrivals.qsize()):
+                batch += [next(self)]
+        except BaseException:
+            self.update(x[0] if self._with_results else x for x in batch)
+            raise
+        return batch
 
     def batches(self) -> Iterator[list[Any]]:
         while self._count:
@@ -316,6 +367,15 @@ class as_completed:
             if not self._futures[call]:
                 del self._futures[call]
             begin_to_seal([self._unsealed.popleft() for _ in range(len(self._unsealed))])
+        try:
+            return self._outcome(future)
+        except BaseException as error:
+            is_late = isinstance(error, TimeoutError) and not self._with_results
+            if is_late or not isinstance(error, Exception):  # so it has yet to be given
+                self.add(future)
+            raise
+
+    def _outcome(self, future: Future) -> Any:
         if not self._with_results:
             seal([future.key], self._deadline)
             self._owner.attend()
