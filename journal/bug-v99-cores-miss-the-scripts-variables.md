@@ -6,4 +6,8 @@
 
 **Cause.** `variants.resume` imports NumPy for such a task before any graph's variables are applied.
 
+**Fix.** It no longer imports NumPy, but sets the number of threads at the end of that import.
+
 **Test.** `tests/bugs/isolation/variable_misses_numpy_with_cores.py`.
+
+**Cost.** None.

@@ -959,3 +959,33 @@ def test_what_is_built_from_a_set_has_one_order(run, load, stored):
     serial = helper.get()
     helper.DB.close()
     assert run(helper.get) == serial
+
+
+@pytest.mark.slow
+def test_a_spawned_childs_definitions_are_the_scripts(lone, load):
+    pathlib.Path("h.py").write_text("STEP = None\ndef get(): return STEP()")
+    script = """
+        import dataclasses, functools, multiprocessing, pickle, sys, tidegraph, h
+        K = 1
+        @dataclasses.dataclass
+        class Fit:
+            x: int
+            def get(self): return self.x * K
+        @functools.cache
+        def fit(): return pickle.loads(pickle.dumps(Fit(2)))
+        def step(): return K
+        def child():
+            global K
+            with tidegraph.Client(sys.argv[1]) as client:
+                made, kept = client.submit(fit), client.scatter(step)
+                assert made.result() == Fit(2) and kept.result() is step
+                K, h.STEP = 3, step
+                got = client.submit(lambda x, f: (x.get(), f(), h.get()), made, kept).result()
+                assert got == (6, 3, 3), got
+        if __name__ == "__main__":
+            (process := multiprocessing.get_context("spawn").Process(target=child)).start()
+            process.join()
+            sys.exit(process.exitcode)
+    """
+    pathlib.Path("script.py").write_text(textwrap.dedent(script))
+    subprocess.run([sys.executable, "script.py", str(lone.cluster_file)], check=True)

@@ -8,7 +8,6 @@ function names (``values.scripts``), and what stands for an earlier run's (``val
 
 import contextlib
 import functools
-import sys
 import threading
 import weakref
 from typing import Any, Final
@@ -19,7 +18,7 @@ from tidegraph.client import notices
 from tidegraph.client.job import PersistedOutputs
 from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.recipes import frozen
-from tidegraph.values import classes, definitions, namesakes, scripts
+from tidegraph.values import authors, classes, definitions, namesakes, scripts
 from tidegraph.values.codec import CommonPickler, Parts, decode, encode
 
 _MOST_BYTES: Final = 2 << 20  # of them all, since they travel in the preamble
@@ -127,7 +126,7 @@ def _values_within(names: list[scripts.Global], room: int) -> dict[scripts.Globa
             room -= len(encoded)
     for name in [name for name in values if name.has_graph]:
         named: set[type] = set()
-        whole = copy_of(vars(sys.modules["__main__"]).get(name.name), named, _WithChunks)
+        whole = copy_of(authors.script_globals().get(name.name), named, _WithChunks)
         if 0 < len(whole) <= room + len(values[name]):
             classes.note_sent(named)
             room -= len(whole) - len(values[name])
@@ -148,7 +147,7 @@ def _value_of(name: scripts.Global) -> bytes:
     if name.size > _HOPELESS or _too_large.get(name) == name.stamp:
         return b""
     named: set[type] = set()
-    encoded = copy_of(vars(sys.modules["__main__"]).get(name.name), named)
+    encoded = copy_of(authors.script_globals().get(name.name), named)
     if len(encoded) > _MOST_BYTES:
         _too_large[name] = name.stamp
         return b""
@@ -158,7 +157,7 @@ def _value_of(name: scripts.Global) -> bytes:
 
 def _part_of(name: scripts.Global, room: int) -> bytes:
     """Of a cached function, whose entries come and go whenever it is called."""
-    if type(value := vars(sys.modules["__main__"]).get(name.name)) is not definitions.CACHED:
+    if type(value := authors.script_globals().get(name.name)) is not definitions.CACHED:
         return b""
     named: set[type] = set()
     if len(encoded := copy_of(definitions.WithoutValues(value), named)) > room:

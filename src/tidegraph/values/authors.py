@@ -5,6 +5,7 @@ import site
 import sys
 import sysconfig
 from collections.abc import Mapping
+from types import FunctionType
 from typing import Any, Final
 
 _INSTALLED: Final = tuple(
@@ -17,14 +18,29 @@ _INSTALLED: Final = tuple(
     )
 )
 
+SCRIPT: Final = "__main__", "__mp_main__"
+"""Its names. It has the second in a child that ``multiprocessing`` has spawned."""
+
+
+def script_globals() -> dict[str, Any]:
+    """Such a child's module has only a copy of those that its functions use."""
+    named = vars(sys.modules["__main__"])
+    held = list(named.values()) if named.get("__name__") == "__mp_main__" else []
+    for value in held:  # which grows
+        if type(value) is FunctionType and value.__globals__.get("__name__") == "__mp_main__":
+            return value.__globals__
+        if issubclass(type(value), type) and value.__module__ == "__mp_main__":
+            held += (x for x in vars(value).values() if type(x) is FunctionType)
+    return named
+
 
 def is_analysts(kind: type) -> bool:
     file = getattr(sys.modules.get(kind.__module__), "__file__", None)
-    return kind.__module__ == "__main__" or not str(file).startswith(_INSTALLED)
+    return kind.__module__ in SCRIPT or not str(file).startswith(_INSTALLED)
 
 
 def are_analysts(named: Mapping[str, Any]) -> bool:
     """Whether these are the globals of a script, or of a module that is not installed."""
     module = str(named.get("__name__")).partition(".")[0]
     is_installed = str(named.get("__file__")).startswith(_INSTALLED)
-    return module == "__main__" or not (is_installed or module in sys.stdlib_module_names)
+    return module in SCRIPT or not (is_installed or module in sys.stdlib_module_names)

@@ -19,7 +19,7 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import heirs, lineage, makers, namesakes, sentinels
+from tidegraph.values import authors, heirs, lineage, makers, namesakes, sentinels
 from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
@@ -78,7 +78,7 @@ def note_sent(kinds: set[Any]) -> None:
 def may_need_definition(obj: Any) -> bool:
     """Whether a script or a function defined it, or its class."""
     kind = obj if issubclass(type(obj), type | types.FunctionType) else type(obj)
-    return getattr(kind, "__module__", "") == "__main__" or "<locals>" in kind.__qualname__
+    return getattr(kind, "__module__", "") in authors.SCRIPT or "<locals>" in kind.__qualname__
 
 
 def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any, ...]:

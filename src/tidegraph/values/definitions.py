@@ -16,13 +16,15 @@ import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
+from tidegraph.values import authors
+
 CACHED: Final[Any] = type(functools.cache(abs))
 _KEYWORDS: Final = "tidegraph: keywords follow"
 _SUBSCRIPT: Final = "typing:Generic.__class_getitem__.__func__"
 
 
 def _is_importable(obj: Any) -> bool:
-    if obj.__module__ == "__main__":
+    if obj.__module__ in authors.SCRIPT:
         return False
     found = sys.modules.get(obj.__module__)
     for name in getattr(obj, "__qualname__", "").split("."):
@@ -138,7 +140,7 @@ def _reduce_new_type(kind: Any) -> Any:
 
 
 def _reduce_parameter(parameter: Any) -> Any:
-    if parameter.__module__ != "__main__":
+    if parameter.__module__ not in authors.SCRIPT:
         return NotImplemented
     return _make_parameter, (type(parameter), parameter.__name__)
 

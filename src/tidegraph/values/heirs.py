@@ -32,11 +32,11 @@ def names_of(kind: type) -> tuple[str, ...]:
 
 def in_script() -> Imported:
     """In a client."""
-    named = list(vars(sys.modules["__main__"]).values())
+    named = list(authors.script_globals().values())
     found: dict[tuple[str, str], dict[str, None]] = {}
-    for kind in [x for x in named if issubclass(type(x), type) and x.__module__ == "__main__"]:
+    for kind in [x for x in named if issubclass(type(x), type) and x.__module__ in authors.SCRIPT]:
         for base in kind.__bases__:
-            if base.__module__ not in ("__main__", "builtins"):
+            if base.__module__ not in (*authors.SCRIPT, "builtins"):
                 found.setdefault((base.__module__, base.__qualname__), {})[kind.__qualname__] = None
     return tuple((str(module), name, tuple(own)) for (module, name), own in found.items())
 

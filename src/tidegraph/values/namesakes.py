@@ -9,6 +9,7 @@ import sys
 from typing import Any, Final, NamedTuple
 
 from tidegraph.errors import GraphError
+from tidegraph.values import authors
 
 names: Final[dict[str, str]] = {}
 """In a client, by the id that another process gave: a name in the script."""
@@ -62,4 +63,4 @@ def all_in_script() -> dict[str, Any]:
 def _is_scripts(value: Any, path: str) -> bool:
     if not issubclass(type(value), type):
         return type(value) is object
-    return bool(value.__module__ == "__main__" and value.__qualname__ == path)
+    return bool(value.__module__ in authors.SCRIPT and value.__qualname__ == path)

@@ -75,7 +75,7 @@ class Global:
         if the name is bound again, or anything changes that is not taken for a cache. It is
         empty if the name is deleted.
         """
-        now = vars(sys.modules["__main__"])
+        now = authors.script_globals()
         if self.name not in now:
             self.stamp, self._is_same = b"", lambda _: False
         else:
@@ -221,7 +221,7 @@ def attach(
     """Amend cloudpickle's reduction of a function. A recipe's copy is current, unlike a value's."""
     make, arguments, state, _, _, set_state = reduced
     named, sent = function.__globals__, state[1]["__globals__"]
-    is_scripts = named is vars(sys.modules["__main__"])
+    is_scripts = named is authors.script_globals()
     unsent.add_named(function, sent)
     stamps = _note(sent) if is_scripts and classes.is_noting() else {}
     unsent.add_the_rest(function, sent, is_original=is_scripts or not is_value)
@@ -271,9 +271,7 @@ def _labels(function: Any) -> list[Any]:
 def _make(script: str, number: int, is_value: bool, make: Any, arguments: tuple[Any, ...]) -> Any:
     if not (is_value and script == _SCRIPT):
         return make(*arguments)
-    return _numbered.get(number) or make(
-        arguments[0], vars(sys.modules["__main__"]), *arguments[2:]
-    )
+    return _numbered.get(number) or make(arguments[0], authors.script_globals(), *arguments[2:])
 
 
 def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any, Any]) -> None:
@@ -281,7 +279,7 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
     named, sent = function.__globals__, slots["__globals__"]
     if function in _numbers:
         return
-    if named is vars(sys.modules["__main__"]):
+    if named is authors.script_globals():
         set_state(function, (attributes, slots | {"__globals__": {}}))
         named["__builtins__"] = builtins  # in place of its dictionary
         return
@@ -303,7 +301,7 @@ def roll_call(in_modules: Callable[[Any], str] = lambda _: "") -> bytes:
     constants = (bool, type(None))
     named = {
         name: x if type(x) in constants else _imported_as(x, in_modules)
-        for name, x in list(vars(sys.modules["__main__"]).items())
+        for name, x in list(authors.script_globals().items())
         if type(name) is str and name[:2] != "__" and name.isidentifier()
     }
     return _SCRIPT.encode() + msgspec.msgpack.encode(named)
@@ -335,7 +333,7 @@ def _place_of(value: Any) -> str:
 def _found_at(place: str) -> Any:
     """None unless its module has been imported."""
     module, _, path = place.partition(":")
-    found: Any = None if module == "__main__" and path else sys.modules.get(module)
+    found: Any = None if module in authors.SCRIPT and path else sys.modules.get(module)
     for name in filter(None, path.split(".")):
         found = getattr(found, name, None)
     return found

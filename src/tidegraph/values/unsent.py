@@ -32,6 +32,8 @@ NO_FIELDS: Final = {"typing": typing, "ClassVar": typing.ClassVar, "dataclasses"
 }
 """What ``dataclasses`` looks for in the script, to read the annotations of a task's own class."""
 
+cloudpickle._PICKLE_BY_VALUE_MODULES.add(authors.SCRIPT[1])
+
 _last_to_fork: Final[list[object]] = []  # a run
 
 aliases: Callable[[], dict[str, Any]] = dict
@@ -190,6 +192,8 @@ class _View(dict[str, Any]):
 def stand_for_the_script() -> None:
     """In an executor, whose own ``__main__`` is what a task finds under that name."""
     sys.modules["__main__"].__class__ = _Script
+    sys.modules.update(dict.fromkeys(authors.SCRIPT, sys.modules["__main__"]))
+    cloudpickle._PICKLE_BY_VALUE_MODULES.update(authors.SCRIPT)  # it asks the module for its name
     os.register_at_fork(before=_note_fork)
 
 
@@ -227,7 +231,7 @@ def _definition(name: str, caller: types.FrameType) -> Any:
         return None
     for top in (caller, *sys._current_frames().values()):
         for frame, _ in traceback.walk_stack(top):
-            if frame.f_globals.get("__name__") == "__main__":
+            if frame.f_globals.get("__name__") in authors.SCRIPT:
                 for held in (frame.f_globals.get(name), *frame.f_locals.values()):
                     if found := next((x for x in (held, type(held)) if _is_named(x, name)), None):
                         return found
@@ -248,7 +252,7 @@ def _note_fork() -> None:
 
 def _is_named(value: Any, name: str) -> bool:
     is_definition = issubclass(type(value), type | types.FunctionType)
-    return is_definition and (value.__module__, value.__qualname__) == ("__main__", name)
+    return is_definition and value.__module__ in authors.SCRIPT and value.__qualname__ == name
 
 
 def _view_for(frame: Any) -> _View | None:
@@ -256,5 +260,5 @@ def _view_for(frame: Any) -> _View | None:
     while frame.f_back and frame.f_globals.get("__name__") == "inspect":
         frame = frame.f_back
     rest = (named := frame.f_globals).get(_KEY)
-    is_scripts = type(rest) is _Globals and named.get("__name__") == "__main__"
+    is_scripts = type(rest) is _Globals and named.get("__name__") in authors.SCRIPT
     return rest.view(named) if is_scripts else None

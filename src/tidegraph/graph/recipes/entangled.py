@@ -13,7 +13,7 @@ import types
 from collections.abc import Hashable
 from typing import Any, Final
 
-from tidegraph.values import sharing, unsent
+from tidegraph.values import authors, sharing, unsent
 from tidegraph.values.codec import ATOMS, ValuePickler
 
 State = dict[Hashable, object]
@@ -99,7 +99,7 @@ def named_by(function: Any) -> list[Any]:
 
 
 def travels_by_value(code: Any) -> bool:
-    return code.__module__ == "__main__" or "<" in code.__qualname__
+    return code.__module__ in authors.SCRIPT or "<" in code.__qualname__
 
 
 class _Scout(ValuePickler):

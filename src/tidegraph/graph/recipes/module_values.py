@@ -40,6 +40,7 @@ _OPEN: Final = frozenset({"argparse.Namespace", "types.SimpleNamespace"})
 _MODELS: Final = frozenset({"pydantic.main.BaseModel", "pydantic_settings.main.BaseSettings"})
 _OF_MODELS: Final = "__pydantic_fields_set__", "__pydantic_extra__", "__pydantic_private__"
 _DATA: Final = "ndarray", "MaskedArray", "DataFrame", "Series"  # which no reading changes
+_SCRIPT: Final = "__main__", "__mp_main__"  # as in ``values.authors``, which is slow to import
 _PARSERS: Final = frozenset({"configparser.ConfigParser", "configparser.RawConfigParser"})
 _STEADY: Final = frozenset(  # packages whose equal values have equal pickles
     {"builtins", "collections", "datetime", "decimal", "fractions", "pathlib", "re", "uuid"}
@@ -461,8 +462,8 @@ class _Pickler(pickle.Pickler):
 def is_scripts(value: Any) -> bool:
     """Whether the script has defined it or its class. A wrapper may claim another module."""
     if type(inner := unwrapped(value)) is types.FunctionType:
-        return "__main__" in (inner.__module__, inner.__globals__.get("__name__"))
-    return bool((inner if issubclass(type(inner), type) else type(inner)).__module__ == "__main__")
+        return inner.__module__ in _SCRIPT or inner.__globals__.get("__name__") in _SCRIPT
+    return bool((inner if issubclass(type(inner), type) else type(inner)).__module__ in _SCRIPT)
 
 
 def _is_bound(value: Any) -> bool:
@@ -470,7 +471,7 @@ def _is_bound(value: Any) -> bool:
     if issubclass(kind := type(value), _DEFINED):
         return is_scripts(value)
     package, name = package_of(value), name_of(kind)
-    if kind is object or package == "__main__" or name.startswith((*_BOUND, "numpy.memmap")):
+    if kind is object or package in _SCRIPT or name.startswith((*_BOUND, "numpy.memmap")):
         return True
     if package in _STEADY or name in (*_OPEN, "logging.Logger", "logging.RootLogger"):
         return False

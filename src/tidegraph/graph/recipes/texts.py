@@ -21,7 +21,7 @@ from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import Blob
-from tidegraph.values import codec
+from tidegraph.values import authors, codec
 from tidegraph.values.codec import decode
 
 _PICKLE: Final = re.compile(rb"\x80\x05\x95")
@@ -213,7 +213,7 @@ def _imported(name: str) -> ModuleType:
 
 def _is_own(module: str) -> bool:
     top = module.partition(".")[0]
-    if top in ("tidegraph", "__main__") or top in sys.stdlib_module_names:
+    if top in ("tidegraph", *authors.SCRIPT) or top in sys.stdlib_module_names:
         return False
     spec = importlib.util.find_spec(top)
     return spec is not None and "-packages/" not in repr(spec)

@@ -13,13 +13,15 @@ import importlib
 import os
 import signal
 import sys
+from importlib.machinery import ModuleSpec
 from pathlib import Path
-from typing import Final, NoReturn
+from typing import Any, Final, NoReturn
 
 import msgspec
 
 from tidegraph.errors import UnusableEnvironment
 from tidegraph.graph.recipes.environment import Own, installed_versions
+from tidegraph.graph.recipes.imports import found_after
 from tidegraph.net.spawn import python_command
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.executor.libraries import THREAD_LIMITS
@@ -81,10 +83,32 @@ def resume() -> tuple[Start, Descriptors]:
     with open(int(sys.argv.pop()), "rb") as file:
         file.seek(0)
         start, descriptors = msgspec.msgpack.decode(file.read(), type=tuple[Start, Descriptors])
-    if start.variant.cores > 1:  # OpenBLAS would keep to this machine's, and sum in another order
-        importlib.import_module("numpy")
-        importlib.import_module("threadpoolctl").threadpool_limits(start.variant.cores)
+    if start.variant.cores > 1:
+        sys.meta_path.insert(0, _Threads(start.variant.cores))
     return start, descriptors
+
+
+class _Threads:
+    """OpenBLAS would keep to this machine's cores, and sum in another order.
+
+    This waits for NumPy's import, which must see the script's variables.
+    """
+
+    def __init__(self, cores: int) -> None:
+        self._cores = cores
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        if name != "numpy" or not (spec := found_after(self, name, path, target)):
+            return None
+        loader: Any = spec.loader
+        execute = loader.exec_module
+
+        def execute_and_limit(module: Any) -> None:
+            execute(module)
+            importlib.import_module("threadpoolctl").threadpool_limits(self._cores)
+
+        loader.exec_module = execute_and_limit
+        return spec
 
 
 class Imports:
