@@ -11,4 +11,4 @@ We do not call fsspec's `discard`, which on FTP and WebHDFS deletes the target. 
 
 **Test.** `test_a_cancelled_upload_leaves_the_old_object` in `tests/faults/test_left_files.py`.
 
-**Cost.** As after a kill, the parts of a large upload stay on the server, and the next task to meet the old object raises `UnfinishedFile` once. Arrow's own file systems close in C++, and are part of [T116](bug-t116-unseen-writers.md).
+**Cost.** As after a kill, the parts of a large upload stay on the server. [T148](bug-t148-cancelled-upload-still-replaces-its-object.md) replaced the hooks on closing.

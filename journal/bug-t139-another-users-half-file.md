@@ -7,7 +7,7 @@
 **Cause.** The scheduler looked only at the asking user's [records](begun-files.md).
 
 **Fix.** A run meets, shares, replaces and clears any user's records. It still waits before starting only for its own user's, or one user's hung mount would stall everybody.
-A bucket's record ends when it is named, since we cannot see it mended. So it is named once to each other user, and ends only when its own has heard.
+A bucket's record was at first named only once to each user, which is [T149](bug-t149-retries-read-a-half-array-on-s3.md).
 
 **Test.** `test_another_users_task_does_not_read_a_half_file` and the next, in `tests/faults/test_left_files.py`.
 

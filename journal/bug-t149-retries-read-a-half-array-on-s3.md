@@ -6,6 +6,15 @@
 
 **Cause.** `BegunCore._resolve` counts a remote record as told once any run has raised for it, though that error was retried and never shown.
 
-**Still open.** No fix has been tried.
+**Fix.** No error ends a remote record any more. A task that meets one looks at the storage, with the file system that it was using (`executor/remote_files.py`), and the first such sight is kept. The record ends when:
 
-**Test.** `tests/bugs/writers/retries_read_a_half_array_on_s3.py`.
+- a task writes the file again or removes it, or it is found gone;
+- a single object has changed since that sight;
+- all of a store is newer than that sight, or its chunks have been added to or all rewritten, and none is missing;
+- all of it was written over two minutes after its run ended, which allows for clocks.
+
+On S3 and GCS, an upload that was never closed has changed nothing, so the old object is read with no error. A run tells the scheduler before an exception closes one.
+
+**Cost.** A listing for each run that meets such a store. What a script rewrites within two minutes, before any task has met it, is refused until it is written once more. Where a task cannot look, as through `obstore` or with no leave to list, only a task's write or removal ends the record.
+
+**Test.** `tests/bugs/writers/retries_read_a_half_array_on_s3.py`, and `tests/faults/test_remote_half_files.py`.

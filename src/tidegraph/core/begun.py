@@ -96,7 +96,6 @@ class _User:
     unvisited: dict[bytes, None] = field(default_factory=dict)  # left, and owed an errand
     visiting: dict[bytes, float] = field(default_factory=dict)  # since when
     visitors: dict[bytes, set[int]] = field(default_factory=dict)  # workers that have been
-    told: dict[bytes, set[str]] = field(default_factory=dict)  # other users, of a remote file
 
     def troubled(self) -> list[FileEntry]:
         return [*self.records.left.values(), *(self.records.by_key[key] for key in self.doubted)]
@@ -234,7 +233,7 @@ class BegunCore:
         entry = FileEntry(user, run, worker, news.file, self._world.now())
         match event:
             case Event.MEETS:
-                return self._hand_over(worker, self._met(user, run, news.file.path))
+                return self._hand_over(worker, self._met(run, news.file.path))
             case Event.BEGINS if news.is_awaited and self._is_visited(self._in_place_of(entry)):
                 return None
             case Event.BEGINS:
@@ -246,7 +245,7 @@ class BegunCore:
             case Event.AMENDS:
                 self._amend(own, entry)
             case Event.CLEARS | Event.NAMES:
-                self._resolve(user, news.file, is_clear=event is Event.CLEARS)
+                self._resolve(news.file, is_clear=event is Event.CLEARS)
         return FileNewsHeard(0)
 
     # What a run says of its own files.
@@ -342,13 +341,13 @@ class BegunCore:
                 self._put(replace(entry, has_raised=False))
         return own.records.of_task(news.run)
 
-    def _met(self, user: str, run: Run, path: bytes) -> list[FileEntry]:
+    def _met(self, run: Run, path: bytes) -> list[FileEntry]:
         return [
             entry
             for own in self._everybody()
             for entry in (*own.records.at_or_above(path), *own.records.in_folder(path))
             if (key := entry.key) in own.records.left or key in own.doubted
-            if user not in own.told.get(key, ()) and self._concerns(entry, run)
+            if self._concerns(entry, run)
         ]
 
     def _concerns(self, entry: FileEntry, run: Run) -> bool:
@@ -382,7 +381,7 @@ class BegunCore:
             return key in own.unvisited
         return self._world.now() < since + self._world.patience()
 
-    def _resolve(self, user: str, file: BegunFile, *, is_clear: bool) -> None:
+    def _resolve(self, file: BegunFile, *, is_clear: bool) -> None:
         """Its time tells the record from any later one of that path."""
         for entry in self._at(file.path):
             if (entry.file.time, entry.file.place) != (file.time, file.place):
@@ -392,10 +391,6 @@ class BegunCore:
                     self._end(entry)
             elif is_clear:
                 self._end(entry)
-            elif file.is_remote and user != entry.user:  # whose own user has yet to hear
-                self._users[entry.user].told.setdefault(entry.key, set()).add(user)
-            elif file.is_remote:  # where we cannot see it mended
-                self._put(replace(entry, has_raised=True))
             else:
                 may_grow = entry.file.may_grow and self._world.is_member(entry.worker)
                 named = entry.file._replace(left_as=file.left_as, may_grow=may_grow, is_named=True)
@@ -473,7 +468,6 @@ class BegunCore:
         own.doubted.pop(key, None)
         own.unvisited.pop(key, None)
         own.visitors.pop(key, None)
-        own.told.pop(key, None)
 
 
 def _shared(entry: FileEntry) -> FileEntry:

@@ -12,7 +12,14 @@ from xxhash import xxh3_64_intdigest
 from tidegraph.protocol.begun import BegunFile, Event, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import file_watch, lost_drafts, open_files, store_uses, system_uses
+from tidegraph.runtime.executor import (
+    file_watch,
+    lost_drafts,
+    open_files,
+    remote_files,
+    store_uses,
+    system_uses,
+)
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
@@ -20,7 +27,15 @@ from tidegraph.runtime.executor.guesses import Guesses
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
 
-_CONCERN_ITS_OWN: Final = Use.MOVE_ON, Use.FAIL, Use.FOLDER, Use.WRAP, Use.REMOVE, Use.ARRIVE
+_CONCERN_ITS_OWN: Final = (
+    Use.MOVE_ON,
+    Use.FAIL,
+    Use.FOLDER,
+    Use.WRAP,
+    Use.REMOVE,
+    Use.ARRIVE,
+    Use.SPOIL,
+)
 
 
 class BegunFiles:
@@ -104,6 +119,13 @@ class BegunFiles:
                 if self.left.watched and use not in (*_CONCERN_ITS_OWN, Use.ROOT):
                     self.left.use(path, use)
                 finish = self._write(path, use)
+                left, unseen = self.left, self.left.take_unseen(path)
+        for file in unseen:  # without the lock, which the storage's own thread may need
+            remaining = remote_files.settle(file, path)
+            with self._lock:
+                if left is self.left:
+                    with self._at_work():
+                        left.saw(file, remaining)
         return None if finish is None else self._from_any_thread(finish)
 
     def end_run(self) -> None:
@@ -140,6 +162,8 @@ class BegunFiles:
                 guesses.found(path)
             case Use.REMOVE:
                 own.removes(path)
+            case Use.SPOIL:
+                own.spoils(path)
             case Use.ARRIVE:
                 own.replaced(path)
                 guesses.withdraw(path, Event.FINISHED)

@@ -31,6 +31,7 @@ class Use(enum.Enum):
     FOLDER = enum.auto()  # make a plain one
     REMOVE = enum.auto()  # or move it away
     ARRIVE = enum.auto()  # it has just moved another file to it
+    SPOIL = enum.auto()  # close its upload as an exception passes
     RAW = enum.auto()  # create or empty it with ``os.open``
     PASS = enum.auto()  # to a program
     REDIRECT = enum.auto()  # a program's output to it
@@ -174,13 +175,16 @@ def opening(finish: Finish | None) -> Iterator[Callable[[], None] | None]:
         raise
 
 
-def after_close(handle: Any, closed: Callable[[], None]) -> None:
+def after_close(
+    handle: Any, closed: Callable[[], None], closing: Callable[[], object] = bool
+) -> None:
     """This must not keep it alive, since many a file is closed by being let go."""
     held = weakref.ref(handle)
 
     def close() -> None:
         if (own := held()) is not None:
-            was_open = not own.closed
+            if was_open := not own.closed:
+                closing()
             type(own).close(own)
             if was_open:
                 closed()

@@ -11,6 +11,7 @@ from typing import Any, Final
 
 from tidegraph.protocol.begun import BegunFile, Event, Sight, Start
 from tidegraph.runtime import half_files
+from tidegraph.runtime.executor import remote_files
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Use
 
@@ -23,10 +24,11 @@ class UnfinishedFile(RuntimeError):
     """It is no ``OSError``, which readers take for a missing file."""
 
     def __str__(self) -> str:
+        is_local = all(str(path).startswith("/") for path in self.args)  # fsspec's touch empties
         return (
             f"{listed(self.args)} may be half written: an earlier run was cut short as it wrote "
-            "it, and this run did not begin it afresh. Remove or restore it, or touch it if it is "
-            "whole, and run again"
+            "it, and this run did not begin it afresh. Remove or restore it, "
+            f"{'or touch it if it is whole, ' * is_local}and run again"
         )
 
 
@@ -41,6 +43,7 @@ class _Met:
     is_passed: bool = False  # to a program, which may have written it
     chunks: dict[str, Any] = field(default_factory=dict)  # that Zarr wrote: ``StorePath`` by key
     has_filled_a_gap: bool = False
+    is_unseen: bool = False  # it is remote, and has yet to be looked at
 
 
 class LeftFiles:
@@ -87,6 +90,26 @@ class LeftFiles:
             met.is_touched |= use is Use.TOUCH
             met.is_passed |= use in _PROGRAMS
 
+    def take_unseen(self, path: str) -> list[BegunFile]:
+        """The remote ones that the use of this path has met, for ``saw``."""
+        unseen = []
+        for own, met in () if path.startswith("/") else self.met.items():
+            is_near = f"{own}/".startswith(f"{path}/") or path.startswith(f"{own}/")
+            if met.is_unseen and is_near and not met.is_afresh and remote_files.can_look():
+                met.is_unseen = False
+                unseen.append(met.file)
+        return unseen
+
+    def saw(self, file: BegunFile, remaining: BegunFile | None) -> None:
+        """Later runs tell by the first sight of it whether it has been mended."""
+        if remaining is None:
+            self.met.pop(path := os.fsdecode(file.path), None)
+            if not file.may_grow:
+                self.watched -= {path}
+                self._teller.tell(Event.CLEARS, file)
+        elif remaining != file or file.may_grow:
+            self._teller.tell(Event.NAMES, remaining)
+
     def wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
         if not posixpath.basename(address).startswith((".z", "zarr.json")):
             for own in around(address, self.met):
@@ -110,9 +133,8 @@ class LeftFiles:
 
     def named(self, error: UnfinishedFile) -> None:
         for path in error.args[:_MOST_NAMED]:
-            if met := self.met.get(path):
-                sight = None if met.file.is_remote else half_files.sight_of(path)
-                self._teller.tell(Event.NAMES, met.file._replace(left_as=sight))
+            if (met := self.met.get(path)) and not met.file.is_remote:
+                self._teller.tell(Event.NAMES, met.file._replace(left_as=half_files.sight_of(path)))
 
     def _meet(self, path: str) -> None:
         """If many are left, their folders are watched in their place."""
@@ -138,8 +160,10 @@ class LeftFiles:
                 self._take(file)
 
     def _take(self, file: BegunFile, *, is_only_inherited: bool = False) -> None:
-        if file.is_remote:
-            self.met.setdefault(os.fsdecode(file.path), _Met(file, None))
+        if file.is_remote and file.before:  # its upload was never closed
+            self.saw(file, None)
+        elif file.is_remote:
+            self.met.setdefault(os.fsdecode(file.path), _Met(file, None, is_unseen=True))
         elif not half_files.is_in_sight(file):
             return
         elif half_files.is_left(file) or file.may_return:

@@ -16,14 +16,15 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Final
 
-from tidegraph.protocol.begun import BegunFile, Event, Start
+from tidegraph.protocol.begun import BegunFile, Event, Sight, Start
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import file_watch, open_files
+from tidegraph.runtime.executor import file_watch, open_files, remote_files
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Site, Use
 from tidegraph.runtime.executor.left_files import around
 
 _UNIQUE: Final = re.compile(r"[0-9a-f]+")  # such as a pid, a time or a UUID
+_UNTOUCHED: Final = Sight(0, 0, 0, 0)  # any object, until an upload is closed over it
 _CLOSED: Final = "_tidegraph_closed"  # an exception's attribute, since we must not keep it alive
 
 
@@ -94,6 +95,12 @@ class OwnFiles:
         if path in self._open:
             self._finish(path)
 
+    def spoils(self, path: str) -> None:
+        """Part of its upload may be about to replace the object."""
+        if (begun := self._open.get(path)) and begun.file.is_remote and begun.file.before:
+            begun.file = begun.file._replace(before=None)
+            self._amend(begun, begun.file.start)
+
     def move_on(self) -> None:
         for path, begun in list(self._open.items()):
             if begun.is_draft and not (os.path.lexists(path) and _may_be_unwritten(path, begun)):
@@ -113,6 +120,8 @@ class OwnFiles:
             for path, begun in self._let_go_by(link):
                 if self._open.setdefault(path, begun) is begun:
                     self._amend(begun, begun.start)
+        for path in self._open:
+            self.spoils(path)
 
     def was_temporary(self, path: str) -> bool:
         """Whether this run made one of the same name but for its numbers, which has gone again."""
@@ -156,6 +165,8 @@ class OwnFiles:
         was_empty = start is Start.EMPTIED and _is_empty(path)
         is_old = start is Start.EMPTIED and os.path.isfile(path) and not was_empty
         before = half_files.sight_of(path) if is_old else None
+        if not path.startswith("/") and remote_files.is_atomic():
+            before = _UNTOUCHED
         for _ in range(2):
             file = half_files.describe(path, start)._replace(before=before, was_empty=was_empty)
             self._teller.ask(Event.BEGINS, file)

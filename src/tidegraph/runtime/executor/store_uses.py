@@ -3,11 +3,12 @@
 import functools
 import os
 import posixpath
+import sys
 from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import file_watch
+from tidegraph.runtime.executor import file_watch, remote_files
 from tidegraph.runtime.executor.file_watch import Finish, Use
 
 _BY_METHOD: Final = {
@@ -49,7 +50,7 @@ def mind_readers(wrote_chunk: Callable[[str, Any, bool], None]) -> None:
     async def writes(original: Any, key: Any, *args: Any, **named: Any) -> None:
         if file_watch.minds_reads() and (place := place_of(key.store)):
             was_missing = bool(args or named) and not await key.exists()
-            report(f"{place}/{key.path}", Use.LOOK)
+            _look_at(key, place)
             wrote_chunk(_address(f"{place}/{key.path}"), key, was_missing)
         await original(key, *args, **named)
 
@@ -71,8 +72,10 @@ def _report_remote(path: Any, file_system: Any, use: Use) -> Finish | None:
         return None
     from tidegraph.graph.writes import addresses
 
-    is_remote = addresses.is_remote(address := _address(path, file_system))
-    return file_watch.report_address(address, use) if is_remote else None
+    if not addresses.is_remote(address := _address(path, file_system)):
+        return None
+    with remote_files.using(file_system, path):
+        return file_watch.report_address(address, use)
 
 
 def _asks(name: str, args: tuple[Any, ...], call: Callable[[], Any]) -> Any:
@@ -100,8 +103,16 @@ def _awaits(original: Any, loop: Any, func: Any, *args: Any, **named: Any) -> An
 async def _gets(original: Any, key: Any, *args: Any, **named: Any) -> Any:
     value = await original(key, *args, **named)
     if value is not None and file_watch.minds_reads() and (place := place_of(key.store)):
-        report(f"{place}/{key.path}", Use.LOOK)
+        _look_at(key, place)
     return value
+
+
+def _look_at(key: Any, place: str) -> None:
+    from tidegraph.graph.writes import zarr_identity
+
+    store = zarr_identity.unwrapped(key.store)
+    with remote_files.using(getattr(store, "fs", None), f"{getattr(store, 'path', '')}/{key.path}"):
+        report(f"{place}/{key.path}", Use.LOOK)
 
 
 def _opens(original: Any, own: Any, path: Any, mode: Any = "rb", *args: Any, **named: Any) -> Any:
@@ -112,7 +123,13 @@ def _opens(original: Any, own: Any, path: Any, mode: Any = "rb", *args: Any, **n
     with file_watch.opening(finish) as closed:
         opened = original(own, path, mode, *args, **named)
     if closed is not None:
-        file_watch.after_close(opened, closed)
+        handled = id(sys.exception())
+
+        def closing() -> None:
+            if sys.exception() is not None and id(sys.exception()) != handled:
+                _report_remote(path, own, Use.SPOIL)
+
+        file_watch.after_close(opened, closed, closing)
     elif mode == "rb" and file_watch.minds_reads():
         _report_remote(path, own, Use.READ)
     return opened

@@ -2,7 +2,7 @@
 
 The run gets a ``KeyboardInterrupt``, and its subprocesses SIGINT. That can leave any lock or
 library in any state, and the task may catch it and return half an answer. So however the run then
-ends, the executor ends with it, and reports nothing.
+ends, the executor ends with it, and reports nothing. ``cut_uploads`` has what may not unwind.
 """
 
 import contextlib
@@ -12,6 +12,8 @@ import signal
 import threading
 from collections.abc import Callable
 from typing import Final
+
+from tidegraph.runtime.executor import cut_uploads
 
 _SIGNAL: Final = signal.SIGRTMIN + 5  # ``os.system`` ignores SIGINT, and tasks use the usual ones
 
@@ -24,7 +26,8 @@ class Stopped(KeyboardInterrupt):
 
 def request(executor: int) -> None:
     """For the worker. The executor is told first, or it could go on from a subprocess's end."""
-    ctypes.CDLL(None).tgkill(executor, executor, int(_SIGNAL))  # to wake the main thread
+    with cut_uploads.cutting_programs(executor):
+        ctypes.CDLL(None).tgkill(executor, executor, int(_SIGNAL))  # to wake the main thread
     with contextlib.suppress(ProcessLookupError, PermissionError):
         os.killpg(executor, signal.SIGINT)
 
@@ -33,7 +36,8 @@ def begin_now() -> None:
     """For any thread of a run that has heard of its end before its worker could signal it."""
     main = threading.main_thread().ident
     assert main is not None
-    signal.pthread_kill(main, _SIGNAL)
+    with cut_uploads.cutting_programs(os.getpid()):
+        signal.pthread_kill(main, _SIGNAL)
 
 
 def install(beginning: Callable[[], None]) -> None:
@@ -42,6 +46,7 @@ def install(beginning: Callable[[], None]) -> None:
         if not _has_begun:
             _has_begun = True
             beginning()
+            cut_uploads.cut_own(Stopped)
             raise Stopped
 
     signal.signal(_SIGNAL, begin)

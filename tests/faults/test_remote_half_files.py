@@ -1,0 +1,142 @@
+"""A stopped run completes no upload, and what is half written in a bucket is never a result."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+import zarr
+
+from tests.bugs.marks import expect, open_bug
+from tests.faults.half_writers import for_ever
+from tests.faults.rig import PATIENCE
+from tests.faults.test_left_files import fails, remote_array, remote_text
+from tests.support.s3 import Bucket, s3_server
+from tests.support.waiting import eventually
+from tidegraph import Client, TaskError
+
+pytestmark = pytest.mark.slow
+
+EXPORT = """
+import fsspec, os, time, pyarrow as pa, pyarrow.fs, pyarrow.parquet as pq
+url, options, folder = {given!r}
+def arrow():
+    endpoint = options.get("endpoint_url") or options["client_kwargs"]["endpoint_url"]
+    keys = dict(access_key=options["key"], secret_key=options["secret"], region="us-east-1")
+    return pa.fs.S3FileSystem(endpoint_override=endpoint, **keys)
+try:
+    with {opening}:
+        os.mkdir(folder + "/midway")
+        time.sleep(600)
+finally:
+    os.mkdir(folder + "/unwound")
+"""
+OPENINGS = {
+    "fsspec": "fsspec.open(url, 'wb', **options) as file",
+    "open_files": "fsspec.open_files(['simplecache::' + url], 'wb', s3=options) as files",
+    "arrow": "pq.ParquetWriter(url[5:], pa.schema([]), filesystem=arrow()) as writer",
+    "local": "pq.ParquetWriter(folder + '/own', pa.schema([])) as writer",
+}
+
+
+@pytest.fixture(scope="module")
+def server():
+    with s3_server() as options:
+        yield options
+
+
+def cancel_midway(client, folder, task):
+    job = client.submit({"a": (task,)}, ["a"])
+    eventually((folder / "midway").exists, PATIENCE)
+    job.cancel()
+
+
+@pytest.mark.parametrize("way", OPENINGS)
+@pytest.mark.parametrize("is_program", [False, True])
+def test_only_what_has_no_upload_under_way_unwinds(client, tmp_path, server, way, is_program):
+    def export():
+        if not is_program:
+            return exec(code, {})
+        program = subprocess.Popen([sys.executable, "-c", code])
+        try:
+            for_ever()
+        finally:
+            program.wait()
+
+    (bucket := Bucket(server)).files().pipe(url := f"{bucket.url}/day", b"old")
+    code = EXPORT.format(given=(url, server, str(tmp_path)), opening=OPENINGS[way])
+    cancel_midway(client, tmp_path, export)
+    assert bucket.contents() == {"day": b"old"}
+    assert way != "local" or (tmp_path / "unwound").exists()
+    assert client.submit(read, url, server).result(PATIENCE) == b"old"
+
+
+@open_bug("T148: a program that has yet to connect looks like one that writes locally")
+def test_nor_does_a_program_that_connects_only_as_it_closes(client, tmp_path):
+    def export():
+        program = subprocess.Popen([sys.executable, "-c", code])
+        try:
+            for_ever()
+        finally:
+            program.wait()
+
+    code = f"""if True:
+        import fsspec, os, time
+        class Upload(fsspec.spec.AbstractBufferedFile):
+            def _initiate_upload(self):
+                os.mkdir("{tmp_path}/connected")
+        with Upload(fsspec.AbstractFileSystem(), "day", "wb"):
+            os.mkdir("{tmp_path}/midway")
+            time.sleep(600)
+    """
+    cancel_midway(client, tmp_path, export)
+    expect(not (tmp_path / "connected").exists(), "it went on to upload")
+
+
+def read(url, options):
+    with __import__("fsspec").open(url, **options) as file:
+        return file.read()
+
+
+def total(url, options):
+    return zarr.open_array(url, mode="r", storage_options=options)[:].sum()
+
+
+@pytest.mark.parametrize("mending", ["afresh", "filled", "by a task"])
+def test_a_half_array_is_refused_until_it_is_mended(cluster, client, tmp_path, server, mending):
+    def midway():
+        (tmp_path / "midway").mkdir()
+        for_ever()
+
+    url = f"{Bucket(server).url}/day"
+    cancel_midway(client, tmp_path, lambda: remote_array(url, server, midway))
+    array = zarr.open_array(url, storage_options=server)
+    with Client(cluster, user="another") as other:
+        for reader in (other, client, other):
+            with pytest.raises(TaskError, match="day may be half written"):
+                reader.submit(total, url, server, retries=1).result(PATIENCE)
+            array.attrs["looked at"] = True
+    if mending == "afresh":
+        time.sleep(1)  # S3's dates are in whole seconds
+        remote_array(url, server, bool)
+    elif mending == "filled":
+        array[1] = 1
+    else:
+        client.submit(remote_array, url, server, bool).result(PATIENCE)
+    assert client.submit(total, url, server).result(PATIENCE) == 2
+
+
+def test_so_is_an_object_that_an_exception_closed(client, tmp_path, server):
+    def export():
+        try:
+            remote_text(url, server, lambda: 1 / 0)
+        except ZeroDivisionError:
+            (tmp_path / "midway").mkdir()
+            for_ever()
+
+    url = f"{(bucket := Bucket(server)).url}/day"
+    cancel_midway(client, tmp_path, export)
+    for _ in range(2):
+        fails(client, "day", read, url, server)
+    bucket.files().pipe(url, b"whole")
+    assert client.submit(read, url, server).result(PATIENCE) == b"whole"
