@@ -25,6 +25,7 @@ from tidegraph.core.scheduler.safety import (
     lifecycle,
     membership,
     orders,
+    reinstating,
     repair,
     reports,
     restart,
@@ -215,6 +216,11 @@ class SchedulerCore(Cluster):
             self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
+                if g.resting:
+                    g.resting -= 1
+                    self.unblocked[g.id] = g
+                if g.copies.missing:
+                    self.changed[g.id] = g
                 if g.is_failing and g.has_effects:
                     stopping.tell_of_wait(self, g)
                 if g.setback.failures:
@@ -399,6 +405,7 @@ _WORKER_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Any], None]]] = {
     control.Flow: policy.observe_flow,
     control.Unreachable: reports.on_unreachable,
     control.Saved: storage.on_saved,
+    control.Offer: reinstating.on_offer,
     control.Retracted: _on_retracted,
     control.Stopped: _on_stopped,
     control.StatusChanged: membership.on_status_changed,
@@ -427,6 +434,7 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
     io.SpoolFailed: _on_spool_failed,
+    io.Bequeathed: storage.on_bequeathed,
     io.Shelved: shelving.on_shelved,
     io.ShelfDamaged: shelving.on_damaged,
     io.CancelRequested: lambda s, g, _: stopping.cancel(s, g),

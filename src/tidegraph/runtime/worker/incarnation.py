@@ -1,7 +1,7 @@
 """One incarnation of a worker: a core, and the driver that does what it says.
 
 Everything that happens in one turn of the event loop goes to the core in one step. When the
-incarnation ends, so does all that it had: executors, values, connections and operations.
+incarnation ends, so do its executors, connections and operations. Its values become ``Remains``.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ from typing import Any, Final
 
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.memory import graph_of, room_before_spilling
+from tidegraph.core.worker.state import Lane
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.net.transfer.fetcher import Fetcher
@@ -30,6 +31,7 @@ from tidegraph.protocol.names import (
     BALLAST_BYTES,
     FIRST_BUNDLE,
     MOST_PARTS,
+    REMAINS,
     Record,
     client_of,
 )
@@ -40,6 +42,7 @@ from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import Start, Variant
 from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
+from tidegraph.runtime.worker.bequeathing import Bequeather
 from tidegraph.runtime.worker.child import reap_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.executors import ExecutorPool
@@ -47,11 +50,14 @@ from tidegraph.runtime.worker.graphs import Blobs, Graph
 from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
 from tidegraph.runtime.worker.profiler import profile
+from tidegraph.runtime.worker.remains import Remains
 from tidegraph.runtime.worker.slicing import Slicer, size_claimed
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
 from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 
+_FRESH_LEASE: Final = 0.7  # the least that is left of one that is being renewed
+_LAST_SAVE_SECONDS: Final = 3.0  # after the grace
 _TICK_SECONDS: Final = 0.2
 _UNWOUND_SECONDS: Final = 0.01  # between looks at whether runs have
 _COUNTERS_SECONDS: Final = 1.0
@@ -78,6 +84,7 @@ class Incarnation:
         dialer: Dialer[wire.SchedulerToWorker],
         welcome: wire.Welcome,
         policy: Policy,
+        remains: Remains,
         finished: Callable[[], None],
         broke: Callable[[Exception], None],
     ) -> None:
@@ -117,6 +124,8 @@ class Incarnation:
             welcome.lease,
             config.spare_memory,
         )
+        self._remains = remains
+        remains.enter(self.epoch)
         self._slicer = Slicer(store)
         self._recipes: dict[int, bytes] = {}
         self._graphs: dict[int, Graph] = {}
@@ -163,6 +172,10 @@ class Incarnation:
         root = Path(welcome.checkpoint_dir)
         self._storage = _storage_in(welcome)  # and whatever is named later, which stays hidden
         self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, ticket.key)
+        self._has_storage = bool(welcome.checkpoint_dir)
+        self._bequeather = Bequeather(
+            self.worker, self._packs, store, dialer, self._kept_lanes, self._must_bequeath
+        )
 
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
@@ -181,9 +194,12 @@ class Incarnation:
         self._fetches.clear()
         self._direct.close()
         self._hedged.close()
+        self._bequeather.close()
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
+        for graph, lane in self._core.core.lanes.items():
+            self._remains.keep(graph, self._store.whereabouts(lane.owned))
         self._store.close()
         self._core.close()
         return ended
@@ -210,6 +226,7 @@ class Incarnation:
                 slot.kill(slot.generation)
         self._storage |= _storage_in(welcome)
         self._packs.root = Path(welcome.checkpoint_dir)
+        self._has_storage = bool(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         self._mounts = {}
@@ -306,6 +323,8 @@ class Incarnation:
                 self._start(self._answer_relay(message))
             case control.Replicate():
                 self._graphs[message.graph].replicas.update(message.assignments)
+            case control.Unwanted():
+                self._remains.forget(message.graph, message.assignments)
             case control.DropGraph():
                 self._dropped.add(message.graph)
             case wire.ClientEnded():
@@ -389,6 +408,8 @@ class Incarnation:
             slot.extend_lease(lease.until)
         while self._uploads and self._uploads[0][0] < lease.settled:
             self._uploads.popleft()
+        for offer in self._remains.offers():
+            self._send(offer)
 
     def _fetch(self, fetch: io.Fetch) -> None:
         self._note_work()
@@ -397,6 +418,8 @@ class Incarnation:
         self._fetches[fetch.fetch] = future
 
     def _get(self, fetch: io.Fetch) -> Awaitable[dict[int, Stored]]:
+        if fetch.peer.worker == -REMAINS:
+            return self._remains.restore(int(fetch.peer.address), fetch.values, self._store.pool)
         if fetch.peer.worker < 0:
             return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
         # A slow neighbour on this machine is only busy, and asking twice would make it busier.
@@ -493,8 +516,26 @@ class Incarnation:
             self._held = []
 
     def _exit(self, _: io.Exit) -> None:
+        async def save_and_finish() -> None:
+            await asyncio.wait([self._bequeather.save()], timeout=_LAST_SAVE_SECONDS)
+            self._finished()
+
         self._flush()
-        self._finished()
+        if self._must_bequeath():
+            self._start(save_and_finish())
+        else:
+            self._finished()
+
+    def _must_bequeath(self) -> bool:
+        """A scheduler renews no lease while it cannot record what it hears."""
+        core = self._core.core
+        is_renewed = core.lease_until > clock() + _FRESH_LEASE * core.settings.lease
+        has_heir = self._durable and self._has_storage
+        return self.draining and has_heir and not (is_renewed and self._dialer.connected)
+
+    def _kept_lanes(self) -> list[Lane]:
+        lanes = self._core.core.lanes
+        return [lanes[n] for n, graph in self._graphs.items() if graph.is_kept and n in lanes]
 
     def _wake(self, wake: WakeAt) -> None:
         # A timer that is early sets itself again, so only an earlier time needs a new one.
@@ -600,6 +641,8 @@ class Incarnation:
         )
         pause = _IDLE_SECONDS if self._dozing else _TICK_SECONDS
         self._ticker = self._loop.call_later(pause, self._tick)
+        if self._must_bequeath():
+            self._bequeather.save()
         self._slicer.tick(now)
         self._activity.tick(now)
         if quiet:
@@ -650,7 +693,7 @@ class Incarnation:
             self._sample_memory()
 
     def _sample_memory(self) -> None:
-        own = max(private_bytes(os.getpid()) - self._store.heap_bytes, 0)
+        own = max(private_bytes(os.getpid()) - self._store.heap_bytes - self._remains.heap_bytes, 0)
         spares = self._store.pool.idle_bytes + sum([slot.spare_bytes() for slot in self._slots])
         executors = [slot.private_bytes() for slot in self._slots]
         overhead = own + spares + self._executors.server.private_bytes()
@@ -722,6 +765,7 @@ _NOTED: Final = frozenset(
         control.Replicate,
         control.DropGraph,
         control.Drain,
+        control.Unwanted,
     }
 )
 

@@ -11,6 +11,7 @@ If it goes on hanging, even the others count as lost, and only then do spills fa
 import asyncio
 import logging
 import os
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -56,7 +57,7 @@ class _Closer:
 
     def __call__(self, fds: list[int]) -> None:
         self._queue.put(fds)
-        if self._once.acquire(blocking=False):
+        if not sys.is_finalizing() and self._once.acquire(blocking=False):  # or it never starts
             threading.Thread(target=self._run, name="tidegraph-closer", daemon=True).start()
 
     def _run(self) -> None:
@@ -201,6 +202,11 @@ class Store:
         if self._heap_peak - self.heap_bytes > self._heap_slack:
             self._heap_peak = self.heap_bytes
             heap.trim()
+
+    def whereabouts(self, values: Iterable[int]) -> dict[int, Stored | Place]:
+        """Of those that it has. They outlast the store, for as long as the caller keeps them."""
+        found = ((value, self.memory.get(value, self._disk.get(value))) for value in values)
+        return {value: where for value, where in found if where is not None}
 
     def close(self) -> None:
         self._closed = True

@@ -79,12 +79,15 @@ def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
     """
     if g.failure or g.repairs.rollback or not all(0 <= task < g.spooled for task in tasks):
         return
+    before = g.repairs.finishing.get(ticket, set())
     held = g.repairs.finishing[ticket] = set(pending := list(tasks))
     while pending:
         behind = [x for x in g.inputs_of(pending.pop()) if g.state[x] != DONE and x not in held]
         held.update(behind)
         pending += behind
-    for task in sorted(held):
+    for task in sorted(before - held):
+        s.schedule_review(g, task)
+    for task in sorted(held - before):
         if g.state[task] == ROOT:
             g.queues.take_out(bisect_left(g.roots, task))
         if g.state[task] in (ROOT, READY):
@@ -98,6 +101,7 @@ def let_finish(s: Cluster, g: Graph) -> bool:
     is_awaited = g.is_failing and not (g.closed or g.setback.is_cancelled)
     if not ((is_awaited or g.is_let_go) and has_effects_under_way(g)):
         return False
+    s.must_sync = True  # or a restart could find it running, without its runs and values
     if any(load.runs for load in g.loads.values()):
         cancel_runs(s, g, Manner.FINISH)
         tell_of_wait(s, g)

@@ -15,7 +15,7 @@ import numpy as np
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
-from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.graph import Graph, Missing
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import (
@@ -24,6 +24,7 @@ from tidegraph.core.scheduler.safety import (
     doubling,
     finishing,
     imports,
+    keeping,
     repair,
     trials,
 )
@@ -35,8 +36,9 @@ from tidegraph.core.scheduler.tuning import (
     RETURN_LEASES,
 )
 from tidegraph.protocol.control import Save, Saved, Status
+from tidegraph.protocol.jobs import KEPT, Made
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT
-from tidegraph.protocol.scheduler_io import DeletePacks
+from tidegraph.protocol.scheduler_io import Bequeathed, DeletePacks
 
 _ASKING_SECONDS: Final = 5.0  # a client that still waits for a value asks again sooner
 
@@ -61,6 +63,7 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
         return
     s.counters["packs saved" if report.ok else "packs not saved"] += 1
     if s.leaving[w.id]:
+        s.must_sync |= report.ok  # if that fails, the worker's lease stops, and it bequeaths
         g.copies.failed_saves[w.id] = 0 if report.ok else g.copies.failed_saves.get(w.id, 0) + 1
     if report.ok:
         index = columns.ints(tasks)
@@ -70,11 +73,35 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
         view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
 
 
+def on_bequeathed(s: Cluster, g: Graph, news: Bequeathed) -> None:
+    if not g.running:
+        return
+    s.counters["packs bequeathed"] += 1
+    if not g.copies.saved:
+        g.copies.saved = array("q", [0]) * len(g.state)
+    g.copies.packs.add(news.pack)
+    g.copies.seen[news.pack] = s.last_ticket  # since its number does not tell its age
+    outputs = view(g.outputs) if g.submit.persist else columns.ints([])
+    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]
+    tasks = np.concatenate((outputs, columns.ints(g.copies.pinned)))
+    tasks = np.arange(len(g.state)) if g.any_flags & AT_MOST_ONCE else tasks
+    tasks = tasks[view(g.state).take(tasks) == DONE]
+    same = np.isin(view(g.assignment).take(tasks), news.assignments)
+    view(g.copies.saved)[tasks[same]] = news.pack
+    names = set(news.assignments) if g.copies.missing else ()
+    for task, missing in g.copies.missing.items():
+        if missing.old.assignment in names and not missing.old.pack:
+            missing.old.pack = news.pack
+            if missing.is_awaited:
+                g.copies.saved[task], missing.is_awaited = news.pack, False
+
+
 def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
     """Delete all but these, and any that are being written or read."""
     saved = view(g.copies.saved)
     busy = {*g.copies.saving, *saved[view(g.state) == RESTORING].tolist()}
     busy.update(old.pack for old in g.trial.unread.values())
+    busy.update(missing.old.pack for missing in g.copies.missing.values())
     if doomed := sorted(g.copies.packs - wanted - busy):
         g.copies.packs.difference_update(doomed)
         g.copies.seen = {x: at for x, at in g.copies.seen.items() if x in g.copies.packs}
@@ -85,9 +112,12 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
 
 def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     s.counters["values restored"] += 1
-    g.attempts.bounced_at.pop(tries := (task, -g.copies.saved[task]), None)
+    g.attempts.bounced_at.pop(tries := (task, -g.pack_of(task)), None)
     g.attempts.bounces.pop(tries, None)
     g.copies.sought.pop(task, None)
+    if (missing := g.copies.missing.pop(task, None)) and missing.failure:
+        s.must_sync = True
+        s.tell_client(g.client, Made(g.id, [task], [g.assignment[task]], [KEPT]))
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -107,6 +137,10 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
 
 def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     """A busy store can time out, so a pack is given up only after several tries."""
+    if (missing := g.copies.missing.get(task)) and missing.is_awaited:
+        missing.strikes += w.status == Status.ACTIVE
+        copies.release_backups(s, g, task)
+        return
     tries = task, -g.copies.saved[task]
     g.attempts.bounces[tries] = g.attempts.bounces.get(tries, 0) + (w.status == Status.ACTIVE)
     if g.attempts.bounces[tries] < MAX_STRIKES:
@@ -115,7 +149,7 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     elif _is_worth_waiting_for(s, w, g, task):
         copies.release_backups(s, g, task)  # the next tick finds it another reader
     else:
-        _give_up(s, g, task)
+        give_up(s, g, task)
 
 
 def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
@@ -135,7 +169,7 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
         since = g.attempts.bounced_at.setdefault(tries, s.now)
         if s.now < since + RETURN_LEASES * lease or g.attempts.bounces[tries] < PRECIOUS_STRIKES:
             return True
-    if promised and _is_only_kept(s, g, task):
+    if promised and is_only_kept(s, g, task):
         return True  # giving it up would gain nothing, and might fail its graph
     newest = max([x.joined_at for x in s.workers.values()])
     if promised and s.now < newest + PRECIOUS_STRIKES * s.tick_seconds:
@@ -160,18 +194,20 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
     But a result that its user has is kept for as long as nobody asks for it.
     """
     tries = task, -g.copies.saved[task]
-    if _is_only_kept(s, g, task):
+    if is_only_kept(s, g, task):
         g.attempts.bounced_at.pop(tries, None)
         return
     since = g.attempts.bounced_at.setdefault(tries, s.now)
     if s.now >= since + RETURN_LEASES * s.settings.lease:
-        _give_up(s, g, task)
+        give_up(s, g, task)
 
 
-def _is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
+def is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
     """Whether its user has been told of it, or may retry its graph, and nothing waits for it."""
     if g.setback.report is not None:
         return task not in g.lending.watchers
+    if g.is_in_doubt and g.flags[task] & OUTPUT:  # none is read until all have been made
+        return False
     if not g.flags[task] & OUTPUT:
         return g.needed[task] == g.copies.kept[task] + (task in g.copies.pinned)
     told = g.submit.separate or (g.submit.persist and g.reported)
@@ -190,10 +226,15 @@ def _has_reader(g: Graph, task: int) -> bool:
     return g.lending.claims.get(task, 0) > standing
 
 
-def _give_up(s: Cluster, g: Graph, task: int) -> None:
+def give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
     g.copies.sought.pop(task, None)
-    trials.begin(g, task)
-    repair.unsave(s, g, task)
-    if g.needed[task] > g.copies.kept[task]:
+    if (old := g.as_unread(task)).pack:
+        trials.begin(g, task)
+    missing = repair.unsave(s, g, task)
+    if missing or (g.submit.separate and keeping.is_worth_taking_back(g, task)):
+        g.copies.missing[task] = missing or Missing(old, is_awaited=False)
+    if missing and missing.failure:  # making it again has been tried
+        s.drop(g, missing.failure)
+    elif g.needed[task] > g.copies.kept[task]:
         repair.activate(s, g, task)
