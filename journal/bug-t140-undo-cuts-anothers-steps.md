@@ -6,7 +6,7 @@
 
 **Cause.** It knew its own stretch only by the arrays' lengths.
 
-**Fix.** It compares the stored coordinates too, as a repeat does. A coordinate that is still unfilled counts as its own. With no coordinate, lengths are still all there is.
+**Fix.** It compares the stored coordinates too, as a repeat does. A coordinate that is still unfilled counts as its own. With no coordinate, it notes the version of each array's metadata once it has lengthened them, and is not undone if another program has written that since. Its record then stays.
 
 **The other leads.** A repeat already compared every coordinate ([N99](bug-n99-rounded-coordinates.md)). A failed repeat is not undone on purpose, and reads of what it left unfilled raise.
 But a longer repeat that xarray rejected left a record that fitted no array, which is [N112](bug-n112-rejected-repeat-spoils-the-record.md).

@@ -9,6 +9,7 @@ A failed append notes which of its names exist, and is refused if it is computed
 
 **Cost.** A listing when an append fails.
 
-**Still open.** Another script of the cluster waits until that listing is over. But a program without Tidegraph takes no turn, so a file that it adds at any time during the append passes for the append's own. `tests/client/test_changed_targets.py` has the expected failure.
+**Other programs.** Another script of the cluster waits until that listing is over. But a program without Tidegraph takes no turn, so a file that it adds at any time during the append passed for the append's own. Now the repeat replaces none of those files. It compares each with what it would write, and raises if they differ: `test_a_failed_append_replaces_no_file_that_was_added_while_it_ran`.
+A mark in the file would change its bytes, and not all storage has attributes. So a repeat whose own partition comes out differently is refused too, until its user removes the file that the error names.
 
 **Test.** `tests/bugs/writers/lazy_parquet_append_replaces_files.py`.

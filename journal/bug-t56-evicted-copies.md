@@ -53,3 +53,5 @@ Refusing such copies would refuse every cache on a disk without extended attribu
 
 **By its date.** A copy with no note is now refused if its file was modified after the copy was made, allowing 2 s for a server's clock. That test now passes, and its twin with a backdated file is expected to fail.
 It costs a request at each executor's first use, and refuses a file that was written again unchanged. A folder without attributes, or a read-only one, is still trusted: no client could have marked it as the one that a serial run reads.
+
+**By its size.** Such a copy is also refused if it is whole, was not unpacked, and has another size than its file. That needs no further request. A backdated file of the same size is still expected to fail.

@@ -47,10 +47,16 @@ def test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame(rig):
 
 
 @pytest.mark.parametrize(
-    "is_backdated",
-    [False, pytest.param(True, marks=open_bug("T56: a copy that no task made has only its date"))],
+    ("is_backdated", "new"),
+    [
+        (False, b"new"),
+        (True, b"newer"),
+        pytest.param(
+            True, b"new", marks=open_bug("T56: another's copy has only its date and size")
+        ),
+    ],
 )
-def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_backdated):
+def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_backdated, new):
     def read():
         with fsspec.open(url, simplecache={"cache_storage": folder}) as file:
             return file.read()
@@ -61,13 +67,13 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_b
         f"import fsspec; fsspec.open({url!r}, simplecache={{'cache_storage': {folder!r}}}).open()"
     )
     subprocess.run([sys.executable, "-c", fill], check=True)
-    path.write_bytes(b"new")
+    path.write_bytes(new)
     if is_backdated:
         os.utime(path, (1, 1))
     rig.start(1)
     reading = rig.client.submit(read)
     if not isinstance(reading.exception(PATIENCE), GraphError):
-        expect(reading.result() == b"new", "the task read the old copy")
+        expect(reading.result() == new, "the task read the old copy")
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import time
 import uuid
 import warnings
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -215,7 +216,13 @@ def test_a_skeleton_that_a_dead_machine_was_making_is_refused(cluster, client, t
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("is_new", "age"),
-    [(False, 3600), (True, 3600), pytest.param(True, 0, marks=open_bug("T74: it is too recent"))],
+    [
+        (False, 3600),
+        (True, 3600),
+        (True, 3),
+        ("in place", 3),
+        pytest.param(True, 0, marks=open_bug("T74: it is too recent")),
+    ],
 )
 def test_a_file_from_before_a_dead_machines_save_is_read(cluster, client, tmp_path, is_new, age):
     script = f"""if True:
@@ -228,10 +235,16 @@ def test_a_file_from_before_a_dead_machines_save_is_read(cluster, client, tmp_pa
     """
     for name in ["good.nc"] if is_new else ["good.nc", "a.nc"]:
         days(20, len(name)).to_netcdf(tmp_path / name)
+    time.sleep(age if age < 60 else 0)  # no birth time can be set
+    if is_new == "in place":
+        days(20, 0).to_netcdf(path)
+        os.link(path, tmp_path / "link.nc")
     assert subprocess.run([sys.executable, "-c", script]).returncode == 7
     with pytest.raises(OSError, match="may be half written"):
         xr.load_dataset(path)
-    (began,) = tmp_path.glob("*/began")
+    (began,) = tmp_path.glob("*/born" if is_new == "in place" else "*/began")
+    if age != 3:  # only its date can tell
+        os.replace(shutil.copy(tmp_path / "good.nc", tmp_path / "copy"), tmp_path / "good.nc")
     os.utime(tmp_path / "good.nc", (began.stat().st_mtime - age,) * 2)
     os.replace(tmp_path / "good.nc", path)
     found = None
@@ -411,7 +424,6 @@ def test_an_append_that_failed_half_way_is_computed_again_in_its_place(client, t
         assert pd.read_parquet(out).v.tolist() == 2 * [0, 1, 2, 3]
 
 
-@open_bug("T144: a failed append takes a file that another program added meanwhile for its own")
 def test_a_failed_append_replaces_no_file_that_was_added_while_it_ran(client, tmp_path):
     def load(part):
         if not (tmp_path / "begun").exists():
@@ -436,9 +448,12 @@ def test_a_failed_append_replaces_no_file_that_was_added_while_it_ran(client, tm
     with pytest.raises(OSError, match="a bad file"):
         failing.result()
     assert pd.read_parquet(out).v.tolist() == [0, 7]
-    with contextlib.suppress(GraphError):
+    with pytest.raises(FileExistsError, match=r"part\.1\.parquet was written while"):
         append.compute()
-    expect(7 in pd.read_parquet(out).v.tolist(), "the other program's row is gone")
+    assert pd.read_parquet(out).v.tolist() == [0, 7]
+    (out / "part.1.parquet").unlink()
+    append.compute()
+    assert pd.read_parquet(out).v.tolist() == [0, 0]
 
 
 @pytest.mark.parametrize("names", [None, lambda number: f"rows-{number + 100}.parquet"])

@@ -15,7 +15,6 @@ import pytest
 import xarray as xr
 import zarr
 
-from tests.bugs.marks import expect, open_bug
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, Client, GraphError, LocalCluster
@@ -150,7 +149,6 @@ def test_as_many_steps_that_another_program_put_in_its_place_are_not_undone(loca
     assert zarr.open_array(f"{local.url}/v")[4:].tolist() == [20, 21]
 
 
-@open_bug("T140: with no coordinate, undoing an append cuts off as many steps of another program's")
 def test_another_programs_steps_with_no_coordinate_are_not_undone(client, tmp_path):
     def append_and_fail(path=str(tmp_path / "v")):
         code = f"import zarr; (v := zarr.open_array({path!r})).resize(4); v.append([20, 21])"
@@ -161,11 +159,34 @@ def test_another_programs_steps_with_no_coordinate_are_not_undone(client, tmp_pa
     with pytest.raises(OSError, match="bad file"):
         days(4, 6, append_and_fail).drop_vars("time").to_zarr(tmp_path, append_dim="time")
     left = zarr.open_array(tmp_path / "v")[:].tolist()
-    expect(left == [0, 1, 2, 3, 20, 21], f"only {left} is left")
+    assert left == [0, 1, 2, 3, 20, 21]
+
+
+@pytest.mark.parametrize("is_remote", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_its_own_are(client, tmp_path, request, is_remote):
+    bucket = Bucket(request.getfixturevalue("server")) if is_remote else None
+    url, options = (f"{bucket.url}/a", bucket.options) if bucket else (tmp_path, {})
+    days(0, 4).drop_vars("time").to_zarr(url, **options)
+    with pytest.raises(OSError, match="bad file"):
+        days(4, 8, bad_file).drop_vars("time").to_zarr(url, append_dim="time", **options)
+    assert xr.open_zarr(url, **options).v.shape == (4,)
+
+
+@pytest.mark.parametrize("shards", [None, (2, 4)])
+def test_a_partly_written_cell_does_not_pass_as_filled(client, tmp_path, shards):
+    data = xr.Dataset({"v": (("time", "x"), np.ones((2, 4)))})
+    data.to_zarr(tmp_path, encoding={"v": {"chunks": (2, 2), "shards": shards}})
+    failing = data.chunk().map_blocks(lambda _: bad_file(), template=data.chunk())
+    with pytest.raises(OSError, match="bad file"):
+        failing.to_zarr(tmp_path, append_dim="time", compute=False).compute()
+    (array := zarr.open_array(tmp_path / "v"))[2, :2] = [5, np.nan]
+    assert array[:3, 0].tolist() == [1, 1, 5] and np.isnan(array[2, 1])
+    for unwritten in (np.s_[3, :2], np.s_[2, 2:], np.s_[[0, 2], [0, 3]]):
+        with pytest.raises(unfilled.UnfilledError):
+            array[unwritten]
 
 
 @pytest.mark.slow
-@open_bug("T145: a script that has just read a remote array misses another's failed append")
 def test_another_scripts_failed_append_is_not_read_as_fill(cluster, client, server, monkeypatch):
     # So that the outcome does not depend on how soon the other script fails.
     monkeypatch.setattr(unfilled, "_REMEMBERED_SECONDS", 100 * unfilled._REMEMBERED_SECONDS)
@@ -186,11 +207,8 @@ def test_another_scripts_failed_append_is_not_read_as_fill(cluster, client, serv
         stored = xr.open_zarr(store.url, chunks=None, **store.options)
         assert stored.v[:4].values.tolist() == [0, 1, 2, 3]
         assert "ZeroDivisionError" in other.communicate("\n")[1]
-    try:
-        values = xr.open_zarr(store.url, chunks=None, **store.options).v.values
-    except unfilled.UnfilledError:
-        return
-    expect(not np.isnan(values).any(), f"it read {values}")
+    with pytest.raises(unfilled.UnfilledError):
+        xr.open_zarr(store.url, chunks=None, **store.options).v.load()
 
 
 def test_a_longer_repeat_that_xarray_rejects_leaves_the_first_to_be_repeated(local):

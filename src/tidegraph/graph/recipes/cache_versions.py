@@ -5,7 +5,8 @@ So a task notes the file's version on the copy. A folder that a client has used 
 one that a serial run would read, old copies and all, and is marked as such. Both are extended
 attributes, so that the folder has only what fsspec puts there.
 
-Another program's copy has no note. It is known to be old only if its file is the later of the two.
+Another program's copy has no note. It is known to be old only if its file is the later of the two,
+or has another size.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ _VERSION: Final = "user.tidegraph.version"
 _SHARED: Final = "user.tidegraph.shared"
 _TIMES: Final = ("LastModified", "last_modified", "mtime")
 _MARKS: Final = ("ETag", "etag", "generation", *_TIMES)  # the best first
+_CODINGS: Final = ("ContentEncoding", "contentEncoding", "content_settings")
 _COPIED: Final = "copied"
 _SLACK_SECONDS: Final = 2.0  # for a server's clock
 
@@ -29,7 +31,7 @@ def note(copy: str, info: dict[str, Any]) -> None:
         os.setxattr(copy, _VERSION, json.dumps([os.stat(copy).st_mtime_ns, version]).encode())
 
 
-def noted(copy: str, *, is_filled_later: bool) -> dict[str, str]:
+def noted(copy: str, *, is_filled_later: bool, is_unpacked: bool) -> dict[str, str]:
     """Nothing on a disk without attributes, where a shared folder could not be marked either."""
     with contextlib.suppress(OSError, ValueError):
         try:
@@ -40,12 +42,20 @@ def noted(copy: str, *, is_filled_later: bool) -> dict[str, str]:
             if error.errno != errno.ENODATA:
                 raise
         if os.access(os.path.dirname(copy), os.W_OK):  # likewise
-            return {_COPIED: str(os.stat(copy).st_mtime)}
+            found = os.stat(copy)
+            size = {} if is_filled_later or is_unpacked else {"size": str(found.st_size)}
+            return {_COPIED: str(found.st_mtime), **size}
     return {}
 
 
 def differs(version: dict[str, str], info: dict[str, Any]) -> bool:
     if _COPIED in version:
+        # A server may unpack a file as it sends it.
+        is_plain = (
+            info.get("type") == "file" and info.get("size") and not any(map(info.get, _CODINGS))
+        )
+        if is_plain and "size" in version and version["size"] != str(info["size"]):
+            return True
         return any(_time_in(info.get(key)) > float(version[_COPIED]) for key in _TIMES)
     known = [key for key in version if info.get(key) is not None]
     return any(version[key] != str(info[key]) for key in known if key in (known[0], "size"))

@@ -234,7 +234,10 @@ def _unchecked(cache: Any, path: str) -> dict[str, str]:
         return {}
     if _compared.get(copy) == news or (not news and cache_versions.is_shared(cache.storage[-1])):
         return {}
-    return cache_versions.noted(copy, is_filled_later=not hasattr(type(cache), "commit_many"))
+    has_blocks = not hasattr(type(cache), "commit_many")
+    return cache_versions.noted(
+        copy, is_filled_later=has_blocks, is_unpacked=bool(cache.compression)
+    )
 
 
 def _is_listed(cache: Any, path: str) -> bool:

@@ -8,12 +8,14 @@ Nothing can prove what its dead writer has left there, so it is not put back, bu
 """
 
 import contextlib
+import ctypes
 import filecmp
 import functools
 import json
 import os
 import socket
 import stat
+import struct
 import threading
 import time
 from typing import Final, NamedTuple
@@ -29,8 +31,13 @@ FIRST: Final = "first"
 BEGAN: Final = "began"
 """Another, as old as the save. There is none if it is made in place, to a file that is older."""
 
+BORN: Final = "born"
+"""Another, for a save in place: it says when that file was made."""
+
 _TOUCH_SECONDS: Final = 5.0
 _SILENCE: Final = 120.0  # after which a process on another machine is taken to have died
+_SLACK_SECONDS: Final = 2.0  # between the clocks of one file system's servers
+_AT_CWD, _BIRTH_TIME, _BIRTH_AT = -100, 0x800, 80  # of statx
 
 _own: Final[set[str]] = set()
 _touching: Final = threading.Lock()
@@ -117,6 +124,7 @@ def _if_half_written(path: str, notice: Notice) -> str | None:
         with contextlib.suppress(OSError):
             began = os.stat(os.path.join(notice.folder, BEGAN)).st_mtime
             is_its_work &= os.stat(path).st_mtime > began - _SILENCE
+        is_its_work &= not _was_made_elsewhere(path, notice.folder)
         if is_its_work and _has_died(path, notice) and not _is_a_strangers(notice.folder, path):
             for name in (cleanup.COPY, cleanup.PREVIOUS):
                 if os.path.isfile(kept := os.path.join(notice.folder, name)):
@@ -125,6 +133,30 @@ def _if_half_written(path: str, notice: Notice) -> str | None:
             if exists and os.path.exists(os.path.join(notice.folder, FIRST)):
                 return f"It was new, as {notice.folder} says: save it again"
     return None
+
+
+def note_birth(path: str, folder: str) -> None:
+    with open(os.path.join(folder, BORN), "w") as file:
+        json.dump(_birth(path), file)
+
+
+def _was_made_elsewhere(path: str, folder: str) -> bool:
+    """A save writes only a file that it makes, or the one that it found at the path."""
+    if not 0 < (birth := _birth(path)) < _birth(folder) - _SLACK_SECONDS:
+        return False
+    with contextlib.suppress(OSError, ValueError), open(os.path.join(folder, BORN)) as file:
+        return bool((found := json.load(file)) and abs(found - birth) > 1)  # mounts may round it
+    return os.path.exists(os.path.join(folder, BEGAN))
+
+
+def _birth(path: str) -> float:
+    """0 if the system does not say."""
+    answer = ctypes.create_string_buffer(256)
+    with contextlib.suppress(AttributeError, OSError, TypeError):
+        ctypes.CDLL(None).statx(_AT_CWD, os.fsencode(path), 0, _BIRTH_TIME, answer)
+    seconds, nanoseconds = struct.unpack_from("qI", answer, _BIRTH_AT)
+    is_known = struct.unpack_from("I", answer)[0] & _BIRTH_TIME
+    return float(seconds + nanoseconds / 1e9) if is_known else 0.0
 
 
 def _is_a_strangers(folder: str, path: str) -> bool:

@@ -89,8 +89,12 @@ def blank_of(array: Any) -> Any:
 
 
 def is_blank(values: Any, array: Any) -> bool:
+    return bool(np.all(blanks_in(values, array)))
+
+
+def blanks_in(values: Any, array: Any) -> Any:
     fill = np.full((), blank_of(array), values.dtype)
-    return bool(np.all((values == fill) | ((values != values) & (fill != fill))))
+    return (values == fill) | ((values != values) & (fill != fill))
 
 
 def address_of(array: Any) -> tuple[str, str]:

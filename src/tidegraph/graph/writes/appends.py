@@ -6,6 +6,7 @@ A failed append leaves a gap in the numbers, after which the count leads to name
 """
 
 import contextlib
+import io
 import itertools
 import posixpath
 import uuid
@@ -31,7 +32,7 @@ class Names:
         self._token = uuid.uuid4().hex
         self.first: int | None = None  # once it has been sent: to compute it again adds no files
         self.is_under_way = False
-        self.left: set[str] | None = None  # the files that it had written when it failed
+        self.left: set[str] | None = None  # the files that had its names when it failed
         self._call = next(_calls)
 
     @property
@@ -88,9 +89,31 @@ def note_end(writer: Any, *, succeeded: bool) -> None:
                 names.left = _with_its_names(writer)
 
 
+def unsure_of(writer: Any, name: str) -> list[str]:
+    """The files of this name that it wrote before it failed, unless another program did."""
+    left = writer.name_function.left if isinstance(writer.name_function, Names) else None
+    return sorted(path for path in left or () if path.endswith(f"/{name}"))
+
+
+class Comparison(io.BytesIO):
+    """It stands in for such a file, which counts as the append's own only if it is the same."""
+
+    def __init__(self, file_system: Any, path: str) -> None:
+        self._file_system, self._path = file_system, path
+
+    def __exit__(self, kind: object, *_: object) -> None:
+        if kind is None and self._file_system.cat_file(self._path) != self.getvalue():
+            raise FileExistsError(
+                f"{self._path} was written while this append first ran, and is not what it would "
+                "write now. If that is its own, remove it and compute the append again. If it is "
+                "another program's, remove the append's other files and call to_parquet again"
+            )
+
+
 def _require_own(writer: Any, given: set[str]) -> None:
     names = writer.name_function
-    if others := (_with_its_names(writer) - names.left) or given & names.all_from(names.first):
+    names.left &= (found := _with_its_names(writer))
+    if others := (found - names.left) or given & names.all_from(names.first):
         leftovers = f"remove its {', '.join(sorted(names.left))}, and " if names.left else ""
         raise GraphError(
             f"nothing was written: since this append failed, another write has taken the name "

@@ -22,7 +22,15 @@ from fsspec.core import OpenFile
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
-from tidegraph.graph.writes import durability, fences, in_place, staging, uploads
+from tidegraph.graph.writes import (
+    addresses,
+    appends,
+    durability,
+    fences,
+    in_place,
+    staging,
+    uploads,
+)
 
 _BLOCK: Final = 1 << 20
 
@@ -221,6 +229,11 @@ class _FileSystem:
         return getattr(self._original, name)
 
 
+def _compare(file_system: Any, unsure: list[str], path: str, mode: str) -> IO[bytes] | None:
+    is_unsure = addresses.of(path, file_system) in (addresses.of(x, file_system) for x in unsure)
+    return appends.Comparison(file_system, path) if is_unsure else None
+
+
 def _call_diverted(
     open_piece: _Open, remote: _OpenRemote | None, function: Any, args: Any, named: dict[str, Any]
 ) -> Any:
@@ -231,7 +244,9 @@ def _call_diverted(
             return _FileSystem(part, functools.partial(remote, part)) if remote else part
         if isinstance(part, OpenFile) or "ToParquetFunctionWrapper" in class_names(part):
             part = copy.copy(part)
-            part.fs = diverted(part.fs)
+            original, part.fs = part.fs, diverted(part.fs)
+            if unsure := getattr(part, "unsure", None):
+                part.fs = _FileSystem(part.fs, functools.partial(_compare, original, unsure))
         return part
 
     if function is apply:

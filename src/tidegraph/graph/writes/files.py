@@ -125,6 +125,8 @@ class _ParquetNames:
         name = str(own.name_function(block + self._first_number(own)))
         settled = copy.copy(own)
         settled.name_function = functools.partial(after, name)
+        if unsure := appends.unsure_of(own, name):
+            settled.unsure = unsure  # see ``diverting``
 
         def change(step: Any) -> Any:
             function = settled if step.func is own else step.func

@@ -208,6 +208,7 @@ def _keep_previous(path: str, *, in_place: bool) -> str:
             shutil.copyfile(path, partial := staging.temporary(folder))
             staging.finish(partial, like=path)
             staging.commit(partial, os.path.join(folder, COPY))
+            abandoned.note_birth(path, folder)
         else:
             if not (exists := os.path.exists(path)):
                 open(os.path.join(folder, abandoned.FIRST), "w").close()

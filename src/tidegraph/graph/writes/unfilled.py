@@ -1,6 +1,6 @@
 """Refuse to read as data what an unfinished append has yet to fill. See ``zarr_appends``.
 
-The rest of the array can be read, and so can each chunk that has been written since.
+The rest of the array can be read, and so can each step of a chunk that has been written since.
 """
 
 import contextlib
@@ -34,22 +34,48 @@ def may_have_records(array: Any) -> bool:
 
 async def select(original: Any, array: Any, indexer: Any, *args: Any, **named: Any) -> Any:
     """Every read of an array comes here, with the cells that it takes."""
-    if math.prod(indexer.shape) and not is_exempt.get() and may_have_records(array):
-        for record in await _records(array):
-            await _require_filled(array, indexer, record)
+    if not math.prod(indexer.shape) or is_exempt.get() or not may_have_records(array):
+        return await original(array, indexer, *args, **named)
+    is_remote = zarr_identity.local_root(array.store) is None
+    if is_remote and time.monotonic() < whole_until.get(_name(array), 0):
+        values = await original(array, indexer, *args, **named)
+        if not _has_blank_step(values, array, indexer):  # so a later record would not matter
+            return values
+        if not (records := await _records(array)):
+            return values
+    else:
+        records = await _records(array)
+    for record in records:
+        await _require_filled(array, indexer, record)
     return await original(array, indexer, *args, **named)
+
+
+def _name(array: Any) -> tuple[str, tuple[int, ...]]:
+    return zarr_identity.address(array), array.shape
+
+
+def _has_blank_step(values: Any, array: Any, indexer: Any) -> bool:
+    """Along any axis, in what was taken from any cell."""
+    try:
+        blanks = append_records.blanks_in(np.asarray(values), array)
+        parts = (blanks[place] for _, _, place, *_ in indexer)
+        return bool(blanks.any()) and any(
+            part.all(tuple(set(range(part.ndim)) - {axis})).any()
+            for part in parts
+            for axis in range(max(part.ndim, 1))
+        )
+    except (TypeError, ValueError, IndexError):  # such as some of a record's fields
+        return True
 
 
 async def _records(array: Any) -> list[Record]:
     if (folder := zarr_identity.local_folder(array)) is not None:
         is_ours = fencing.current().appends and folder in fencing.current().by_folder
         return [] if is_ours else await append_records.of_array(array)
-    name, now = (zarr_identity.address(array), array.shape), time.monotonic()
     found: list[Record] = []
-    if now >= whole_until.get(name, now):
-        with contextlib.suppress(Exception):  # a reader need not be allowed to list
-            found = await append_records.of_array(array)
-        whole_until[name] = now if found else now + _REMEMBERED_SECONDS
+    with contextlib.suppress(Exception):  # a reader need not be allowed to list
+        found = await append_records.of_array(array)
+    whole_until[_name(array)] = 0 if found else time.monotonic() + _REMEMBERED_SECONDS
     return found
 
 
@@ -61,14 +87,28 @@ async def _require_filled(array: Any, indexer: Any, record: Record) -> None:
         box = [slice(at * width, (at + 1) * width) for at, width in zip(cell, widths, strict=True)]
         taken = np.arange(box[axis].start, box[axis].stop)[selection[axis]]
         if np.any((start <= taken) & (taken < stop)):
-            box[axis] = slice(max(start, box[axis].start), min(stop, box[axis].stop))
             token = is_exempt.set(True)
             try:
                 values = await array.getitem(tuple(box))
             finally:
                 is_exempt.reset(token)
-            if append_records.is_blank(values, array):
+            blanks = _blank_steps(values, array, axis)
+            steps = np.arange(blanks.shape[axis]) + box[axis].start
+            np.moveaxis(blanks, axis, 0)[(steps < start) | (steps >= stop)] = False
+            if blanks[selection].any():
                 raise UnfilledError(record.advice(group, may_repeat=True))
+
+
+def _blank_steps(cell: Any, array: Any, axis: int) -> Any:
+    """Where all of a step is blank within its chunk. A region may have filled part of a cell."""
+    blanks = append_records.blanks_in(cell, array)
+    for other in set(range(cell.ndim)) - {axis}:
+        places = np.arange(cell.shape[other])
+        width = array.chunks[other] if zarr_cells.cell_shape_of(array) else len(places)
+        blanks = np.logical_and.reduceat(blanks, places[::width], other).take(
+            places // width, other
+        )
+    return blanks
 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {

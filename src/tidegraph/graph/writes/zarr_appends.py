@@ -15,6 +15,7 @@ it. One that is never computed leaves none, since that is how room is made for r
 
 import contextlib
 import logging
+import os
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
@@ -45,6 +46,7 @@ class _Append:
     record: Record | None = None  # once something may have changed
     repeats: Record | None = None  # an unfinished one, which it writes over
     coordinate: Any = None
+    resizings: list[object] | None = None  # with no coordinate, they tell its steps from others'
     handles: list[Any] = field(default_factory=list)
     is_deferred: bool = False  # a graph is to finish it
 
@@ -112,9 +114,29 @@ def finish(result: Any, place: Any) -> Any:
 
 def _store(original: Any, store: Any, variables: Any, *args: Any, **named: Any) -> Any:
     """xarray is about to make its first change."""
-    if (append := _running.get()) is not None and store._append_dim is not None:
-        _prepare(append, store, variables)
-    return original(store, variables, *args, **named)
+    if (append := _running.get()) is None or store._append_dim is None:
+        return original(store, variables, *args, **named)
+    _prepare(append, store, variables)
+    stored = original(store, variables, *args, **named)
+    if append.record is not None and not append.record.labels:
+        with contextlib.suppress(OSError):
+            append.resizings = _resizings(append.group, append.record)
+    return stored
+
+
+def _resizings(group: Any, record: Record) -> list[object]:
+    """The versions of its arrays' metadata, which any other append would write again."""
+    from zarr.core.sync import sync
+
+    file = "zarr.json" if group.metadata.zarr_format == 3 else ".zarray"
+    keys = [(group.store_path / name / file).path for name in record.stretches]
+    if (root := zarr_identity.local_root(group.store)) is not None:
+        found = [os.stat(zarr_identity.absolute(root, key)) for key in keys]
+        return [(own.st_ino, own.st_mtime_ns) for own in found]
+    if not hasattr(store := zarr_identity.unwrapped(group.store), "fs"):
+        return []
+    store.fs.invalidate_cache()
+    return [sync(store.fs._info(f"{store.path}/{key}")) for key in keys]
 
 
 def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
@@ -220,6 +242,8 @@ def _undo(append: _Append, record: Record) -> bool:
         if not record.growth(arrays) <= {0, record.length}:  # another program has appended
             return False
         if _has_other_steps(ZarrStore(group), record, append.coordinate):
+            return False
+        if append.resizings and append.resizings != _resizings(append.group, record):
             return False
         for name in sorted(arrays, key=lambda name: -arrays[name].nbytes):  # the disk may be full
             _drop_cells(arrays[name], record.stretches[name])
