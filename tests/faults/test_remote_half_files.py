@@ -140,3 +140,15 @@ def test_so_is_an_object_that_an_exception_closed(client, tmp_path, server):
         fails(client, "day", read, url, server)
     bucket.files().pipe(url, b"whole")
     assert client.submit(read, url, server).result(PATIENCE) == b"whole"
+
+
+@open_bug("N127: no task saw it half written, so none can tell that it has been mended")
+def test_what_a_script_writes_again_at_once_is_read(client, tmp_path, server):
+    def midway():
+        (tmp_path / "midway").mkdir()
+        for_ever()
+
+    url = f"{Bucket(server).url}/day"
+    cancel_midway(client, tmp_path, lambda: remote_array(url, server, midway))
+    remote_array(url, server, bool)
+    expect(not client.submit(total, url, server).exception(PATIENCE), "it was refused")
