@@ -405,17 +405,18 @@ def test_a_program_leaves_the_fence_of_writes_that_are_yet_to_come(client, tmp_p
     assert array[:].tolist() == [1, 1, 1]
 
 
-def test_an_append_that_failed_half_way_is_computed_again_in_its_place(client, tmp_path):
+@pytest.mark.parametrize("how", [{}, {"partition_on": "k"}, {"write_metadata_file": True}])
+def test_an_append_that_failed_half_way_is_computed_again_in_its_place(client, tmp_path, how):
     def load(part):
         if 3 in part.index and not (tmp_path / "mended").exists():
-            eventually((out / "part.2.parquet").exists)
+            eventually(lambda: "partition_on" in how or (out / "part.2.parquet").exists())
             raise OSError("a bad file")
         return part
 
-    frame = dd.from_pandas(pd.DataFrame({"v": range(4)}), 2)
-    frame.to_parquet(out := tmp_path / "out")
-    more = frame.map_partitions(load, meta={"v": int})
-    append = more.to_parquet(out, append=True, ignore_divisions=True, compute=False)
+    frame = dd.from_pandas(pd.DataFrame({"v": range(4), "k": 1}), 2)
+    frame.to_parquet(out := tmp_path / "out", **how)
+    more = frame.map_partitions(load, meta={"v": int, "k": int})
+    append = more.to_parquet(out, append=True, ignore_divisions=True, compute=False, **how)
     with pytest.raises(OSError, match="a bad file"):
         append.compute()
     (tmp_path / "mended").touch()

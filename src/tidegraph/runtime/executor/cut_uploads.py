@@ -7,7 +7,6 @@ fsspec's file by itself, Arrow's with its executor, and a program with all the r
 
 import contextlib
 import fcntl
-import functools
 import gc
 import os
 import signal
@@ -87,7 +86,6 @@ def _signal(pids: set[int], number: int) -> None:
             os.kill(pid, number)
 
 
-@functools.cache
 def _unusable(kind: type, error: type[BaseException]) -> type:
     def get(own: object, name: str) -> Any:
         if name.startswith("__"):
