@@ -31,6 +31,7 @@ from tidegraph.errors import ClusterError, GraphError, GraphLost
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import is_frame
 from tidegraph.graph.dask.persisted import FutureKey, Persisted, PersistedKey
+from tidegraph.graph.dask.renaming import after_its_data
 from tidegraph.graph.recipes.environment import checked_for_this_python, for_this_python
 from tidegraph.protocol.jobs import Attach, Close, GraphFailed, Publication
 from tidegraph.protocol.names import LONGEST_DATASET_NAME, LONGEST_TIMEOUT, MOST_READERS
@@ -227,6 +228,8 @@ def _chunks(collection: Any) -> dict[Any, Persisted] | None:
 
 def _renamed(collection: Any) -> Any:
     """Dask names chunks by their recipe, and would take Monday's and Tuesday's to be the same."""
+    if isinstance(collection, Delayed) and _chunks(collection) is None:
+        return after_its_data(collection)
     if not (is_dask_collection(collection) and (chunks := _chunks(collection))):
         return collection
     names = {x: f"{key_split(x)}-{uuid.uuid4().hex}" for x in set(map(get_name_from_key, chunks))}

@@ -71,7 +71,7 @@ def refuse_namesakes(keys: Iterable[Hashable], graph: Mapping[Any, Any]) -> None
     taken = {name for name in names if not _is_future(graph[name], name)}
     pending = list(graph.values()) if taken else []
     while pending:
-        if isinstance(item := _referent(pending.pop()), FutureKey) and item in taken:
+        if isinstance(item := referent(pending.pop()), FutureKey) and item in taken:
             reason = f"{str(item)!r} is the key of both a future and a task: rename one of them"
             raise GraphError(reason, str(item))
         if isinstance(item, Task):
@@ -81,10 +81,10 @@ def refuse_namesakes(keys: Iterable[Hashable], graph: Mapping[Any, Any]) -> None
 
 
 def _is_future(task: Any, name: Hashable) -> bool:
-    return isinstance(key := _referent(task), FutureKey) and key == name
+    return isinstance(key := referent(task), FutureKey) and key == name
 
 
-def _referent(item: Any) -> Any:
+def referent(item: Any) -> Any:
     """The key that this stands for, or else itself."""
     if isinstance(item, DataNode) and isinstance(item.value, TaskRef):
         item = item.value
