@@ -1,12 +1,14 @@
 """A task's error cuts no other task short, and a task that is stopped gets to clean up (T92)."""
 
 import contextlib
+import functools
 import gc
 import os
 import subprocess
 import sys
 import textwrap
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import dask
 import pytest
@@ -203,6 +205,58 @@ def test_a_dropped_tasks_open_file_is_not_taken_for_whole(client, tmp_path):
         again.result(2)
     (tmp_path / "gate").touch()
     assert again.result() == "whole"
+
+
+def label(folder, text):
+    """The first run writes only once it is let."""
+    if not (folder / "began").exists():
+        (folder / "began").touch()
+        await_file(folder / "gate")
+    (folder / "label").write_text(text)
+    return text
+
+
+@pytest.mark.parametrize("how", ["job", "detached", "future", "read", "same"])
+def test_a_repeat_of_unfinished_persisted_work_comes_after_it(client, tmp_path, how):
+    mended = dask.delayed(label)(tmp_path, "new")
+    first = mended if how == "same" else dask.delayed(label)(tmp_path, "old")
+    held = [client.persist(first, wait=False)]
+    await_file(tmp_path / "began")
+    if how != "same":
+        held.clear()
+    if how in ("read", "same"):
+        again = client.submit(client.persist(mended, wait=False) + "")
+    elif how == "future":
+        again = client.submit(label, tmp_path, "new")
+    else:
+        start = functools.partial(client.submit, mended, detach=how == "detached")
+        again = ThreadPoolExecutor(1).submit(lambda: start().result())
+    try:
+        assert client.submit(os.path.exists, tmp_path).result(60)  # which repeats nothing
+        with pytest.raises(TimeoutError):
+            again.result(1)
+    finally:
+        (tmp_path / "gate").touch()
+    assert again.result(60) == (tmp_path / "label").read_text() == "new"
+
+
+def test_persisting_under_the_same_name_comes_after_what_that_drops(client, tmp_path, monkeypatch):
+    monkeypatch.setattr("tidegraph.client.forerunners._REBINDING_SECONDS", 2)
+    data = client.persist(dask.delayed(label)(tmp_path, "old"), wait=False)
+    await_file(tmp_path / "began")
+    data = client.persist(dask.delayed(label)(tmp_path, "new"), wait=False)
+    with pytest.raises(TimeoutError):
+        wait(data, 4)
+    (tmp_path / "gate").touch()
+    assert client.compute(data, sync=True) == (tmp_path / "label").read_text() == "new"
+
+
+def test_persisted_work_that_is_still_read_runs_side_by_side(client, tmp_path):
+    reader = client.submit(client.persist(dask.delayed(label)(tmp_path, "a"), wait=False) + "")
+    await_file(tmp_path / "began")
+    wait(client.persist(dask.delayed(label)(tmp_path, "b"), wait=False), 50)
+    (tmp_path / "gate").touch()
+    assert reader.result() == "a"
 
 
 @pytest.mark.parametrize("swallow", [False, True])

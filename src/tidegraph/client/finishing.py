@@ -6,6 +6,7 @@ their client or their local cluster closes. So closing first waits for those tha
 
 import asyncio
 import contextlib
+import logging
 import os
 import sys
 import threading
@@ -23,6 +24,8 @@ from tidegraph.protocol.jobs import Pause
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, AskUnwinding
 from tidegraph.protocol.worker_io import UNWIND_SECONDS
+
+logger = logging.getLogger(__name__)
 
 _POLL_SECONDS: Final = 0.1
 _ANSWER_SECONDS: Final = 2.0
@@ -44,13 +47,22 @@ def await_unwinding(connection: Connection, remote: RemoteGraph) -> None:
 
 
 async def unwound(remote: RemoteGraph) -> None:
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(UNWIND_SECONDS + _ANSWER_SECONDS):
-            while remote.session.dialer.connected:
-                question = remote.session.ask(AskUnwinding, remote.graph)
-                if not (await asyncio.wait_for(question, _ANSWER_SECONDS)).result:
-                    return
-                await asyncio.sleep(_POLL_SECONDS / 10)
+    """Its runs unwind only when they hear, so this outlasts an outage, or a worker's silence.
+
+    The time limit is for a run that cannot even be killed.
+    """
+    session, patience = remote.session, UNWIND_SECONDS + _ANSWER_SECONDS + remote.session.lease
+    may_unwind = remote.work.has_effects and not remote.tentative
+    while patience > 0 and (may_unwind or session.dialer.connected):
+        began, question = time.monotonic(), session.spawn(session.ask(AskUnwinding, remote.graph))
+        if not (await asyncio.wait([question], timeout=_ANSWER_SECONDS))[0]:
+            if not may_unwind:
+                return
+            logger.warning("Cancelling waits for the scheduler to stop job %s's tasks.", remote.id)
+        if not (await question).result:
+            return
+        await asyncio.sleep(_POLL_SECONDS / 10)
+        patience -= min(time.monotonic() - began, _ANSWER_SECONDS)
 
 
 def wait_for(

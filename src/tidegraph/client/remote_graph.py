@@ -6,8 +6,10 @@ Methods run on the connection's loop. Other threads wait on the events and then 
 import asyncio
 import threading
 from collections import deque
+from collections.abc import Callable
 from typing import Final, Self
 
+from tidegraph.client import forerunners
 from tidegraph.client.gather import Announcement, Blob
 from tidegraph.client.notices import unmet_need, unsaved
 from tidegraph.client.session import Session
@@ -74,6 +76,10 @@ class RemoteGraph:
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.view: GraphView | None = None
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
+        self.work = forerunners.Work()
+        self.is_dropped = False  # unfinished, so its runs may go on
+        self._is_held = False  # back from starting, for its forerunners
+        self._once_started: Callable[[], object] = bool
         self._withdrawn = self.was_unsaved = False
         self._deciding = threading.Lock()  # between starting it and withdrawing it
         self._asking = False
@@ -111,6 +117,11 @@ class RemoteGraph:
     def id(self) -> str:
         return format_job_id(self.session.origin, self.graph)
 
+    @property
+    def is_wanted(self) -> bool:
+        """And unfinished."""
+        return not (self.is_dropped or self.settled.is_set())
+
     def open(self, *opening: Submit | Description | Attach) -> None:
         session = self.session
         if session.ended is not None:
@@ -125,6 +136,9 @@ class RemoteGraph:
         except ValueError as error:
             self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
         self.upload.pump()
+        if self.work.operations and (alike := forerunners.admit(self)):
+            self._is_held = True
+            session.spawn(self._start_after(alike))
         if self.detached:
             session.spawn(self._watch())
         if isinstance(opening[0], Submit) and opening[0].needs:
@@ -136,7 +150,18 @@ class RemoteGraph:
             self._withdrawn = not self.accepted.is_set()
         return self._withdrawn
 
+    async def _start_after(self, alike: list[forerunners.Graph]) -> None:
+        await forerunners.outlast(self, alike)
+        while not self.accepted.is_set():
+            await asyncio.sleep(_FIRST_PAUSE)
+        self._is_held = False
+        if not self.detached:
+            self._start()
+        self._once_started()
+
     def _start(self) -> None:
+        if self._is_held:
+            return
         if self.tentative and not self._withdrawn and self.failure is None:
             self.tentative = False
             self.session.send(Start(self.graph))
@@ -170,6 +195,9 @@ class RemoteGraph:
                 self.cancel(self.refusal)
             arrived.set()
 
+        if self._is_held and self.failure is None:
+            asyncio.get_running_loop().call_later(_CONFIRM_SECONDS, self.confirm, arrived)
+            return
         self.session.send(AskSaved(self.session.expect(answered), self.graph))
 
     def received(
@@ -274,11 +302,15 @@ class RemoteGraph:
             self.session.send(Retire(self.graph))
             if not self.settled.is_set():
                 self.session.let_go.append(self.graph)
+                self.is_dropped = True
 
     def let_go(self) -> None:
         """Free a persisted graph. Unlike a cancellation, this leaves its started runs to finish."""
         self.retire()
-        self.cancel()
+        if self._is_held and forerunners.is_needed(self):  # closing it now would fail its readers
+            self._once_started = self.cancel
+        else:
+            self.cancel()
 
     def abandon(self) -> None:
         """The client is closing. A detached graph carries on without it."""

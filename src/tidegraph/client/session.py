@@ -33,6 +33,7 @@ class Listener(Protocol):
 
 
 _MOST_LET_GO: Final = 1000
+_MOST_PERSISTS: Final = 256
 _SETTLING_SECONDS: Final = 0.005
 
 
@@ -51,6 +52,7 @@ class Session:
         # Closed ones whose tasks may yet run again, and raise, for those that read them.
         self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
         self.let_go: deque[int] = deque(maxlen=_MOST_LET_GO)  # unfinished, so runs may go on
+        self.persists: deque[Any] = deque(maxlen=_MOST_PERSISTS)  # see ``forerunners``
         self.jobs = itertools.count(1)
         self.beside_failure = 0  # graphs up to this one were open when a task's error was last met
         self.is_closing = False  # so its graphs are to stay paused

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tidegraph.client import environment, kept_classes, module_states, notices, upload
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
+from tidegraph.client.forerunners import Work
 from tidegraph.client.job import PersistedOutputs, Plan
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
@@ -134,6 +135,9 @@ def launch(
         for chunk in itertools.chain([first], chunks):
             yield from upload.recipe_parcels(graph, chunk, options.side_effects)
 
+    is_known = first.harmless and first.tasks == compiled.tasks
+    has_effects = options.side_effects and options.is_asked_for and not is_known
+    work = Work.of(compiled, has_effects, options.persist and not options.separate)
     remote, may_be_retried = None, options.is_asked_for and options.dataset is None
     try:
         with connection.numbering:
@@ -144,6 +148,7 @@ def launch(
                 persisted=options.persist,
                 detached=bool(options.keep_seconds),
             )
+            remote.work = work
             rest = parcels(remote.graph)
             if options.is_asked_for:
                 connection.last_job = remote.id
