@@ -2,8 +2,10 @@
 
 import concurrent.futures
 import gc
+import glob
 import logging
 import os
+import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -565,6 +567,29 @@ def test_a_retry_is_refused_a_new_writes_path_that_it_works_out(client, tmp_path
         job.retry().result()
     (tmp_path / "go").touch()
     assert job.retry().result() == 4
+
+
+@pytest.mark.parametrize("is_future", [False, True])
+@pytest.mark.parametrize("way", ["link", "Path", "pattern"])
+def test_a_retry_waits_for_a_write_that_it_names_indirectly(client, tmp_path, way, is_future):
+    def total(where):
+        (tmp_path / "mended").read_text()
+        return sum(zarr.open_array(x)[:].sum() for x in glob.glob(str(where)))
+
+    def held_up(block):
+        eventually((tmp_path / "go").exists, 120)
+        return block
+
+    (link := tmp_path / "latest").symlink_to(path := tmp_path / "nightly" / "model.zarr")
+    where = {"link": str(link), "Path": link, "pattern": f"{path.parent}/mod*.zarr"}[way]
+    failed = client.submit(total, where) if is_future else client.submit(dask.delayed(total)(where))
+    failure_of(failed.result)
+    (tmp_path / "mended").touch()
+    ones = da.ones(4).map_blocks(held_up, meta=np.empty(0))
+    client.submit(ones.to_zarr(str(path), compute=False))
+    threading.Timer(1.5, (tmp_path / "go").touch).start()
+    failed.retry()
+    assert failed.result() == 4
 
 
 def test_a_retried_region_waits_for_another_that_it_reads_by_path(client, tmp_path):

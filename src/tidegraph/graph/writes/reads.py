@@ -12,8 +12,8 @@ import posixpath
 import re
 import sys
 import zlib
-from collections.abc import Iterable
-from itertools import takewhile
+from collections.abc import Iterable, Iterator
+from itertools import islice, takewhile
 from pathlib import PurePath
 from types import BuiltinFunctionType, FunctionType
 from typing import Any, Final
@@ -29,6 +29,9 @@ _PATTERN: Final = re.compile(r"[*?\[]")
 _IN_NO_PATH: Final = re.compile(r"[\0\ud800-\udc7f\udd00-\udfff]")  # other surrogates are bytes
 _OF_FRAMES: Final = re.compile(r"dask\.((?!.*\.io\b)|.*_expr\.io\.io$)|pandas\.core|pyarrow\.lib")
 _OPENS: Final = re.compile("read|open|load|file|stream|memory_map", re.IGNORECASE)
+_SHORT_TEXT: Final = re.compile(
+    rb"[\x8czZ\xfa\xda](?=([^\0])([^\0-\x1f]{1,255}))"
+)  # and its length
 _LONGEST_PATH: Final = 4096
 _MOST_NAMES: Final = 64
 _MOST_LISTED: Final = 10_000
@@ -93,10 +96,26 @@ def writers_before_retry(
 def writers_named_in(pickles: Iterable[bytes], among: list[claims.Claims]) -> list[claims.Claims]:
     """Some may be named only by chance. No more is drawn than it takes to tell."""
     unnamed, named, rest = {x: _naming(x.addresses) for x in among}, [], iter(pickles)
+    links = _Links()
     while unnamed and (text := next(rest, None)) is not None:
-        named += [x for x in unnamed if unnamed[x].search(text)]
+        linked = b"\0".join(_behind_links(text, links))
+        named += [x for x in unnamed if unnamed[x].search(text) or unnamed[x].search(linked)]
         unnamed = {x: unnamed[x] for x in claims.under_way() if x in unnamed and x not in named}
     return named
+
+
+def _behind_links(data: bytes, links: "_Links") -> Iterator[bytes]:
+    """Where the texts in a pickle or a recipe lead. A ``Path`` may be pickled part by part."""
+    texts, parts, end = set[str](), "", 0
+    for found in islice(_SHORT_TEXT.finditer(data), _MOST_LISTED):
+        text = found[2][: ord(found[1])]
+        if len(text) == ord(found[1]):
+            texts.add(own := os.fsdecode(text))
+            if found.start() >= end:
+                parts = posixpath.join(parts, own) if found.start() <= end + 1 else own
+                end = found.start(2) + len(text)
+                texts.add(parts := parts[:_LONGEST_PATH])
+    return (os.fsencode(_address(x)) for x in texts if links.are_on_the_way_to(x))
 
 
 def _naming(targets: set[str]) -> re.Pattern[bytes]:
