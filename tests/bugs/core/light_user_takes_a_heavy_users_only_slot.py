@@ -4,19 +4,15 @@ Two users of weight 12 have one of two slots each, so each is a hair over a shar
 due 0.08, gets one of them. The victim's graph has now lost a run, and so nothing is ever ended for it,
 although neither running task has been ended before, and one belongs to a user who has 12 times their share.
 
-With ``--control`` the third user's task is brief. With ``--effects`` the tasks may have side effects, as by
-default. Then none may be ended, so the third must run beside the others.
+With ``--control`` the third user's task is brief.
 """
 
-import sys
 import time
 
 from kit import CONTROL, main, until, wait_until
 from kit.core import Cluster
 
 import tidegraph
-
-OPTIONS = {} if "--effects" in sys.argv else {"side_effects": False}
 
 
 def work(seconds):
@@ -29,7 +25,7 @@ def scenario():
         for name in "ab":
             cluster.add_workers(1, "--machine", name)
         files = [cluster.user(name, "--weight", "12") for name in ("ada", "bob")]
-        ada, bob, cy = (tidegraph.Client(x, progress=False, **OPTIONS) for x in [*files, cluster.user("cy")])
+        ada, bob, cy = (tidegraph.Client(x, progress=False, side_effects=False) for x in [*files, cluster.user("cy")])
 
         def running():
             return sorted(x["user"] for x in cluster.status()["running"])
@@ -37,14 +33,8 @@ def scenario():
         long = [client.submit(work, 600) for client in (ada, bob)]  # noqa: F841
         until(lambda: running() == ["ada", "bob"], 30, "the slots to fill")
         light = cy.submit(work, 3 if CONTROL else 600)
-<<<<<<< HEAD
         served = wait_until(lambda: "cy" in running() or light.done(), 60)
         taken = wait_until(lambda: cluster.status()["counters"].get("preemptions"), 5)
-=======
-        wait_until(lambda: "cy" in running() or light.done(), 25)
-        due = ["ada", "bob"] if OPTIONS or CONTROL else ["ada", "bob", "cy"]
-        back = wait_until(lambda: running() == due, 35)
->>>>>>> runtime
         print("the slots are held by", running())
         return not served or taken or running()[:2] != ["ada", "bob"]
 
