@@ -6,9 +6,9 @@ import sys
 
 import pytest
 
-from tests.sim.test_cut_off_scheduler import cut_off, kept
+from tests.sim.test_cut_off_scheduler import cut_off, kept, outcomes
 from tidegraph import sim
-from tidegraph.protocol.scheduler_io import SchedulerSettings
+from tidegraph.protocol.scheduler_io import Bequeathed, SchedulerSettings
 from tidegraph.sim import report, run
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
@@ -42,6 +42,7 @@ ONLY_SCRIPTED = [
     "scheduler: saved results taken off workers",
     "scheduler: saved results damaged",
     "scheduler: trials undone",
+    "scheduler: packs bequeathed",
     "scheduler: values reinstated",
 ]
 IN_TEST_ROOM = ["scheduler: waits for room", "scheduler: graphs that made way"]
@@ -100,6 +101,19 @@ def values_return_after_a_reader_has_failed() -> run.Results:
     return run._results(world, [])
 
 
+def the_only_worker_leaves_a_bequest() -> run.Results:
+    world = World(Conditions(SchedulerSettings(storage=True)))
+    worker, client = world.add_worker(Machine("w1", "w1")), world.add_client()
+    job = client.submit(kept(harmless=False))
+    world.run_for(30.0)
+    world.scheduler.storage.graphs[job.graph][pack := 1 << 40] = dict(worker.store.memory)
+    world.scheduler.post(Bequeathed(job.graph, pack, list(worker.store.memory)))
+    worker.kill()
+    world.add_worker(Machine("w2", "w2"))
+    assert outcomes(world, client, job) == {"answered"}
+    return run._results(world, [])
+
+
 @pytest.mark.slow
 @pytest.mark.own_cores(8)  # on crowded ones it nears its timeout
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
@@ -111,6 +125,7 @@ def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() 
 def test_a_scripted_run_reaches_what_no_random_run_does() -> None:
     paths = saved_results_in_trouble().paths + storage_away_while_a_reader_waits().paths
     paths += values_return_after_a_reader_has_failed().paths
+    paths += the_only_worker_leaves_a_bequest().paths
     assert all(paths[path] for path in ONLY_SCRIPTED)
 
 

@@ -64,10 +64,13 @@ class Held:
 class Lost:
     """Gives the error of a value that was held. It may turn up, so it is not yet released."""
 
-    def __init__(self, held: Held, error: Callable[[], Exception]) -> None:
-        self.held, self._error = held, error
+    def __init__(
+        self, held: Held, error: Callable[[], Exception], heard: Callable[[], object]
+    ) -> None:
+        self.held, self._error, self._heard = held, error, heard
 
     def __call__(self) -> Exception:
+        self._heard()
         return self._error()
 
 

@@ -4,9 +4,10 @@ Two users of weight 12 have one of two slots each, so each is a hair over a shar
 due 0.08, gets one of them. The victim's graph has now lost a run, and so nothing is ever ended for it,
 although neither running task has been ended before, and one belongs to a user who has 12 times their share.
 
-With ``--control`` the third user's task is brief.
+With ``--control`` the third user's task is brief. With ``--effects`` the tasks may have side effects.
 """
 
+import sys
 import time
 
 from kit import CONTROL, main, until, wait_until
@@ -25,7 +26,7 @@ def scenario():
         for name in "ab":
             cluster.add_workers(1, "--machine", name)
         files = [cluster.user(name, "--weight", "12") for name in ("ada", "bob")]
-        ada, bob, cy = (tidegraph.Client(x, progress=False, side_effects=False) for x in [*files, cluster.user("cy")])
+        ada, bob, cy = (tidegraph.Client(x, progress=False, side_effects="--effects" in sys.argv) for x in [*files, cluster.user("cy")])
 
         def running():
             return sorted(x["user"] for x in cluster.status()["running"])

@@ -12,7 +12,7 @@ from tidegraph.protocol.control import Offer
 from tidegraph.protocol.names import CHUNK_ITEMS
 from tidegraph.protocol.wire import PIECE_BYTES
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.worker.spill import Place
+from tidegraph.runtime.worker.spill import Place, free_space
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PATIENCE: Final = 10.0  # for one piece to come from the spill disk
@@ -41,7 +41,10 @@ class Remains:
 
     def forget(self, graph: int, names: Iterable[int]) -> None:
         kept = self._graphs.get(graph, {})
-        self.heap_bytes -= sum([_heap_bytes(kept.pop(name, b"")) for name in names])
+        gone = [kept.pop(name, b"") for name in names]
+        self.heap_bytes -= sum(map(_heap_bytes, gone))
+        if places := [x for x in gone if isinstance(x, Place)]:
+            self._readers.run(lambda: free_space(places))
         if not kept:
             self._graphs.pop(graph, None)
 

@@ -256,6 +256,9 @@ class Witness:
             case control.StatusChanged(status):
                 self.note_status(worker, status)
 
+    def note_bequest(self, pack: int, names: list[int]) -> None:
+        self._packs[pack] = names, True
+
     def note_shelf(self, report: io.Shelved | io.ShelfDamaged) -> None:
         history = self.histories[report.graph]
         if type(report) is io.ShelfDamaged:

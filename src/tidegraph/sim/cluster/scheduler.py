@@ -202,6 +202,8 @@ class Scheduler(JudgedScheduler):
                 self.jobs[graph].closed = True
             case io.FromClient(_, [jobs.Start(graph)]):
                 self.jobs[graph].tentative = False
+            case io.Bequeathed(_, pack, names):
+                self.witness.note_bequest(pack, names)
             case io.Shelved() | io.ShelfDamaged():
                 self.witness.note_shelf(stimulus)
             case io.FromClient(_, [jobs.Retire(graph)]):

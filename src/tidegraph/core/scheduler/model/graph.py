@@ -219,8 +219,9 @@ class Missing:
     old: Unread  # with no pack, if a worker may bring it
     is_awaited: bool  # so it is not to be made again
     failure: GraphFailed | None = None  # for which it had been dropped, before it was reinstated
+    offered_at: float = -NEVER
     is_heard: bool = False  # a reader has been told that it could not be made again
-    strikes: int = 0  # times that a worker has offered it, and then not had it
+    strikes: int = 0  # times that a worker has offered it, and then not restored it
 
 
 @dataclass(eq=False)

@@ -12,6 +12,7 @@ A second run may rewrite files that the old value speaks of. So code with effect
 for a reader, and its old value returns only once a reader has been told of the difference.
 """
 
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -30,11 +31,12 @@ from tidegraph.core.scheduler.tuning import (
     RETURN_LEASES,
     TICKS_PER_LEASE,
 )
-from tidegraph.protocol.control import Offer, Unwanted
+from tidegraph.protocol.control import Offer, Replicate, Unwanted
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT, REMAINS
 
 _STRAGGLING_TICKS: Final = 5  # workers that were cut off together do not join together
+_MEMORY_SHARE: Final = 0.1  # that is restored for one ping, since remains are freed only afterwards
 
 
 def on_offer(s: Cluster, w: Worker, offer: Offer) -> None:
@@ -66,7 +68,9 @@ def _rests_on_effects(g: Graph) -> bool:
 
 def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
     tasks, has_effects = [], bool(offered) and _rests_on_effects(g)
-    for task in offered:
+    orders = (x for x in s.to_workers.get(w.id, ()) if type(x) is Replicate)
+    room = _MEMORY_SHARE * w.memory_limit - sum([sum(x.sizes) for x in orders])
+    for task in sorted(offered, key=partial(storage.is_only_kept, s, g)):
         missing = g.copies.missing[task]
         if missing.old.size > w.memory_limit:
             continue
@@ -76,7 +80,10 @@ def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
             repair.activate(s, g, task)
         is_free = g.state[task] == RESTORING and g.copies.backups[0][task] == NO_WORKER
         if is_free and missing.is_awaited and task not in g.lending.dropped:
-            tasks.append(task)
+            missing.offered_at = s.now
+            if room > 0:
+                room -= missing.old.size
+                tasks.append(task)
     if tasks:
         copies.order(s, g, w, columns.ints(tasks), np.full(len(tasks), -REMAINS))
 
@@ -117,8 +124,6 @@ def tend(s: Cluster, g: Graph) -> None:
                 g.state[task] = TO_ABSENT[RESTORING]
             elif _is_overdue(s, g, task, is_lazy=is_spare or has_effects):
                 storage.give_up(s, g, task)
-            if missing.strikes >= PRECIOUS_STRIKES:
-                g.copies.missing.pop(task, None)
     if any(w.joined_at == s.now for w in s.workers.values()):  # it may have the storage
         for task, missing in g.copies.missing.items():
             if missing.failure and missing.old.pack and g.state[task] == RESTORING:
@@ -127,8 +132,9 @@ def tend(s: Cluster, g: Graph) -> None:
 
 def _is_overdue(s: Cluster, g: Graph, task: int, *, is_lazy: bool) -> bool:
     missing, waited = g.copies.missing[task], ABSENCE_TICKS - g.copies.absence
-    if missing.strikes >= PRECIOUS_STRIKES:
-        return True
+    is_offered = s.now < missing.offered_at + _STRAGGLING_TICKS * s.tick_seconds
+    if is_offered and missing.strikes < PRECIOUS_STRIKES:
+        return False
     is_hopeless = bool(g.flags[task] & AT_MOST_ONCE or missing.failure)
     if waited < (RETURN_LEASES * TICKS_PER_LEASE if is_hopeless else _STRAGGLING_TICKS):
         return False

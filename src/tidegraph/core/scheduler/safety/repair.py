@@ -11,7 +11,6 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph, Missing
-from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.model.tasks import (
     ABSENT,
     AHEAD,
@@ -42,7 +41,6 @@ from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT, SP
 _SWEPT_PER_UNIT: Final = 48
 _BLANKS_PER_UNIT: Final = 2000
 _HELD_PER_UNIT: Final = 200
-_POLLING_SECONDS: Final = 1.5  # a client that waits for a value asks again within this
 
 
 def start_sweep(s: Cluster, g: Graph) -> None:
@@ -113,8 +111,6 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
     """Stop a task that has failed or been cancelled, free its value, and fail its readers."""
     if (missing := unsave(s, g, task)) and _may_be_reinstated(g, task):
         g.copies.missing[task] = missing
-        if g.copies.sought.pop(task, -NEVER) >= s.now - _POLLING_SECONDS:
-            _note_heard(g)
     if g.state[task] < DONE:
         abandon(s, g, task)
         g.tally.outputs_left += bool(g.flags[task] & OUTPUT)
@@ -131,7 +127,8 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
     imports.wake_watchers(s, g, list(g.lending.watchers) if was_doubted else [task])
 
 
-def _note_heard(g: Graph) -> None:
+def note_heard(g: Graph) -> None:
+    """Its user is told that something behind it could not be made again."""
     for x in g.lineage():
         for missing in x.copies.missing.values():
             missing.is_heard |= not missing.is_awaited
@@ -281,7 +278,7 @@ def _park_for_imports(s: Cluster, g: Graph, task: int) -> bool:
             is_awaited = g.flags[task] & INLINE if g.submit.separate else not g.reported
             lost = source.copies.missing.get(x)
             if lost and not lost.is_heard and is_awaited and not g.closed:
-                _note_heard(source)
+                note_heard(g)
             s.fail(g, Ending.SOURCE_LOST, task, cause=failure and failure.origin)
         elif source.running and source.state[x] == DONE and source.holder[x] not in s.workers:
             review(s, source, x)

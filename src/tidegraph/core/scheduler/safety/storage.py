@@ -143,7 +143,7 @@ def tell_of_return(s: Cluster, g: Graph, task: int) -> None:
 def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     """A busy store can time out, so a pack is given up only after several tries."""
     if (missing := g.copies.missing.get(task)) and missing.is_awaited:
-        missing.strikes += w.status == Status.ACTIVE
+        missing.strikes += w.status != Status.PAUSED
         copies.release_backups(s, g, task)
         return
     tries = task, -g.copies.saved[task]
@@ -233,6 +233,7 @@ def _has_reader(g: Graph, task: int) -> bool:
 
 def give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
+    g.copies.sought.pop(task, None)
     if (old := g.as_unread(task)).pack:
         trials.begin(g, task)
     missing = repair.unsave(s, g, task)
