@@ -24,4 +24,4 @@ At first it also ran after ten minutes, or for a harmless value made from it, an
 - A worker holds its old values for one round trip after it rejoins, and does not count them as memory in use.
 - Protocol 7.
 
-**Not covered.** A second run of unknown code that differs after its reader has stopped waiting. A future's or dataset's next reader then fails, and so frees it. But the owner of persisted data refuses later readers itself, so that value stays lost.
+If a second run of unknown code differs after its reader has stopped waiting, the next reader fails once, and so frees the value.

@@ -525,7 +525,10 @@ class PersistedOutputs:
         """Why one of these outputs, by graph, could not be made again, if it is ours."""
         remote = self.job._remote
         lost = filter(None, map(remote.lost.get, read.get(remote.graph, ()) if remote.lost else ()))
-        return next((self.job._explain(failure.origin) for failure in lost), None)
+        if (failure := next(lost, None)) is None:
+            return None
+        self.job._connection.post(remote.note_heard)
+        return self.job._explain(failure.origin)
 
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""

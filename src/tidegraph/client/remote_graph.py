@@ -25,6 +25,7 @@ from tidegraph.protocol.jobs import (
     Ending,
     Failing,
     GraphFailed,
+    Heard,
     Locate,
     Made,
     Outputs,
@@ -233,6 +234,10 @@ class RemoteGraph:
             self.fail(message)
         elif message.suspension > self._retried and self.failure is None:
             self._keep(message)
+
+    def note_heard(self) -> None:
+        if self.failure is None:
+            self.session.send(Heard(self.graph))
 
     def _keep(self, failure: GraphFailed) -> None:
         """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""

@@ -247,6 +247,12 @@ class Made(Record):
     sizes: list[int]
 
 
+class Heard(Record):
+    """Its user has had the error of a value that was lost. Any persisted graph may be sent this."""
+
+    graph: int
+
+
 class Find(Record):
     """Ask where larger values are, and say under which assignment each has been fetched, or 0.
 
@@ -303,6 +309,7 @@ ClientMessage = (
     | Find
     | Forget
     | Withdraw
+    | Heard
     | Retry
     | Marks
 )

@@ -200,15 +200,11 @@ class Batch(RemoteGraph):
         if (call := self._take(failed.task)) is not None:
             explained = functools.partial(self._explain, failed, call.name, blob)
             error = functools.cache(explained)  # not now, since it unpickles
-            heard = functools.partial(self._post, self._note_heard, failed.task)
+            heard = functools.partial(self._post, self.note_heard)
             call.fail(error if held is None else Lost(held, error, heard))
             if held is not None:
                 self._lost[failed.task] = weakref.ref(call)
         self._close_if_spent()
-
-    def _note_heard(self, task: int) -> None:
-        if task in self._lost and self.failure is None:
-            self.session.send(Find(self.graph, next(self._requests), [task], [-1]))
 
     def _explain(self, failed: GraphFailed, key: Hashable, blob: Blob | None) -> Exception:
         self.session.note_failure()  # more may have been submitted since it came

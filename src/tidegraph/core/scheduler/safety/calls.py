@@ -75,10 +75,8 @@ def on_find(s: Cluster, g: Graph, find: Find) -> None:
             found.assignments.append(g.assignment[task])
             found.sizes.append(g.size[task])
             found.holders.append(s.workers[holder].peer if holder else None)
-        elif g.state[task] == RESTORING and fetched >= 0:
+        elif g.state[task] == RESTORING:
             g.copies.sought[task] = s.now
-        elif fetched < 0 and (missing := g.copies.missing.get(task)) and not missing.is_heard:
-            repair.note_heard(g)
     s.tell_client(g.client, found)
 
 
