@@ -200,7 +200,8 @@ class Batch(RemoteGraph):
         if (call := self._take(failed.task)) is not None:
             explained = functools.partial(self._explain, failed, call.name, blob)
             error = functools.cache(explained)  # not now, since it unpickles
-            call.fail(error if held is None else Lost(held, error))
+            heard = functools.partial(self._post, self.note_heard)
+            call.fail(error if held is None else Lost(held, error, heard))
             if held is not None:
                 self._lost[failed.task] = weakref.ref(call)
         self._close_if_spent()

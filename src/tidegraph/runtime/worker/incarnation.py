@@ -199,8 +199,8 @@ class Incarnation:
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
-        for graph, lane in self._core.core.lanes.items():
-            self._remains.keep(graph, self._store.whereabouts(lane.owned))
+        for lane in self._kept_lanes():
+            self._remains.keep(lane.graph, self._store.whereabouts(lane.owned))
         self._store.close()
         self._core.close()
         return ended
@@ -218,6 +218,10 @@ class Incarnation:
     def gave_up(self) -> bool:
         """Whether it is leaving because it can run nothing."""
         return self._executors.hopeless
+
+    @property
+    def grace_left(self) -> float:
+        return max(0.0, self._core.core.exit_at - clock())
 
     def rejoin(self, welcome: wire.Welcome) -> None:
         """Carry on with a restarted scheduler, over a new stream."""
@@ -422,7 +426,7 @@ class Incarnation:
 
     def _get(self, fetch: io.Fetch) -> Awaitable[dict[int, Stored]]:
         if fetch.peer.worker == -REMAINS:
-            return self._remains.restore(int(fetch.peer.address), fetch.values, self._store.pool)
+            return self._remains.restore(fetch.values, self._store.pool)
         if fetch.peer.worker < 0:
             return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
         # A slow neighbour on this machine is only busy, and asking twice would make it busier.

@@ -12,7 +12,7 @@ from tidegraph.protocol.control import Offer
 from tidegraph.protocol.names import CHUNK_ITEMS
 from tidegraph.protocol.wire import PIECE_BYTES
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.worker.spill import Place
+from tidegraph.runtime.worker.spill import Place, free_space
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PATIENCE: Final = 10.0  # for one piece to come from the spill disk
@@ -24,6 +24,9 @@ class Remains:
         self._origin = 0
         self._graphs: dict[int, dict[int, Stored | Place]] = {}
         self._readers = DaemonPool(1, "tidegraph-remains")
+
+    def __bool__(self) -> bool:
+        return bool(self._graphs)
 
     def enter(self, origin: int) -> None:
         """Their names mean nothing to a scheduler that began with another state."""
@@ -38,7 +41,10 @@ class Remains:
 
     def forget(self, graph: int, names: Iterable[int]) -> None:
         kept = self._graphs.get(graph, {})
-        self.heap_bytes -= sum([_heap_bytes(kept.pop(name, b"")) for name in names])
+        gone = [kept.pop(name, b"") for name in names]
+        self.heap_bytes -= sum(map(_heap_bytes, gone))
+        if places := [x for x in gone if isinstance(x, Place)]:
+            self._readers.run(lambda: free_space(places))
         if not kept:
             self._graphs.pop(graph, None)
 
@@ -48,11 +54,11 @@ class Remains:
             for start in range(0, len(names), CHUNK_ITEMS):
                 yield Offer(graph, names[start : start + CHUNK_ITEMS])
 
-    async def restore(self, graph: int, names: list[int], pool: SegmentPool) -> dict[int, Stored]:
+    async def restore(self, names: list[int], pool: SegmentPool) -> dict[int, Stored]:
         """Those of the values that are intact. Raises ``TimeoutError`` if the disk hangs."""
         found: dict[int, Stored] = {}
         for name in names:
-            value = self._graphs.get(graph, {}).get(name)
+            value = next((kept[name] for kept in self._graphs.values() if name in kept), None)
             if isinstance(value, Place):
                 value = await self._load(name, value, pool)
             elif isinstance(value, Segment):  # whose pool has closed

@@ -202,6 +202,8 @@ class Scheduler(JudgedScheduler):
                 self.jobs[graph].closed = True
             case io.FromClient(_, [jobs.Start(graph)]):
                 self.jobs[graph].tentative = False
+            case io.Bequeathed(_, pack, names):
+                self.witness.note_bequest(pack, names)
             case io.Shelved() | io.ShelfDamaged():
                 self.witness.note_shelf(stimulus)
             case io.FromClient(_, [jobs.Retire(graph)]):
@@ -287,6 +289,7 @@ class Scheduler(JudgedScheduler):
             if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
                 failing.append(g)
             job.has_failed = g.failure is not None
+            job.lacks_room |= g.setback.lacks_room
             for task in job.dropped.keys() - g.lending.dropped.keys():
                 del job.dropped[task]
                 job.reinstated.add(task)

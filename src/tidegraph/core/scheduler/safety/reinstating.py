@@ -7,8 +7,12 @@ read as a pack is, under their old assignments.
 So an irreplaceable value that is lost soon after a silence is only *missing*. It is ``RESTORING``
 for a while, and is then made again. If that fails, it is dropped, and whoever was waiting fails.
 But it is still reinstated when it is offered. The same goes for a call whose pack was unreadable.
+
+A second run may rewrite files that the old value speaks of. So code with effects runs again only
+for a reader, and its old value returns only once a reader has been told of the difference.
 """
 
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -27,10 +31,12 @@ from tidegraph.core.scheduler.tuning import (
     RETURN_LEASES,
     TICKS_PER_LEASE,
 )
-from tidegraph.protocol.control import Offer, Unwanted
+from tidegraph.protocol.control import Offer, Replicate, Unwanted
+from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT, REMAINS
 
 _STRAGGLING_TICKS: Final = 5  # workers that were cut off together do not join together
+_MEMORY_SHARE: Final = 0.1  # that is restored for one ping, since remains are freed only afterwards
 
 
 def on_offer(s: Cluster, w: Worker, offer: Offer) -> None:
@@ -56,31 +62,43 @@ def _out_of_reach(s: Cluster, g: Graph, names: list[int]) -> list[int]:
     return [task for task in tasks.tolist() if keeping.is_worth_taking_back(g, task)]
 
 
+def _rests_on_effects(g: Graph) -> bool:
+    return any(x.has_effects for x in g.lineage())
+
+
 def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
-    tasks = []
-    for task in offered:
+    tasks, has_effects = [], bool(offered) and _rests_on_effects(g)
+    orders = (x for x in s.to_workers.get(w.id, ()) if type(x) is Replicate)
+    room = _MEMORY_SHARE * w.memory_limit - sum([sum(x.sizes) for x in orders])
+    for task in sorted(offered, key=partial(storage.is_only_kept, s, g)):
         missing = g.copies.missing[task]
         if missing.old.size > w.memory_limit:
             continue
         if task in g.lending.dropped:
-            _undrop(s, g, task)
+            _undrop(s, g, task, has_effects)
         elif g.state[task] == ABSENT and missing.is_awaited and g.needed[task]:
             repair.activate(s, g, task)
         is_free = g.state[task] == RESTORING and g.copies.backups[0][task] == NO_WORKER
         if is_free and missing.is_awaited and task not in g.lending.dropped:
-            tasks.append(task)
+            missing.offered_at = s.now
+            if room > 0:
+                room -= missing.old.size
+                tasks.append(task)
     if tasks:
         copies.order(s, g, w, columns.ints(tasks), np.full(len(tasks), -REMAINS))
 
 
-def _undrop(s: Cluster, g: Graph, task: int) -> None:
+def _undrop(s: Cluster, g: Graph, task: int, has_effects: bool) -> None:
     """Make it an output again, once all that its failure set off has been seen through."""
     is_settling = g.flags[task] & OUTPUT or g.state[task] != ABSENT or g.repairs.undoing
     is_settling = is_settling or any(x.repairs.pending for x in [g, *g.lending.importers.values()])
     if is_settling or g.trial.unread or g.is_in_doubt:
         return
+    missing, ending = g.copies.missing[task], g.lending.dropped[task]
+    has_not_run = ending is not None and ending.ending is Ending.NOT_REPEATABLE
+    if has_effects and not (missing.is_heard or has_not_run):
+        return
     s.counters["values reinstated"] += 1
-    missing = g.copies.missing[task]
     old, missing.failure = missing.old, g.lending.dropped.pop(task)
     g.assignment[task], g.size[task] = old.assignment, old.size
     g.fingerprint[task], missing.is_awaited = old.fingerprint, not old.pack
@@ -92,7 +110,7 @@ def _undrop(s: Cluster, g: Graph, task: int) -> None:
 
 def tend(s: Cluster, g: Graph) -> None:
     """Stop waiting for what is overdue, and forget what nobody could read any more."""
-    lending = g.lending
+    lending, has_effects = g.lending, _rests_on_effects(g)
     for task, missing in list(g.copies.missing.items()):
         is_let_go = lending.retired or task in lending.unwanted
         is_spare = is_let_go and not (lending.claims.get(task) or task in lending.holds)
@@ -100,24 +118,26 @@ def tend(s: Cluster, g: Graph) -> None:
             if is_spare:
                 del g.copies.missing[task]
             elif missing.old.pack:
-                _undrop(s, g, task)
+                _undrop(s, g, task, has_effects)
         elif missing.is_awaited and g.state[task] == RESTORING and not g.copies.backups[0][task]:
             if g.needed[task] == g.copies.kept[task] + (task in g.copies.pinned):
                 g.state[task] = TO_ABSENT[RESTORING]
-            elif _is_overdue(s, g, task, is_spare):
+            elif _is_overdue(s, g, task, is_lazy=is_spare or has_effects):
                 storage.give_up(s, g, task)
-            if missing.strikes >= PRECIOUS_STRIKES:
-                g.copies.missing.pop(task, None)
+    if any(w.joined_at == s.now for w in s.workers.values()):  # it may have the storage
+        for task, missing in g.copies.missing.items():
+            if missing.failure and missing.old.pack and g.state[task] == RESTORING:
+                storage.tell_of_return(s, g, task)
 
 
-def _is_overdue(s: Cluster, g: Graph, task: int, is_spare: bool) -> bool:
-    """A second run could rewrite files that the old value speaks of, so it waits to be needed."""
+def _is_overdue(s: Cluster, g: Graph, task: int, *, is_lazy: bool) -> bool:
     missing, waited = g.copies.missing[task], ABSENCE_TICKS - g.copies.absence
-    if missing.strikes >= PRECIOUS_STRIKES:
-        return True
+    is_offered = s.now < missing.offered_at + _STRAGGLING_TICKS * s.tick_seconds
+    if is_offered and missing.strikes < PRECIOUS_STRIKES:
+        return False
     is_hopeless = bool(g.flags[task] & AT_MOST_ONCE or missing.failure)
     if waited < (RETURN_LEASES * TICKS_PER_LEASE if is_hopeless else _STRAGGLING_TICKS):
         return False
-    if g.is_in_doubt or g.trial.unread or not storage.is_only_kept(s, g, task):
+    if g.trial.unread or not storage.is_only_kept(s, g, task):
         return True
-    return not (is_hopeless or is_spare or (g.has_effects and g.copies.absence))
+    return not (is_hopeless or is_lazy)
