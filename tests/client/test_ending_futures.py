@@ -1,15 +1,19 @@
 """Waiting for futures, or closing their client, passes over none of them."""
 
 import collections
+import contextlib
 import operator
+import os
 import threading
 
 import pandas as pd
+import psutil
 import pytest
 
 from tidegraph import (
     Client,
     LocalCluster,
+    SchedulerUnavailable,
     TaskError,
     as_completed,
     fire_and_forget,
@@ -68,3 +72,33 @@ def test_a_callback_may_close_its_client(client):
 def test_a_key_that_cannot_be_hashed_is_refused_by_itself(client):
     with pytest.raises(TypeError, match="unhashable"):
         client.submit(abs, 1, key=("run", [1]))
+
+
+def test_wait_takes_a_dictionarys_keys_as_well_as_its_values(client):
+    one, other = client.map(abs, [1, 2])
+    assert wait({one: other}).done == {one, other}
+
+
+def test_calls_are_fired_as_a_generator_gives_them(client, tmp_path):
+    def calls():
+        yield client.submit(os.mkdir, tmp_path / "saved")
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        fire_and_forget(calls())
+    client.close()
+    assert (tmp_path / "saved").exists()
+
+
+@pytest.mark.slow
+def test_a_fired_call_and_its_input_outlast_a_silent_scheduler(lone, client, tmp_path):
+    client.submit(abs, 1).result()
+    with contextlib.ExitStack() as paused:
+        (scheduler := psutil.Process(lone.scheduler_pid)).suspend()
+        paused.callback(scheduler.resume)
+        fire_and_forget(client.submit(os.mkdir, client.submit(str, tmp_path / "saved")))
+        for _ in range(2):  # each takes as long as a refusal
+            with pytest.raises(SchedulerUnavailable):
+                client.status()
+    client.close()
+    assert (tmp_path / "saved").exists()

@@ -989,3 +989,20 @@ def test_a_spawned_childs_definitions_are_the_scripts(lone, load):
     """
     pathlib.Path("script.py").write_text(textwrap.dedent(script))
     subprocess.run([sys.executable, "script.py", str(lone.cluster_file)], check=True)
+
+
+@pytest.mark.parametrize("before", ["path.read_text()", "fcntl.flock(lock, fcntl.LOCK_EX)", "pass"])
+def test_a_file_that_was_read_first_or_is_locked_takes_no_turn(run, load, before):
+    helper = load(f"""
+        import fcntl, pathlib, subprocess, sys, uuid
+        RUN = uuid.uuid4().hex
+        ASK = "from tidegraph.runtime.executor.name_locks import holder; exit(holder(input()) > 0)"
+        def has_turn():
+            path = pathlib.Path(RUN + ".txt").resolve()
+            with open("guard", "w") as lock:
+                {before}
+                path.write_text("x")
+            return subprocess.run([sys.executable, "-c", ASK], input=bytes(path)).returncode
+    """)
+    pathlib.Path(f"{helper.RUN}.txt").touch()
+    assert run(helper.has_turn) == (before == "pass")

@@ -78,6 +78,7 @@ def launch(
     patient: bool = True,
     silent: Callable[[], object] = bool,
     stalled: Callable[[], object] = bool,
+    insisting: Callable[[], object] = bool,
 ) -> RemoteGraph:
     """Return once the scheduler has accepted the graph, and all of it has been pickled.
 
@@ -85,7 +86,8 @@ def launch(
     None starts if this raises ``SchedulerUnavailable``. A detached one starts once it is saved.
     A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted:
     at once, unless we are ``patient``. ``silent`` is called if that patience runs out, and
-    ``stalled`` every tick while a large upload stands still.
+    ``stalled`` every tick while a large upload stands still. ``insisting`` is asked just before a
+    refusal, and may yet have the graph wait.
     """
     chunks = compiled.recipes()
     first = next(chunks)  # most graphs that cannot be pickled never reach the scheduler
@@ -171,7 +173,7 @@ def launch(
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
         while patient and not remote.accepted.is_set() and patience.wait(remote.accepted, session):
             pass
-        if (refusable or connection.closed) and remote.withdraw():
+        if ((refusable and not insisting()) or connection.closed) and remote.withdraw():
             raise connection.unavailable()
         if patient and not remote.accepted.is_set():
             silent()

@@ -6,7 +6,7 @@ The standard library's pools take no work once the main thread has ended, though
 import concurrent.futures
 import logging
 import math
-import multiprocessing.util
+import multiprocessing
 import os
 import queue
 import threading
@@ -80,9 +80,15 @@ def call_as_a_child_exits(close: Callable[[], object]) -> None:
             others[0].join()
         close()
 
+    def begin(process: int) -> None:
+        if process == os.getpid():
+            threading.Thread(target=last, name=_AT_EXIT, daemon=False).start()
+
     if multiprocessing.parent_process() is not None:
-        thread = threading.Thread(target=last, name=_AT_EXIT, daemon=False)
-        multiprocessing.util.Finalize(None, thread.start, exitpriority=0)
+        try:
+            vars(threading)["_register_atexit"](begin, os.getpid())
+        except RuntimeError:  # it is joining them already
+            begin(os.getpid())
 
 
 def _delays_exit(thread: threading.Thread) -> bool:

@@ -129,6 +129,7 @@ class Dispatcher:
         self._awaited: dict[Call, Key] = {}
         self._ever_awaited = weakref.WeakSet[Call]()  # for their retries
         self._fired = 0
+        self._insisted = weakref.WeakSet[Call]()  # those, and the calls that they wait for
         self._failed: dict[str, Any] = {}  # their keys, and the first few outcomes
         self._connection = connection
         self._notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
@@ -315,6 +316,11 @@ class Dispatcher:
     def await_at_close(self, key: Key) -> None:
         self._awaited[key.call] = key
         self._fired += 1
+        needed = [key.call]
+        for call in needed:  # which grows
+            if call.status == "pending" and call not in self._insisted:
+                self._insisted.add(call)
+                needed += (x.call for x in again.frozen.inputs) if (again := call.again) else ()
         self._ever_awaited.add(key.call)
         self._failed.pop(text := str.__str__(key), None)
 
@@ -403,7 +409,7 @@ class Dispatcher:
         is_refusal = isinstance(error, SchedulerUnavailable) and not self._connection.closed
         for item in filter(lambda x: x.is_awaited, items):
             is_unstarted = is_refusal and item.terms.refusable and item.terms.session.ended is None
-            if is_unstarted and item.key.call in self._awaited:
+            if is_unstarted and item.key.call in self._insisted:
                 terms, item.attempt = item.terms._replace(refusable=False), -1
                 self._news.put([Unsent(item.key, item.frozen, terms, self._silences)])
             else:
@@ -522,6 +528,7 @@ class Dispatcher:
             patient,
             self._note_silence,
             self._look_for_silence,
+            lambda: self._insisted and any(map(self._insisted.__contains__, calls)),
         )
         assert isinstance(batch, Batch)
         self._busy.append(batch)

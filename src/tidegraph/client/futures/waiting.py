@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import functools
 import itertools
 import queue
 import sys
@@ -85,25 +84,26 @@ def futures_in(holder: Any) -> list[Future]:
 
 
 def handles_in(holder: Any) -> Iterator[Future | Job]:
-    for item in _leaves(holder):
+    for item in _leaves(holder, spares_keys=True):  # which may be inputs
         yield item if isinstance(item, Future) else _job_of(item)
 
 
-def _leaves(holder: Any, *, is_given: bool = True) -> Iterator[Future | Job | Chunk]:
-    """A mapping's keys count if its values are only labels. Otherwise they may be inputs."""
+def _leaves(
+    holder: Any, *, is_given: bool = True, spares_keys: bool = False
+) -> Iterator[Future | Job | Chunk]:
+    """With ``spares_keys``, a mapping's keys count only if its values are mere labels."""
     if isinstance(holder, Future | Job | Chunk):
         yield holder
     elif not isinstance(holder, _CONTAINERS) and is_dask_collection(holder):
         yield from _read_by(list(holder.__dask_graph__().values()))
     else:
+        has_any = False
         for items in _contents(holder, is_given):
-            found = [x for item in items if type(item) not in ATOMS for x in _inner_leaves(item)]
-            yield from found
-            if found:
-                break
-
-
-_inner_leaves: Final = functools.partial(_leaves, is_given=False)
+            for item in () if has_any and spares_keys else items:
+                if type(item) not in ATOMS:
+                    for leaf in _leaves(item, is_given=False, spares_keys=spares_keys):
+                        has_any = True
+                        yield leaf
 
 
 def _contents(holder: Any, is_given: bool) -> list[Iterable[Any]]:

@@ -306,7 +306,7 @@ class Runner:
                     raise UnseenPathError(self._unseen.reason)
                 if early_reads.refused:
                     raise EarlyRead(early_reads.refused)
-                if self._names.written or self._names.turns.held:
+                if self._names.drawn:
                     self._names.end_run()
                 if shipped.unguarded and (changed := shipped.take_changes()):
                     shipped.refuse_write(changed[-1])
@@ -506,8 +506,7 @@ class Runner:
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 
     def minds_reads(self) -> object:
-        scratch = self._names.written or self._names.turns.held
-        return self._files.minds_reads() or self._early_reads.unfinished or scratch
+        return self._files.minds_reads() or self._early_reads.unfinished or self._names.drawn
 
     def use_file(self, path: str, use: Use) -> Finish | None:
         """As ``file_uses`` wants it."""

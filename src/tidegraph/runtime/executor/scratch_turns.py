@@ -2,6 +2,7 @@
 
 A turn lasts from a run's first write to its end. The holder may be paused, or be waiting for the
 waiter, so a wait has a limit. A run then goes on beside it, and neither can trust what it reads.
+A file that the run read first takes no turn, nor does one under the analyst's own lock.
 """
 
 import collections
@@ -42,6 +43,7 @@ class _Turn:
 class ScratchTurns:
     def __init__(self) -> None:
         self.held: dict[str, _Turn] = {}  # by this run
+        self.exempt: set[str] = set()  # in this run
         self._harmless = collections.deque[tuple[str, bool]](
             maxlen=_MOST_KNOWN
         )  # if written, or not
@@ -49,9 +51,13 @@ class ScratchTurns:
 
     def use(self, path: str, use: Use) -> None:
         """Before it happens. This may wait."""
-        if path not in self.held and self._needs_turn(path, use):
-            with contextlib.suppress(OSError):  # this machine has no such locks
-                self.held[path] = self._await_turn(path, use)
+        if path not in self.held and path not in self.exempt:
+            is_needed = self._needs_turn(path, use)
+            if use is Use.READ or (is_needed and name_locks.has_own_lock()):
+                self.exempt.add(path)
+            elif is_needed:
+                with contextlib.suppress(OSError):  # this machine has no such locks
+                    self.held[path] = self._await_turn(path, use)
         if turn := self.held.get(path):
             turn.is_written = turn.is_written or version_of(path) != turn.version
             turn.is_read |= turn.is_written and use in (Use.READ, Use.PASS)
@@ -72,6 +78,7 @@ class ScratchTurns:
                 self._harmless.append((path, True))
 
     def release(self) -> None:
+        self.exempt.clear()
         while self.held:
             path, turn = self.held.popitem()
             with contextlib.suppress(OSError):  # a task has closed the descriptor

@@ -113,13 +113,17 @@ def remove(path: str) -> None:
 
 
 def send_home(module: ModuleType, file: str, *, is_same: bool) -> None:
-    """Give a shipped module the script's ``file``. Another version of a package keeps its own."""
+    """Give a shipped module the script's ``file``, if tasks may read that and its folder.
+
+    Another version of a package keeps its own, and so does one that a zip file's loader serves.
+    """
     spec = vars(module)["__spec__"]
-    is_in_memory = str(spec.origin).startswith(f"/proc/{os.getpid()}/fd/")
-    is_unpacked = holds(spec.origin) and (is_same or not spec.parent)
-    if (is_in_memory or is_unpacked) and os.path.isfile(file):
-        module.__file__ = file
-        at_home.add(module)
+    is_shipped = holds(spec.origin) or str(spec.origin).startswith(f"/proc/{os.getpid()}/fd/")
+    if is_shipped and (not spec.parent or (is_same and holds(spec.origin))):
+        with unwatched(), contextlib.suppress(OSError), io.FileIO(file):
+            os.listdir(os.path.dirname(file))
+            module.__file__ = file
+            at_home.add(module)
 
 
 def holds(path: Any) -> bool:
