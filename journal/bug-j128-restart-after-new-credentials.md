@@ -6,4 +6,6 @@
 
 **Cause.** `process._next_cluster` drops what the previous file had inherited. `renewal.inherit` sees the same signing key and adds nothing, and `settle` then overwrites the private folder's seals.
 
+**Fix.** A start carries that over. J118's test had restarted only once.
+
 **Test.** `tests/bugs/operating/restart_after_new_credentials_loses_jobs.py`.

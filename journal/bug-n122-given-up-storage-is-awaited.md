@@ -6,7 +6,7 @@
 
 **Cause.** `Shelves._open` counts a file as missing only if `_is_mounted` finds the very folder in which it was saved (H35). `give-up` reaches only the start's `RollCall`, and is forgotten at that start.
 
-**Fix.** The start after `give-up` opens each shelf that was in that folder, and tells the core of those that it cannot. So the state has the loss, for later starts too.
+**Fix.** The start after `give-up` opens each shelf that was in that folder, and tells the core of those that it cannot. So the state has the loss, for later starts too. That is part of its first step, since a tester who stopped it at once found a later one lost.
 
 **Cost.** Such results are made again at once, and not when they are collected.
 

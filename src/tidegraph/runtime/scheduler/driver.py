@@ -223,7 +223,9 @@ class Driver:
         self._alarm_at = math.inf
         self._ticker: asyncio.Task[None] | None = None
 
-    async def start(self, recovered: Recovered | None, claimed_at: float) -> None:
+    async def start(
+        self, recovered: Recovered | None, claimed_at: float, given_up: Collection[Path]
+    ) -> None:
         """Return once this epoch is part of the state on disk."""
         if not isinstance(self.state, StateWriter):
             return
@@ -238,7 +240,8 @@ class Driver:
                     self.graphs.first_to_draw(user, draw)
         await self.state.begin()
         if recovered is not None:
-            self._step(self._now(), [Restarted(self.config.settings)])
+            losses = await self._shelves.lost_with(given_up)
+            self._step(self._now(), [Restarted(self.config.settings), *losses])
             self.members.restore(recovered.ledger, self._sessions, claimed_at)
         synced = self._loop.create_future()
         self.state.hold()
@@ -268,10 +271,6 @@ class Driver:
                     self.inbox.post(SpoolFailed(entry.id, calls))
             else:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
-
-    def do_without(self, roots: Collection[Path]) -> None:
-        """The operator has given up these folders on checkpoint storage."""
-        self._shelves.do_without(roots)
 
     def open(self) -> None:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.
@@ -603,7 +602,8 @@ class Driver:
                 self._context.free_disk()
             self._shelves.tick()
             if self._bequests is not None:
-                self._bequests.tick(misses_workers=bool(self.core.silent))
+                misses_values = any(g.copies.missing for g in self.core.graphs.values())
+                self._bequests.tick(misses_workers=misses_values or bool(self.core.silent))
             self._sessions.reassure()
             self._multiplexer.tick()
             self.logged.catch_up(self._now())

@@ -112,14 +112,13 @@ async def scheduler(
         driver.checkpoint_error = problem
         stack.push_async_callback(asyncio.sleep, _FAREWELL_SECONDS)
         stack.callback(driver.close)
-        await driver.start(recovered, claimed_at)
+        await driver.start(recovered, claimed_at, roll.given_up_roots())
         for service in services:
             await stack.enter_async_context(service(driver))
         if driver.state.is_superseded():  # while we were frozen
             await driver.stopped
         _publish(config.cluster_file, previous, cluster)
         driver.open()
-        driver.do_without(roll.given_up_roots())
         logger.info(
             "scheduler at %s, epoch %d, %s",
             cluster.address,
@@ -306,4 +305,5 @@ def _next_cluster(
         # The files guard against a clock that was set back, and the clock against lost files.
         max(previous.epoch + 1 if previous else 1, last + 1, int(time.time())),
         join_address(host, port),
+        previous.inherited if previous else msgspec.UNSET,
     )

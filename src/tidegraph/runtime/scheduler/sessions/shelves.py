@@ -113,7 +113,6 @@ class Shelves:
         self._places = {g.id: {g.shelf.place} for g in core.graphs.values() if g.shelf.place}
         self._readers: dict[int, tuple[int, Reader]] = {}  # by graph, with the shelf's ticket
         self._saving: dict[int, asyncio.Task[None]] = {}
-        self._writing_off: list[asyncio.Task[None]] = []
         self._complained: set[int] = set()
         self._checker = DaemonPool(1, "tidegraph-mending")
         self._checked_at: dict[int, float] = {}
@@ -121,7 +120,7 @@ class Shelves:
         self._is_failing = bool(mirror.problem)
 
     def close(self) -> None:
-        for task in (*self._saving.values(), *self._writing_off):
+        for task in self._saving.values():
             task.cancel()
 
     def remove_leftovers(self) -> None:
@@ -341,20 +340,20 @@ class Shelves:
                 self._check_soon(graph)
         return RelayPiece(pull.ticket, *contents)
 
-    def do_without(self, roots: Collection[Path]) -> None:
-        """Results that cannot be opened there are lost. The state keeps that for later starts."""
+    async def lost_with(self, roots: Collection[Path]) -> list[ShelfDamaged]:
+        """The operator has given up these folders, so what cannot be opened there is lost."""
 
-        async def write_off(graph: int, place: str, ticket: int) -> None:
+        async def loss(graph: int, place: str, ticket: int) -> ShelfDamaged | None:
             try:
                 await self._on_disk(place, partial(self._open, place, graph))
             except OSError:
-                self._post(ShelfDamaged(graph, ticket, True))
+                return ShelfDamaged(graph, ticket, True)
+            return None
 
-        for g in self._core.graphs.values():
-            place = g.shelf.place
-            if g.shelf.saved and place and _folder_of(place).parent in roots:
-                work = write_off(g.id, place, g.shelf.ticket)
-                self._writing_off.append(asyncio.create_task(work))
+        saved = (g for g in self._core.graphs.values() if g.shelf.saved and g.shelf.place)
+        there = (g for g in saved if _folder_of(g.shelf.place).parent in roots)
+        found = await asyncio.gather(*(loss(g.id, g.shelf.place, g.shelf.ticket) for g in there))
+        return list(filter(None, found))
 
     def _is_away(self, graph: int) -> bool:
         """This blocks. A mirror that was not there at the start may have the only sound copy."""
