@@ -24,3 +24,20 @@ So a worker that only some peers can reach, or that cannot dial out, is found on
 **Test.** `test_graphs_survive_a_failover_by_name[4.0]` and `test_a_client_overtakes_workers_that_dialed_first`. `test_a_worker_that_stalls_once_is_not_isolated`, in `tests/sim/test_busy_clusters.py`, shows the stall. No test shows anything beyond that.
 
 **Cost.** A handshake every fifth of a lease, only while an attempt hangs. Somebody on the network can tell clients' connections from workers'.
+
+## A jam on real workers
+
+Not counting failed tries in a jam had only a simulated test. So 80 workers of one slot rechunked 1.3 GB, all to all. Each had a network namespace, as in `benchmarks/commands/bad_links.py`, and a link that `tbf` held to 200 Mbit/s. They shared five cores, and the scheduler and client had a sixth. *Cold* links lose a pair's first packets for 1 to 3 s. Every answer was right.
+
+| Links | Failed tries in a jam | Seconds | Isolations | Links called slow |
+|---|---|---|---|---|
+| Cold | Count | 74, 48 | 146, 37 | 33, 9 |
+| Cold | Do not, as today | 52 | 10 | 10 |
+| Sound | Count | 53 | 45 | 9 |
+| Sound | Do not, as today | 80 | 75 | 21 |
+
+In the three runs that counted them, all 6,002 failed tries came in a jam, so the fix covers those. **But healthy workers are still isolated, and the runs vary too much to show a gain.** Some links are called slow. The other isolations are probably for lateness: that run passed over late workers 752 times. These workers were short of processor, which the 896 may not have been.
+
+With 200 workers on six cores the scheduler, which shared them, stopped answering. With 100 on links of 10 Mbit/s, and without the fix, the rechunk had not ended after 200 s.
+
+`test_no_link_is_called_slow_while_all_carry_as_little` is expected to fail. `speeds._laggards` blames the end with more partners, and never compares its rate with the others'. No fix has been tried.
