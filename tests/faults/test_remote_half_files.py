@@ -3,7 +3,10 @@
 import subprocess
 import sys
 import time
+import zipfile
 
+import dask
+import dask.array as da
 import pytest
 import zarr
 
@@ -93,6 +96,30 @@ def test_nor_does_a_program_that_connects_only_as_it_closes(client, tmp_path):
     expect(not (tmp_path / "connected").exists(), "it went on to upload")
 
 
+@pytest.mark.parametrize("mode", ["a", "r"])
+def test_a_program_that_has_local_work_to_save_unwinds(client, tmp_path, mode):
+    def update():
+        program = subprocess.Popen([sys.executable, "-c", code])
+        try:
+            for_ever()
+        finally:
+            program.wait()
+
+    zipfile.ZipFile(path := tmp_path / "a.zip", "w").close()
+    code = f"""if True:
+        import asyncio, os, socket, time, zipfile
+        held = {"socket.socket()" if mode == "a" else "asyncio.new_event_loop()"}
+        try:
+            with zipfile.ZipFile("{path}", "{mode}"):
+                os.mkdir("{tmp_path}/midway")
+                time.sleep(600)
+        finally:
+            os.mkdir("{tmp_path}/unwound")
+    """
+    cancel_midway(client, tmp_path, update)
+    assert (tmp_path / "unwound").exists()
+
+
 def read(url, options):
     with __import__("fsspec").open(url, **options) as file:
         return file.read()
@@ -102,17 +129,19 @@ def total(url, options):
     return zarr.open_array(url, mode="r", storage_options=options)[:].sum()
 
 
-@pytest.mark.parametrize("mending", ["afresh", "filled", "by a task"])
+@pytest.mark.parametrize(
+    "mending", ["afresh", "filled", "by a task", "to_zarr", "store", "vouched for"]
+)
 def test_a_half_array_is_refused_until_it_is_mended(cluster, client, tmp_path, server, mending):
     def midway():
         (tmp_path / "midway").mkdir()
         for_ever()
 
-    url = f"{Bucket(server).url}/day"
+    url = f"{(bucket := Bucket(server)).url}/day"
     cancel_midway(client, tmp_path, lambda: remote_array(url, server, midway))
     array = zarr.open_array(url, storage_options=server)
     with Client(cluster, user="another") as other:
-        for reader in (other, client, other):
+        for reader in () if mending in ("to_zarr", "store") else (other, client, other):
             with pytest.raises(TaskError, match="day may be half written"):
                 reader.submit(total, url, server, retries=1).result(PATIENCE)
             array.attrs["looked at"] = True
@@ -121,6 +150,15 @@ def test_a_half_array_is_refused_until_it_is_mended(cluster, client, tmp_path, s
         remote_array(url, server, bool)
     elif mending == "filled":
         array[1] = 1
+    elif mending == "to_zarr":
+        time.sleep(1)
+        with dask.config.set(scheduler=client):
+            da.ones(2, chunks=1).to_zarr(url, storage_options=server, overwrite=True)
+    elif mending == "store":
+        client.compute(da.store(da.ones(2, chunks=1), array, lock=False, compute=False))
+    elif mending == "vouched for":
+        array[:] = [2, 0]
+        bucket.files().touch(f"{bucket.url}/.day.whole")
     else:
         client.submit(remote_array, url, server, bool).result(PATIENCE)
     assert client.submit(total, url, server).result(PATIENCE) == 2

@@ -15,6 +15,7 @@ import sys
 import weakref
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, Final
 
@@ -22,7 +23,6 @@ from tidegraph.graph.recipes.library_hooks import Hook
 
 _MOST_OBJECTS: Final = 200_000  # that are searched for Arrow's streams, nearest first
 _MOST_ITEMS: Final = 10_000  # of a container that is searched
-_NETWORKING: Final = "socket:", "anon_inode:[eventpoll]"  # an event loop may have yet to connect
 
 _files: Final = weakref.WeakValueDictionary[int, Any]()
 
@@ -46,10 +46,12 @@ def cut_own(error: type[BaseException]) -> None:
 def cutting_programs(executor: int) -> Iterator[None]:
     """Around the signal to an executor, so that neither it nor they go on from the other's end.
 
-    If one is killed, all are, or a shell would go on to its next command.
+    If one is killed, all are, or a shell would go on to its next command. But none is if one
+    may be updating a local file in place, which a kill would be sure to destroy.
     """
     frozen: set[int] = set()
-    if any(map(_may_upload, _programs_of(executor))):
+    programs = _programs_of(executor)
+    if any(map(_may_upload, programs)) and not any(map(_updates_a_file, programs)):
         while others := _programs_of(executor) - frozen:
             _signal(others, signal.SIGSTOP)
             frozen |= others
@@ -69,15 +71,36 @@ def _programs_of(executor: int) -> set[int]:
 
 
 def _may_upload(pid: int) -> bool:
-    try:
-        descriptors = set(os.listdir(f"/proc/{pid}/fd")) - {"0", "1", "2"}
-    except OSError:  # it has ended, or runs as another user
-        return False
-    for descriptor in descriptors:
+    """It is connected, or has the event loop with which s3fs or Arrow would connect."""
+    for descriptor in _descriptors_of(pid):
         with contextlib.suppress(OSError):
-            if os.readlink(f"/proc/{pid}/fd/{descriptor}").startswith(_NETWORKING):
+            if (kind := os.readlink(descriptor)).startswith("socket:"):
+                if os.getxattr(descriptor, "system.sockprotoname").startswith(b"TCP"):
+                    return True
+            elif kind == "anon_inode:[eventpoll]":
+                if b"/aiohttp/" in Path(f"/proc/{pid}/maps").read_bytes():
+                    return True
+                if any(
+                    x.read_bytes().startswith(b"Aws")
+                    for x in Path(f"/proc/{pid}/task").glob("*/comm")
+                ):
+                    return True
+    return False
+
+
+def _updates_a_file(pid: int) -> bool:
+    for descriptor in _descriptors_of(pid):
+        with contextlib.suppress(OSError):
+            is_two_way = descriptor.lstat().st_mode & 0o600 == 0o600
+            if is_two_way and descriptor.is_file() and descriptor.stat().st_nlink:
                 return True
     return False
+
+
+def _descriptors_of(pid: int) -> list[Path]:
+    with contextlib.suppress(OSError):  # it has ended, or runs as another user
+        return [x for x in Path(f"/proc/{pid}/fd").iterdir() if int(x.name) > 2]
+    return []
 
 
 def _signal(pids: set[int], number: int) -> None:

@@ -25,10 +25,11 @@ class UnfinishedFile(RuntimeError):
 
     def __str__(self) -> str:
         is_local = all(str(path).startswith("/") for path in self.args)  # fsspec's touch empties
+        vouch = "touch it" if is_local else "put an empty .NAME.whole beside it"
         return (
             f"{listed(self.args)} may be half written: an earlier run was cut short as it wrote "
             "it, and this run did not begin it afresh. Remove or restore it, "
-            f"{'or touch it if it is whole, ' * is_local}and run again"
+            f"or {vouch} if it is whole, and run again"
         )
 
 
@@ -43,6 +44,7 @@ class _Met:
     is_passed: bool = False  # to a program, which may have written it
     chunks: dict[str, Any] = field(default_factory=dict)  # that Zarr wrote: ``StorePath`` by key
     has_filled_a_gap: bool = False
+    is_only_patched: bool = False  # it is remote, and the run has only put or removed parts of it
     is_unseen: bool = False  # it is remote, and has yet to be looked at
 
 
@@ -56,11 +58,13 @@ class LeftFiles:
         self.is_concluding = False  # Zarr's thread must not report our own looks, and wait for us
         self._teller = teller
         self._asked: set[str] = set()
+        self._inherited: set[bytes] = set()
 
     def inherit(self, call: int) -> None:
         """It answers for those that were surely begun, whether or not we see it meet them."""
         files = self._teller.ask(Event.INHERITS, call=call).left
         self.watched |= {os.fsdecode(file.path) for file in files}
+        self._inherited = {file.path for file in files}
         for file in files:
             if not (file.start.is_guess or file.is_remote):
                 self._take(file, is_only_inherited=True)
@@ -81,6 +85,7 @@ class LeftFiles:
         for own in list(around(path, self.met)):
             met = self.met[own]
             met.is_only_inherited = False
+            met.is_only_patched &= use is Use.MISS
             met.is_afresh |= use is Use.FILL and own == path
             is_spoilt = met.file.start is Start.EMPTIED and use in (Use.READ, *_WRITES)
             if is_spoilt and not self._is_mended(met):
@@ -95,7 +100,8 @@ class LeftFiles:
         unseen = []
         for own, met in () if path.startswith("/") else self.met.items():
             is_near = f"{own}/".startswith(f"{path}/") or path.startswith(f"{own}/")
-            if met.is_unseen and is_near and not met.is_afresh and remote_files.can_look():
+            is_needless = met.is_afresh or (met.is_only_patched and met.file.left_as)
+            if met.is_unseen and is_near and not is_needless and remote_files.can_look():
                 met.is_unseen = False
                 unseen.append(met.file)
         return unseen
@@ -116,7 +122,7 @@ class LeftFiles:
                 if (met := self.met[own]).file.start is Start.EMPTIED:
                     continue
                 met.chunks[address[len(own) + 1 :]], met.is_written = key, True
-                met.has_filled_a_gap |= was_missing
+                met.has_filled_a_gap |= was_missing and not met.is_only_patched
 
     def conclude(self, was_temporary: Callable[[str], bool]) -> None:
         """The run has returned. Raises if its result cannot be trusted."""
@@ -126,6 +132,8 @@ class LeftFiles:
             if self._is_mended(met):
                 if not self.met.pop(path).file.may_return or os.path.lexists(path):
                     self._teller.tell(Event.CLEARS, met.file)
+            elif met.is_only_patched:  # its record stays, for whoever reads it
+                continue
             elif not (met.is_only_inherited and (was_temporary(path) or _is_a_lock(met.file))):
                 unfinished.append(path)
         if unfinished:
@@ -163,7 +171,8 @@ class LeftFiles:
         if file.is_remote and file.before:  # its upload was never closed
             self.saw(file, None)
         elif file.is_remote:
-            self.met.setdefault(os.fsdecode(file.path), _Met(file, None, is_unseen=True))
+            met = _Met(file, None, is_only_patched=file.path not in self._inherited, is_unseen=True)
+            self.met.setdefault(os.fsdecode(file.path), met)
         elif not half_files.is_in_sight(file):
             return
         elif half_files.is_left(file) or file.may_return:

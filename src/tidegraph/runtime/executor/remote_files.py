@@ -15,6 +15,7 @@ from typing import Any, Final
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.protocol.begun import BegunFile, Sight
+from tidegraph.runtime.executor import file_watch
 
 _SLACK_SECONDS: Final = 120  # between the storage's clock and a worker's
 _DATES: Final = "LastModified", "mtime", "last_modified"
@@ -55,6 +56,7 @@ def settle(file: BegunFile, used: str) -> BegunFile | None:
     """Gives it as it remains, unless it has gone or been mended. That address is being used."""
     if _access.given is None:
         return file
+    was_ours, file_watch.thread.is_ours = file_watch.thread.is_ours, True
     try:
         storage, path = _unwrapped(*_access.given)
         options = {"asynchronous": False, "use_listings_cache": False}
@@ -69,9 +71,19 @@ def settle(file: BegunFile, used: str) -> BegunFile | None:
         except FileNotFoundError:
             return None
         parts = storage.find(path, detail=True) if info["type"] == "directory" else {path: info}
+        folder, name = posixpath.split(path)
+        with contextlib.suppress(OSError):  # its user's word, as the error asks for it
+            if (
+                0
+                < max(map(_date, parts.values()))
+                <= _date(storage.info(f"{folder}/.{name}.whole"))
+            ):
+                return None
         return _judge(file, storage, parts)
     except Exception:  # each storage has its own. What cannot be seen stays half written
         return file
+    finally:
+        file_watch.thread.is_ours = was_ours
 
 
 def _judge(file: BegunFile, storage: Any, parts: dict[str, Any]) -> BegunFile | None:

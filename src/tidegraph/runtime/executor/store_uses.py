@@ -50,7 +50,7 @@ def mind_readers(wrote_chunk: Callable[[str, Any, bool], None]) -> None:
     async def writes(original: Any, key: Any, *args: Any, **named: Any) -> None:
         if file_watch.minds_reads() and (place := place_of(key.store)):
             was_missing = bool(args or named) and not await key.exists()
-            _look_at(key, place)
+            _report_key(key, place, Use.MISS)  # the old one goes unread
             wrote_chunk(_address(f"{place}/{key.path}"), key, was_missing)
         await original(key, *args, **named)
 
@@ -103,16 +103,16 @@ def _awaits(original: Any, loop: Any, func: Any, *args: Any, **named: Any) -> An
 async def _gets(original: Any, key: Any, *args: Any, **named: Any) -> Any:
     value = await original(key, *args, **named)
     if value is not None and file_watch.minds_reads() and (place := place_of(key.store)):
-        _look_at(key, place)
+        _report_key(key, place, Use.LOOK)
     return value
 
 
-def _look_at(key: Any, place: str) -> None:
+def _report_key(key: Any, place: str, use: Use) -> None:
     from tidegraph.graph.writes import zarr_identity
 
     store = zarr_identity.unwrapped(key.store)
     with remote_files.using(getattr(store, "fs", None), f"{getattr(store, 'path', '')}/{key.path}"):
-        report(f"{place}/{key.path}", Use.LOOK)
+        report(f"{place}/{key.path}", use)
 
 
 def _opens(original: Any, own: Any, path: Any, mode: Any = "rb", *args: Any, **named: Any) -> Any:
