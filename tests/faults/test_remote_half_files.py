@@ -190,3 +190,16 @@ def test_what_a_script_writes_again_at_once_is_read(client, tmp_path, server):
     cancel_midway(client, tmp_path, lambda: remote_array(url, server, midway))
     remote_array(url, server, bool)
     expect(not client.submit(total, url, server).exception(PATIENCE), "it was refused")
+
+
+@open_bug("N130: a chunk of fill values is not stored, so looks unwritten")
+def test_and_so_is_what_it_fills_in_place(client, tmp_path, server):
+    def midway():
+        (tmp_path / "midway").mkdir()
+        for_ever()
+
+    url = f"{Bucket(server).url}/day"
+    cancel_midway(client, tmp_path, lambda: remote_array(url, server, midway))
+    fails(client, "day", total, url, server)
+    zarr.open_array(url, storage_options=server)[:] = [2, 0]
+    expect(not client.submit(total, url, server).exception(PATIENCE), "it was refused")
