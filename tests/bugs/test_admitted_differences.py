@@ -113,10 +113,30 @@ def test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused(rig):
         list(map(frame.get_partition, [0]))
 
 
-@open_bug("N106: a loop that counts the partitions looks like the choice of one")
 def test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused(rig):
+    frame, rows = sorted_in_doubt(rig), 0
+    count, fewer = frame.npartitions, 2
+    for n in range(frame.npartitions):
+        rows += len(frame.partitions[n])
+        with pytest.raises(GraphError, match="other rows"):
+            frame.partitions[fewer]
+    assert rows == sum([len(frame.get_partition(n)) for n in range(count)]) == 400
+    with pytest.raises(GraphError, match="other rows"):
+        frame.partitions[n]
+    with pytest.raises(GraphError, match="other rows"):
+        [frame.partitions[n] for n in range(1, count)]
+    for n in range(fewer):
+        with pytest.raises(GraphError, match="other rows"):
+            frame.partitions[n]
+
+
+@open_bug("N106: a loop that counts the partitions elsewhere looks like the choice of one")
+def test_a_loop_may_have_a_helper_take_each_partition_of_a_sorted_frame(rig):
+    def rows(n):
+        return len(frame.partitions[n])
+
     frame = sorted_in_doubt(rig)
     try:
-        assert sum(len(frame.partitions[n]) for n in range(frame.npartitions)) == 400
+        assert sum(map(rows, range(frame.npartitions))) == 400
     except GraphError as error:
         expect(False, str(error))

@@ -216,6 +216,7 @@ def label(folder, text):
     return text
 
 
+@pytest.mark.filterwarnings("ignore:this cluster has neither")
 @pytest.mark.parametrize("how", ["job", "detached", "future", "read", "same"])
 def test_a_repeat_of_unfinished_persisted_work_comes_after_it(client, tmp_path, how):
     mended = dask.delayed(label)(tmp_path, "new")
@@ -249,6 +250,13 @@ def test_persisting_under_the_same_name_comes_after_what_that_drops(client, tmp_
         wait(data, 4)
     (tmp_path / "gate").touch()
     assert client.compute(data, sync=True) == (tmp_path / "label").read_text() == "new"
+
+
+def test_closing_returns_once_what_it_cancels_has_unwound(client, tmp_path):
+    with Client(client.cluster, set_as_default=False) as other:
+        other.submit(convert, tmp_path)
+        await_file(tmp_path / "out")
+    assert not (tmp_path / "out").exists()
 
 
 def test_persisted_work_that_is_still_read_runs_side_by_side(client, tmp_path):

@@ -692,7 +692,7 @@ def _close(
     finally:
         current.leave(connection)
         dask_defaults.withdraw(connection)
-        connection.close()
+        connection.close(finishing.abandon)
         dispatcher.close()
     for job in list(writing):
         job.join()

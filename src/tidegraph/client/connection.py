@@ -50,6 +50,7 @@ _PULL_PATIENCE: Final = 60.0
 _REPORT_PATIENCE: Final = 15.0
 
 _T = TypeVar("_T")
+_Work = Callable[[Session], Coroutine[Any, Any, None]]
 
 
 class Patience:
@@ -99,6 +100,7 @@ class Connection:
         self._linked = threading.Event()
         self._trouble: OSError | None = None  # why the latest attempt to connect failed
         self._closed = False
+        self._last: _Work | None = None
         self._loop = uvloop.new_event_loop()
         self._stop = asyncio.Event()
         self._thread = threading.Thread(target=self._run, name="tidegraph-client", daemon=True)
@@ -204,9 +206,10 @@ class Connection:
 
         return self.call(from_its_session, Patience(_PULL_PATIENCE))
 
-    def close(self) -> None:
+    def close(self, last: _Work | None = None) -> None:
+        """``last`` is run on the loop, once nothing more can be submitted."""
         if os.getpid() == self._pid:
-            self._closed = True
+            self._closed, self._last = True, last
             self.post(self._stop.set)
             if threading.current_thread() is not self._thread:  # as it can be in a finalizer
                 self._thread.join()
@@ -220,6 +223,8 @@ class Connection:
     async def _serve(self) -> None:
         self._dialer = client_dialer(self.cluster_file, self, self._limit)
         await self._stop.wait()
+        if self._last and self._session:
+            await self._last(self._session)
         for remote in list(self._session.graphs.values()) if self._session else []:
             remote.abandon()
         if self._session is not None:

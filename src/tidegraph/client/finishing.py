@@ -46,13 +46,28 @@ def await_unwinding(connection: Connection, remote: RemoteGraph) -> None:
     wait_for(connection, remote.session, lambda: unwound(remote))
 
 
-async def unwound(remote: RemoteGraph) -> None:
+def _has_tasks_left(remote: RemoteGraph) -> bool:
+    return not remote.settled.is_set() and bool(getattr(remote, "pending", True))
+
+
+async def abandon(session: Session) -> None:
+    """Closing cancels too. It waits for no scheduler that is away, or no script could exit."""
+    own = [x for x in session.graphs.values() if isinstance(x, RemoteGraph) and not x.detached]
+    stopped = [x for x in own if x.work.has_effects and _has_tasks_left(x)]
+    for remote in list(session.graphs.values()):
+        remote.abandon()
+    if stopped:
+        await asyncio.wait([session.spawn(unwound(x, is_patient=False)) for x in stopped])
+
+
+async def unwound(remote: RemoteGraph, is_patient: bool = True) -> None:
     """Its runs unwind only when they hear, so this outlasts an outage, or a worker's silence.
 
     The time limit is for a run that cannot even be killed.
     """
-    session, patience = remote.session, UNWIND_SECONDS + _ANSWER_SECONDS + remote.session.lease
-    may_unwind = remote.work.has_effects and not remote.tentative
+    session = remote.session
+    patience = UNWIND_SECONDS + _ANSWER_SECONDS + session.lease * is_patient
+    may_unwind = is_patient and remote.work.has_effects and not remote.tentative
     while patience > 0 and (may_unwind or session.dialer.connected):
         began, question = time.monotonic(), session.spawn(session.ask(AskUnwinding, remote.graph))
         if not (await asyncio.wait([question], timeout=_ANSWER_SECONDS))[0]:

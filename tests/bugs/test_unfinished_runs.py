@@ -1,0 +1,50 @@
+"""What can still meet the unfinished work of a run that nobody wants."""
+
+import time
+
+import dask
+import pytest
+
+from tests.bugs.marks import expect, open_bug
+from tests.faults.rig import PATIENCE
+from tests.support.waiting import eventually
+
+pytestmark = pytest.mark.slow
+
+
+@open_bug("T147: only a repeat waits for a task of dropped data")
+def test_a_task_of_dropped_data_does_not_write_over_the_scripts_file(rig):
+    def save():
+        began.touch()
+        eventually(out.exists, PATIENCE)
+        out.write_text("the dropped task's")
+
+    began, out = rig.folder / "began", rig.folder / "out"
+    rig.start(1)
+    data = rig.client.persist(dask.delayed(save)(), wait=False)
+    eventually(began.exists, PATIENCE)
+    del data
+    out.write_text("the script's own")
+    eventually(lambda: not rig.client.status().cluster.graphs, PATIENCE)
+    expect(out.read_text() == "the script's own", "it was written over")
+
+
+@open_bug("T151: closing waits for no scheduler that is away")
+def test_no_clean_up_follows_a_client_that_closed_in_an_outage(rig):
+    def convert():
+        try:
+            out.touch()
+            time.sleep(600)
+        finally:
+            out.unlink()
+
+    out = rig.folder / "out"
+    rig.start(1)
+    with rig.connect() as client:
+        client.submit(convert)
+        eventually(out.exists, PATIENCE)
+        rig.scheduler.freeze()
+    out.write_text("the script's own")
+    rig.scheduler.thaw()
+    eventually(lambda: not rig.client.status().cluster.graphs, PATIENCE)
+    expect(rig.client.submit(lambda: out.exists()).result(PATIENCE), "the script's file is gone")
