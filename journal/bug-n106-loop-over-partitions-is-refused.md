@@ -8,6 +8,8 @@
 
 **Fix, in part.** Dask's indexer has no `__iter__`, so the caller's bytecode tells iteration from a choice (`call_sites.is_iterating`). A `for`, `list` or `map` over `partitions` is no longer refused. Like `to_delayed()`, it shows where partitions end.
 
-**Still open** for a loop that subscripts with each of `range(npartitions)`. Its first step cannot be told from `partitions[0]` without following the index back through the caller's code. `to_delayed()` and `divisions=` avoid it.
+Nor is a subscript, or `get_partition`, of the variable of a loop over `range(npartitions)` in the same function (`call_sites.is_counting`).
 
-**Tests.** `test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused`. `test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused` is expected to fail.
+**Still open** where the index comes from elsewhere, as in a helper, or from Python 3.12 in a generator expression, whose range forgets its start. That cannot be told from the choice of one partition. `to_delayed()` and `divisions=` avoid it.
+
+**Tests.** `test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused` and `test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused`. `test_a_loop_may_have_a_helper_take_each_partition_of_a_sorted_frame` is expected to fail.

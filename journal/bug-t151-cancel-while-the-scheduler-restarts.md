@@ -6,6 +6,12 @@
 
 **Cause.** `finishing.unwound` returns at once if the client is not connected, and `cancel` returns True.
 
-**Still open.** Waiting for the scheduler, or raising, was weighed and not built, for want of time: a script that cancels in an outage would then hang or fail. A cancellation that nobody could wait for might kill its run in place of unwinding it, which needs a word in `Forget` and `Close`.
+**Fix.** A cancellation of unknown code now waits for the scheduler as `result` does, and says so after 2 s. It allows a lease more for a worker that is silent. `Client.close` had the same mistake with no fault at all, and now waits for the clean-ups of what it cancels.
 
-**Test.** `tests/bugs/writers/cancel_while_the_scheduler_restarts.py`.
+Raising would have failed scripts that cancel in a `finally`. Killing the run in place of unwinding it would still let it write, after `cancel` had returned, until the scheduler came back.
+
+**Still open** for a client that closes while the scheduler or the worker is away, since every exit would otherwise hang in an outage. Closing does not wait for the clean-ups of dropped data either, which the scheduler stops only once the client has gone.
+
+**Cost.** `cancel` and the first Ctrl-C take as long as an outage, up to `outage_timeout`, unless `side_effects=False`. Closing over running tasks takes up to 7 s.
+
+**Tests.** `tests/bugs/writers/cancel_while_the_scheduler_restarts.py` and `test_closing_returns_once_what_it_cancels_has_unwound`. `test_no_clean_up_follows_a_client_that_closed_in_an_outage` is expected to fail.

@@ -11,6 +11,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import dask
+import dask.array as da
+import numpy as np
 import pytest
 
 from tests.support.waiting import eventually
@@ -250,6 +252,22 @@ def test_persisting_under_the_same_name_comes_after_what_that_drops(client, tmp_
         wait(data, 4)
     (tmp_path / "gate").touch()
     assert client.compute(data, sync=True) == (tmp_path / "label").read_text() == "new"
+
+
+def test_no_graph_waits_for_dropped_data_with_which_it_shares_only_words(client, tmp_path):
+    ones, meta = da.ones(1), np.empty(0)
+    slow = ones.map_blocks(lambda x: x * len(label(tmp_path, "a")), meta=meta)
+    data = client.persist(slow.sum(), wait=False)
+    await_file(tmp_path / "began")
+    del data
+    try:
+        assert client.submit(lambda: 1).result(25) == 1
+        assert client.submit(ones.map_blocks(lambda x: -x, meta=meta).sum()).result(25) == -1
+        with pytest.raises(TimeoutError):
+            (again := client.submit(slow.max())).result(1)
+    finally:
+        (tmp_path / "gate").touch()
+    assert again.result() == 1
 
 
 def test_closing_returns_once_what_it_cancels_has_unwound(client, tmp_path):

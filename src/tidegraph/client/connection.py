@@ -93,6 +93,7 @@ class Connection:
         self.editions = Editions(None)
         self._token = secrets.token_hex(8)
         self.forwarded: dict[str, int] = {}  # as in ``Logs``; replaced, and never changed
+        self.has_persisted = False  # so later graphs may have ``forerunners``
         self.last_job = ""  # the id of the latest
         self._user = user or _login_name()
         self._pid = os.getpid()

@@ -154,9 +154,9 @@ def _choose_partitions(original: Any, frame: Any, index: Any) -> Any:
             callers = (caller for caller, _ in traceback.walk_stack(sys._getframe()))
             ours = ("dask.utils", "tidegraph.")  # the indexer, which has no ``__iter__``
             user = next(x for x in callers if not str(x.f_globals.get("__name__")).startswith(ours))
-            if not (
-                call_sites.is_iterating(user) or call_sites.is_counting(user, frame.npartitions)
-            ):
+            counter = user.f_back if user.f_code.co_name == "get_partition" else None
+            is_counted = call_sites.is_counting(counter or user, frame.npartitions)
+            if not (is_counted or call_sites.is_iterating(user)):
                 raise
     return chosen
 

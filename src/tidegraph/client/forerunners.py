@@ -1,15 +1,14 @@
 """A graph that may repeat unfinished work of ``persist(wait=False)`` starts only once that is over.
 
 Otherwise it could read a file that the earlier run is writing, or have its own written over. Such a
-*forerunner* is the same collection persisted before, or dropped data with an operation of the same
-name. Other graphs do not wait, since nobody has a handle by which to cancel a dropped task.
+*forerunner* is the same collection persisted before, or dropped data that calls a function of the
+same name. Others do not wait, since nobody has a handle by which to cancel a dropped task.
 
 Only unknown code counts, since Dask's writers take turns. All but ``Work.of`` runs on the loop.
 """
 
 import asyncio
 import logging
-import re
 import time
 from collections import deque
 from collections.abc import Hashable
@@ -26,25 +25,31 @@ _REBINDING_SECONDS: Final = 0.25  # ``x = persist(...)`` drops the old ``x`` onl
 _POLL_SECONDS: Final = 0.05
 _QUIET_SECONDS: Final = 3.0
 _AT_WORK: Final = ("arriving", "running", "rolling back", "failing")
-_WORD: Final = re.compile(r"[^-]+")  # the name of a chain joins those of its steps
 
 
 class Work(NamedTuple):
     """What a graph does, as far as its client can tell."""
 
     has_effects: bool = True  # or may have, through unknown code
-    operations: frozenset[str] = frozenset()
     sources: frozenset[int] = frozenset()
-    persists: tuple[Hashable, ...] = ()  # its first and last keys, if it is a persisted collection
+    functions: frozenset[Hashable] = frozenset()  # and its outline, if it is persisted
+    words: frozenset[str] = frozenset()  # in its keys, which is all that shows a future's function
+    persists: tuple[str, ...] = ()  # its first and last keys, if it is a persisted collection
 
     @classmethod
-    def of(cls, graph: CompiledGraph, has_effects: bool, is_persisted: bool) -> Self:
+    def of(cls, graph: CompiledGraph, is_persisted: bool, may_repeat: bool) -> Self:
+        """Before its recipes are written."""
         sources = frozenset(x.source for x in graph.imports)
-        if not has_effects:
-            return cls(False, sources=sources)
-        words = frozenset(_WORD.findall("-".join(graph.group_names))) - {"data", "finalize"}
+        if not (is_persisted or may_repeat):
+            return cls(True, sources)
+        names = "-".join(sorted(graph.group_names))
+        functions = frozenset([*graph.functions(), *[(names, graph.tasks)] * is_persisted])
         ends = graph.outputs[:1] + graph.outputs[-1:] if is_persisted else []
-        return cls(True, words, sources, tuple(repr(graph.key(task)) for task in ends))
+        keys = tuple(repr(graph.key(task)) for task in ends)
+        return cls(True, sources, functions, frozenset(names.split("-")), keys)
+
+    def is_like(self, earlier: "Work") -> bool:
+        return not all(map(earlier.functions.isdisjoint, (self.functions, self.words)))
 
 
 class Graph(Protocol):
@@ -66,7 +71,7 @@ def admit(new: Graph) -> list[Graph]:
     known: deque[Graph] = new.session.persists
     for ended in [x for x in known if not (x.is_dropped or x.is_wanted or x.is_kept)]:
         known.remove(ended)
-    alike = [x for x in known if not x.work.operations.isdisjoint(new.work.operations)]
+    alike = [x for x in known if new.work.is_like(x.work)]
     if new.work.persists:
         known.append(new)
     read = _read_by(new.session, alike, new)

@@ -137,7 +137,7 @@ class RemoteGraph:
         except ValueError as error:
             self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
         self.upload.pump()
-        if self.work.operations and (alike := forerunners.admit(self)):
+        if self.work.words and (alike := forerunners.admit(self)):
             self._is_held = True
             session.spawn(self._start_after(alike))
         if self.detached:

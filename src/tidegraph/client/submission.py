@@ -88,6 +88,8 @@ def launch(
     at once, unless we are ``patient``. ``silent`` is called if that patience runs out, and
     ``stalled`` every tick while a large upload stands still.
     """
+    work = Work.of(compiled, options.persist and not options.separate, connection.has_persisted)
+    connection.has_persisted |= bool(work.persists)
     chunks = compiled.recipes()
     first = next(chunks)  # most graphs that cannot be pickled never reach the scheduler
     if options.is_asked_for and not (first.harmless and first.tasks == compiled.tasks):
@@ -136,8 +138,8 @@ def launch(
             yield from upload.recipe_parcels(graph, chunk, options.side_effects)
 
     is_known = first.harmless and first.tasks == compiled.tasks
-    has_effects = options.side_effects and options.is_asked_for and not is_known
-    work = Work.of(compiled, has_effects, options.persist and not options.separate)
+    if is_known or not (options.side_effects and options.is_asked_for):
+        work = Work(False, work.sources)
     remote, may_be_retried = None, options.is_asked_for and options.dataset is None
     try:
         with connection.numbering:
