@@ -270,6 +270,15 @@ def test_no_graph_waits_for_dropped_data_with_which_it_shares_only_words(client,
     assert again.result() == 1
 
 
+def test_cancelling_does_not_wait_for_a_local_cluster_that_has_closed(tmp_path):
+    with LocalCluster(workers=1) as cluster, Client(cluster, set_as_default=False) as own:
+        future = own.submit(label, tmp_path, "a")
+        await_file(tmp_path / "began")
+        cluster.close()
+        ThreadPoolExecutor(1).submit(future.cancel).result(20)
+        assert future.cancelled()
+
+
 def test_closing_returns_once_what_it_cancels_has_unwound(client, tmp_path):
     with Client(client.cluster, set_as_default=False) as other:
         other.submit(convert, tmp_path)

@@ -114,7 +114,7 @@ def is_counting(frame: FrameType, count: int) -> bool:
         counter = frame.f_locals[".0"]
         if type(counter) is not type(iter(range(0))):
             return False
-        (numbers,) = counter.__reduce__()[1]  # from Python 3.12, only those that are left
+        numbers: Any = counter.__reduce__()[1][0]  # from Python 3.12, only those that are left
         return bool(numbers == range(count))
     end = max((n for n, x in enumerate(steps) if x.opname == "GET_ITER"), default=0)
     start = max((n for n, x in enumerate(steps[:end]) if x.argval == "range"), default=end)

@@ -94,6 +94,7 @@ class Connection:
         self._token = secrets.token_hex(8)
         self.forwarded: dict[str, int] = {}  # as in ``Logs``; replaced, and never changed
         self.has_persisted = False  # so later graphs may have ``forerunners``
+        self.is_cluster_closed = False  # by this process, which lets its tasks unwind
         self.last_job = ""  # the id of the latest
         self._user = user or _login_name()
         self._pid = os.getpid()
@@ -238,6 +239,7 @@ class Connection:
 
     def joined(self, welcome: Welcome) -> None:
         self._session = Session(self._dialer, welcome)
+        self.is_cluster_closed = False
         self.link_changed(True)
 
     def rejoined(self, welcome: Welcome) -> None:

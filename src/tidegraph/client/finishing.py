@@ -83,7 +83,7 @@ async def unwound(remote: RemoteGraph, is_patient: bool = True) -> None:
 def wait_for(
     connection: Connection, session: Session, watch: Callable[[], Coroutine[Any, Any, None]]
 ) -> None:
-    if not connection.can_wait():
+    if connection.is_cluster_closed or not connection.can_wait():
         return
     over = threading.Event()
     connection.post(lambda: session.spawn(watch()).add_done_callback(lambda _: over.set()))
@@ -94,7 +94,10 @@ def wait_for(
 def before_closing_cluster(cluster_file: Path) -> None:
     for connection in list(connections):
         if connection.cluster_file == os.path.realpath(cluster_file):
-            before_closing(connection)
+            try:
+                before_closing(connection)
+            finally:
+                connection.is_cluster_closed = True
 
 
 def before_closing(connection: Connection) -> None:
