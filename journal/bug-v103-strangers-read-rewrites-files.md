@@ -6,4 +6,8 @@
 
 **Cause.** `repair._park_for_imports` calls `_note_heard` for any user's reader, and that lets `reinstating._undrop` take the old value back.
 
+**Fix.** Only its owner's hearing of the failure lets such a value return.
+
+**Cost.** The dataset fails for everybody until its owner has read it once. Its workers keep it meanwhile.
+
 **Test.** `tests/bugs/core/strangers_read_rewrites_an_owners_files.py`.

@@ -24,4 +24,4 @@ At first it also ran after ten minutes, or for a harmless value made from it, an
 - A worker holds its old values for one round trip after it rejoins, and does not count them as memory in use.
 - Protocol 7.
 
-If a second run of unknown code differs after its reader has stopped waiting, the next reader fails once, and so frees the value.
+If a second run of unknown code differs after its reader has stopped waiting, its owner's next read fails once, and so frees the value.

@@ -129,7 +129,7 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
 
 def note_heard(g: Graph) -> None:
     """Its user is told that something behind it could not be made again."""
-    for x in g.lineage():
+    for x in [x for x in g.lineage() if x.user is g.user]:
         for missing in x.copies.missing.values():
             missing.is_heard |= not missing.is_awaited
 

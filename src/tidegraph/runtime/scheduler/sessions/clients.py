@@ -20,6 +20,7 @@ from tidegraph.protocol.jobs import (
     Find,
     Forget,
     GraphFailed,
+    Heard,
     JobMessage,
     Locate,
     Marks,
@@ -136,6 +137,8 @@ class ClientSession(Party):
                     self._tell_core(message)
                 case Retry():
                     self._retry_graph(message)
+                case Heard():
+                    self._tell_core(message)
                 case Find() | Forget() | Withdraw():
                     self._tell_core(message, MESSAGE_COST + len(message.tasks))
                 case Attach():
