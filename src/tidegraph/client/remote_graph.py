@@ -25,8 +25,8 @@ from tidegraph.protocol.jobs import (
     Ending,
     Failing,
     GraphFailed,
-    Heard,
     Locate,
+    LossSeen,
     Made,
     Outputs,
     Retire,
@@ -237,7 +237,7 @@ class RemoteGraph:
 
     def note_heard(self) -> None:
         if self.failure is None:
-            self.session.send(Heard(self.graph))
+            self.session.send(LossSeen(self.graph))
 
     def _keep(self, failure: GraphFailed) -> None:
         """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""

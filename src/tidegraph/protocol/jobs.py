@@ -247,7 +247,7 @@ class Made(Record):
     sizes: list[int]
 
 
-class Heard(Record):
+class LossSeen(Record):
     """Its user has had the error of a value that was lost. Any persisted graph may be sent this."""
 
     graph: int
@@ -309,7 +309,7 @@ ClientMessage = (
     | Find
     | Forget
     | Withdraw
-    | Heard
+    | LossSeen
     | Retry
     | Marks
 )

@@ -419,7 +419,7 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Find: calls.on_find,
     jobs.Forget: calls.on_forget,
     jobs.Withdraw: calls.on_withdraw,
-    jobs.Heard: lambda s, g, _: repair.note_heard(g),
+    jobs.LossSeen: lambda s, g, _: repair.note_heard(g),
     jobs.Retire: lifecycle.on_retire,
     jobs.Pause: stopping.on_pause,
     jobs.Retry: suspending.on_retry,

@@ -20,9 +20,9 @@ from tidegraph.protocol.jobs import (
     Find,
     Forget,
     GraphFailed,
-    Heard,
     JobMessage,
     Locate,
+    LossSeen,
     Marks,
     Pause,
     Retire,
@@ -133,12 +133,10 @@ class ClientSession(Party):
                     self._spool(message)
                 case Close() | Marks() | Retry() if self._is_anothers(message.graph):
                     pass
-                case Start() | Close() | Locate() | Retire() | Marks() | Pause():
+                case Start() | Close() | Locate() | Retire() | Marks() | Pause() | LossSeen():
                     self._tell_core(message)
                 case Retry():
                     self._retry_graph(message)
-                case Heard():
-                    self._tell_core(message)
                 case Find() | Forget() | Withdraw():
                     self._tell_core(message, MESSAGE_COST + len(message.tasks))
                 case Attach():
