@@ -79,6 +79,7 @@ def launch(
     patient: bool = True,
     silent: Callable[[], object] = bool,
     stalled: Callable[[], object] = bool,
+    insisting: Callable[[], object] = bool,
 ) -> RemoteGraph:
     """Return once the scheduler has accepted the graph, and all of it has been pickled.
 
@@ -86,8 +87,11 @@ def launch(
     None starts if this raises ``SchedulerUnavailable``. A detached one starts once it is saved.
     A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted:
     at once, unless we are ``patient``. ``silent`` is called if that patience runs out, and
-    ``stalled`` every tick while a large upload stands still.
+    ``stalled`` every tick while a large upload stands still. ``insisting`` is asked just before a
+    refusal, and may yet have the graph wait.
     """
+    work = Work.of(compiled, options.persist and not options.separate, connection.has_persisted)
+    connection.has_persisted |= bool(work.persists)
     chunks = compiled.recipes()
     first = next(chunks)  # most graphs that cannot be pickled never reach the scheduler
     if options.is_asked_for and not (first.harmless and first.tasks == compiled.tasks):
@@ -136,8 +140,8 @@ def launch(
             yield from upload.recipe_parcels(graph, chunk, options.side_effects)
 
     is_known = first.harmless and first.tasks == compiled.tasks
-    has_effects = options.side_effects and options.is_asked_for and not is_known
-    work = Work.of(compiled, has_effects, options.persist and not options.separate)
+    if is_known or not (options.side_effects and options.is_asked_for):
+        work = Work(False, work.sources)
     remote, may_be_retried = None, options.is_asked_for and options.dataset is None
     try:
         with connection.numbering:
@@ -176,7 +180,7 @@ def launch(
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
         while patient and not remote.accepted.is_set() and patience.wait(remote.accepted, session):
             pass
-        if (refusable or connection.closed) and remote.withdraw():
+        if ((refusable and not insisting()) or connection.closed) and remote.withdraw():
             raise connection.unavailable()
         if patient and not remote.accepted.is_set():
             silent()
