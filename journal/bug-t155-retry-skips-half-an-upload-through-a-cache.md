@@ -1,0 +1,9 @@
+# T155: a retry skips half an upload made through a cache
+
+**Found by** an independent tester. af1c33f2 has it too.
+
+**How it shows.** A task raises inside `fsspec.open("simplecache::s3://...", "wb")`, which uploads what it had written. Its retry skips the object that exists, and succeeds. Without the cache, the retry raises `UnfinishedFile`.
+
+**Cause.** From reading: `store_uses._report_remote` ignores a file system with `local_file`, which fsspec's whole-file caches set, so the write gets no record.
+
+**Test.** `tests/bugs/writers/retry_skips_half_an_upload_through_a_cache.py`.
