@@ -2,7 +2,7 @@
 
 **Found** in fixing [T149](bug-t149-retries-read-a-half-array-on-s3.md), of which it is the price.
 
-**How it shows.** A task is cancelled as it writes an array to S3, and the script writes it afresh. Tasks that read it raise `UnfinishedFile` until it is written once more, or [vouched for](bug-n130-whole-remote-array-is-refused.md). Before, only the first did.
+**How it shows.** A task is cancelled as it writes an array to S3, and the script writes it afresh. Tasks that read it raise `UnfinishedFile` until it is written once more, or [vouched for](bug-n130-mended-array-with-an-empty-chunk-is-refused.md). Before, only the first did.
 
 **Cause.** A dead run cannot say how it left a remote file, and only a task that meets it has the credentials to look. By then it has been mended, and only its dates could say so. Those are on the storage's clock, so two minutes are allowed.
 

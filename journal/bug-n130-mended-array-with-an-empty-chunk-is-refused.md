@@ -1,9 +1,11 @@
-# N130: a mended remote array with an empty chunk is refused
+# N130: a whole remote array is refused as half written
 
-**Found by** an independent tester. It came with T149's fix, and was never released.
+**Found by** an independent tester, in [T149](bug-t149-retries-read-a-half-array-on-s3.md)'s fix.
 
-**How it shows.** A task is refused a half-written array on S3. The script assigns all of it, with one chunk of zeros, and tasks are still refused. So are they if the cancelled task had written its array whole, since no remote store can be touched.
+**How it shows.** A script mends an array in place, and one chunk has only fill values. Or the cancelled task had in fact finished the array. Tasks that read it raise every time.
 
-**Cause.** `remote_files._judge` wants as many chunks as are due, but Zarr stores none that has only fill values.
+**Cause.** Zarr stores no such chunk, so it looks like one that was never written. And chunks that are all there may each be half written.
 
-**Test.** `tests/bugs/writers/mended_array_with_an_empty_chunk_is_refused.py`.
+**Still open.** Nothing in the store tells these apart. Locally its user can touch it, but fsspec's `touch` empties an object. So the error now asks for an empty `.NAME.whole` beside it, which counts if it is no older than any part.
+
+**Test.** `tests/bugs/writers/mended_array_with_an_empty_chunk_is_refused.py`. `test_and_so_is_what_it_fills_in_place` is expected to fail. `test_a_half_array_is_refused_until_it_is_mended` has the way out.

@@ -6,4 +6,8 @@
 
 **Cause.** From reading: `store_uses._report_remote` ignores a file system with `local_file`, which fsspec's whole-file caches set, so the write gets no record.
 
+**Fix.** A cache is judged by the file system behind it. Such a write now costs what any other record does.
+
+**Still open.** `fsspec.open_files` has a cache make its files without `open`, so they have no record. No fix has been tried. `test_a_retry_does_not_skip_half_of_what_open_files_sent` is expected to fail.
+
 **Test.** `tests/bugs/writers/retry_skips_half_an_upload_through_a_cache.py`.

@@ -15,6 +15,7 @@ import pytest
 import xarray as xr
 import zarr
 
+from tests.bugs.marks import expect, open_bug
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, Client, GraphError, LocalCluster
@@ -170,6 +171,16 @@ def test_its_own_are(client, tmp_path, request, is_remote):
     with pytest.raises(OSError, match="bad file"):
         days(4, 8, bad_file).drop_vars("time").to_zarr(url, append_dim="time", **options)
     assert xr.open_zarr(url, **options).v.shape == (4,)
+
+
+@open_bug("N132: it cannot be told from an unwritten one")
+def test_a_written_step_of_fill_values_is_read(local):
+    local.fail_lazily()
+    (array := zarr.open_array(f"{local.url}/v"))[4:] = [4, array.fill_value, 6, 7]
+    try:
+        array[:]
+    except unfilled.UnfilledError:
+        expect(False, "it was refused")
 
 
 @pytest.mark.parametrize("shards", [None, (2, 4)])

@@ -203,3 +203,17 @@ def test_and_so_is_what_it_fills_in_place(client, tmp_path, server):
     fails(client, "day", total, url, server)
     zarr.open_array(url, storage_options=server)[:] = [2, 0]
     expect(not client.submit(total, url, server).exception(PATIENCE), "it was refused")
+
+
+@open_bug("T155: a cache makes those files without open")
+def test_a_retry_does_not_skip_half_of_what_open_files_sent(client, server):
+    def export():
+        import fsspec
+
+        if not fsspec.filesystem("s3", skip_instance_cache=True, **server).exists(url):
+            with fsspec.open_files([f"simplecache::{url}"], "wb", s3=server) as [file]:
+                file.write(b"half")
+                raise OSError("a bad file")
+
+    url = f"{Bucket(server).url}/day"
+    expect(client.submit(export, retries=1).exception(PATIENCE) is not None, "it was skipped")

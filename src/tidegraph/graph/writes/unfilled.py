@@ -94,7 +94,10 @@ async def _require_filled(array: Any, indexer: Any, record: Record) -> None:
                 is_exempt.reset(token)
             blanks = _blank_steps(values, array, axis)
             steps = np.arange(blanks.shape[axis]) + box[axis].start
-            np.moveaxis(blanks, axis, 0)[(steps < start) | (steps >= stop)] = False
+            is_new = (start <= steps) & (steps < stop)
+            np.moveaxis(blanks, axis, 0)[~is_new] = False
+            if (array.basename or name) == record.dimension:  # xarray writes it all at once
+                blanks &= blanks.compress(is_new, axis).all()
             if blanks[selection].any():
                 raise UnfilledError(record.advice(group, may_repeat=True))
 

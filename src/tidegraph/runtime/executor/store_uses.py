@@ -68,7 +68,8 @@ def _address(path: str, file_system: Any = None) -> str:
 
 
 def _report_remote(path: Any, file_system: Any, use: Use) -> Finish | None:
-    if not isinstance(path, str) or getattr(file_system, "local_file", False):
+    is_local = getattr(file_system, "local_file", False)  # as a cache of remote files says too
+    if not isinstance(path, str) or (is_local and not hasattr(file_system, "fs")):
         return None
     from tidegraph.graph.writes import addresses
 
