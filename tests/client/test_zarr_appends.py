@@ -176,7 +176,8 @@ def test_its_own_are(client, tmp_path, request, is_remote):
 @open_bug("N132: it cannot be told from an unwritten one")
 def test_a_written_step_of_fill_values_is_read(local):
     local.fail_lazily()
-    (array := zarr.open_array(f"{local.url}/v"))[4:] = [4, array.fill_value, 6, 7]
+    array = zarr.open_array(f"{local.url}/v")
+    array[4:] = [4, array.fill_value, 6, 7]
     try:
         array[:]
     except unfilled.UnfilledError:

@@ -103,7 +103,8 @@ def _awaits(original: Any, loop: Any, func: Any, *args: Any, **named: Any) -> An
 
 async def _gets(original: Any, key: Any, *args: Any, **named: Any) -> Any:
     value = await original(key, *args, **named)
-    if value is not None and file_watch.minds_reads() and (place := place_of(key.store)):
+    place = place_of(key.store) if file_watch.minds_reads() else None
+    if place and (value is not None or "://" in place):  # a missing chunk is read as fill values
         _report_key(key, place, Use.LOOK)
     return value
 
