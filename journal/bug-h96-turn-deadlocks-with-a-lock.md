@@ -6,7 +6,7 @@
 
 **Cause.** A turn lasts until the run's end (`executor/scratch_turns.py`), so it outlasts the analyst's lock. The second task waits for the turn with the lock, and the first for the lock with the turn.
 
-**Fix.** A path takes no turn if the run read it first, or writes it while its process has locked a file, other than as HDF5 does. What is written under such a lock is not checked for others' writes either. A lock that the kernel does not know of, such as a folder, around a file that is only written still costs waits of 2 minutes.
+**Fix.** A path takes no turn if the run read it first, or writes it while its process has locked a file, other than as HDF5 does. A lock that the kernel does not know of, such as a folder, around a file that is only written still costs waits of 2 minutes.
 
 **Test.** `tests/bugs/analyst/turn_deadlocks_with_the_analysts_lock.py` and `test_a_file_that_was_read_first_or_is_locked_takes_no_turn`.
 

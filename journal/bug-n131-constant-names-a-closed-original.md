@@ -6,4 +6,8 @@
 
 **Cause.** `executor/module_matching.py` gives such a global the script's path if that exists, which confinement does not hide.
 
+**Fix.** The global keeps its shipped path unless the executor can read the script's (`shipped.can_read`).
+
 **Test.** `tests/bugs/isolation/shipped_packages_constant_names_the_original.py`.
+
+**Cost.** None.

@@ -6,4 +6,8 @@
 
 **Cause.** `name_locks.has_own_lock` takes any of the kernel's locks as a sign that tasks share a file, and sees no other kind of lock.
 
+**Fix.** Locks no longer bear on the check. It passes over a path that the run read before writing it, and over no other. Under a lock a scratch file takes no turn, so only [V86](bug-v86-shared-scratch-file.md)'s first check guards it.
+
 **Test.** `tests/bugs/analyst/locks_mislead_the_check_of_scratch_files.py`, also with `--folder-lock`.
+
+**Cost.** None.

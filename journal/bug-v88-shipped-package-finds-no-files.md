@@ -10,7 +10,7 @@
 
 A module that the script has imported also gets the script's `__file__`, if tasks can read that file and its folder. So a lone module finds what lies beside it. On a confined worker without user namespaces the archive stays in memory, because other users' tasks could read or change anything in the temporary folder.
 
-**Still open** for a lone module whose original tasks cannot read, and for a package and numba's cache without user namespaces. A tester also saw that a global such as `HERE = Path(__file__).parent` takes the script's value if that folder exists but is closed to tasks. Shipping a lone module's whole folder could mean a home folder, and raising at every look would refuse a module that tests for an optional file.
+**Still open** for a lone module whose original tasks cannot read, and for a package and numba's cache without user namespaces. Shipping a lone module's whole folder could mean a home folder, and raising at every look would refuse a module that tests for an optional file.
 
 **Test.** `tests/bugs/analyst/shipped_package_finds_no_files_beside_it.py`, and `test_a_shipped_module_finds_a_file_beside_it_or_raises`, which is expected to fail once the original has moved.
 

@@ -149,7 +149,7 @@ class Matcher:
                 value
             )
             is_imported = is_same and self._name not in self._packed.changed
-            return value if is_imported and not os.path.exists(found) else found
+            return value if is_imported and not shipped.can_read(found) else found
         if type(wanted) is not tuple:
             return value if type(value) is type(wanted) and repr(value) == repr(wanted) else wanted
         with contextlib.suppress(Exception):  # as when this worker lacks a library

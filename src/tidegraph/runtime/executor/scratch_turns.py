@@ -43,7 +43,7 @@ class _Turn:
 class ScratchTurns:
     def __init__(self) -> None:
         self.held: dict[str, _Turn] = {}  # by this run
-        self.exempt: set[str] = set()  # in this run
+        self.read_first: set[str] = set()  # likewise. Those are shared on purpose
         self._harmless = collections.deque[tuple[str, bool]](
             maxlen=_MOST_KNOWN
         )  # if written, or not
@@ -51,11 +51,10 @@ class ScratchTurns:
 
     def use(self, path: str, use: Use) -> None:
         """Before it happens. This may wait."""
-        if path not in self.held and path not in self.exempt:
-            is_needed = self._needs_turn(path, use)
-            if use is Use.READ or (is_needed and name_locks.has_own_lock()):
-                self.exempt.add(path)
-            elif is_needed:
+        if path not in self.held and path not in self.read_first:
+            if use is Use.READ:
+                self.read_first.add(path)
+            elif self._needs_turn(path, use) and not name_locks.has_own_lock():
                 with contextlib.suppress(OSError):  # this machine has no such locks
                     self.held[path] = self._await_turn(path, use)
         if turn := self.held.get(path):
@@ -78,7 +77,7 @@ class ScratchTurns:
                 self._harmless.append((path, True))
 
     def release(self) -> None:
-        self.exempt.clear()
+        self.read_first.clear()
         while self.held:
             path, turn = self.held.popitem()
             with contextlib.suppress(OSError):  # a task has closed the descriptor

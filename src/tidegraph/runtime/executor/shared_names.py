@@ -14,7 +14,7 @@ from typing import Final
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.sources import Version, version_of
-from tidegraph.runtime.executor import name_locks, spared_files
+from tidegraph.runtime.executor import spared_files
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, thread
 from tidegraph.runtime.executor.scratch_turns import ScratchTurns
 
@@ -35,6 +35,8 @@ class SharedNames:
         self._contents: dict[str, bytes] = {}  # of small ones, which all tasks may write alike
 
     def await_turn(self, path: str, use: Use) -> None:
+        if use is Use.READ and path in self.written and path not in self.turns.held:
+            return  # it was written first, though without a turn
         if self.is_running and self._place_in(path) and not spared_files.is_sparing():
             with unwatched():
                 self.turns.use(path, use)
@@ -49,7 +51,7 @@ class SharedNames:
             if use is Use.READ or (use is Use.REMOVE and path in self._passed):
                 self._check(path)
             self.written.pop(path, None)
-        if use is not Use.REPLACE or not self._place_in(path) or self._is_locked(path):
+        if use is not Use.REPLACE or not self._place_in(path) or path in self.turns.read_first:
             return finish
 
         def closed(closing: Closing) -> None:
@@ -63,7 +65,7 @@ class SharedNames:
         return closed
 
     def end_run(self) -> None:
-        if not (self.written or self.turns.held or self.turns.exempt):
+        if not (self.written or self.turns.held or self.turns.read_first):
             return
         for path in self._passed & self.written.keys():
             self._check(path)
@@ -77,11 +79,6 @@ class SharedNames:
     def forget(self) -> None:
         self.written, self._passed, self._contents = {}, set(), {}
         self.turns.release()
-
-    def _is_locked(self, path: str) -> bool:
-        """The analyst then means tasks to share it."""
-        with unwatched():
-            return path in self.turns.exempt and name_locks.has_own_lock()
 
     def _place_in(self, path: str) -> str:
         names = {place: os.path.basename(text.rstrip("/")) for place, text in self.drawn.items()}

@@ -119,11 +119,20 @@ def send_home(module: ModuleType, file: str, *, is_same: bool) -> None:
     """
     spec = vars(module)["__spec__"]
     is_shipped = holds(spec.origin) or str(spec.origin).startswith(f"/proc/{os.getpid()}/fd/")
-    if is_shipped and (not spec.parent or (is_same and holds(spec.origin))):
-        with unwatched(), contextlib.suppress(OSError), io.FileIO(file):
-            os.listdir(os.path.dirname(file))
-            module.__file__ = file
-            at_home.add(module)
+    if is_shipped and (not spec.parent or (is_same and holds(spec.origin))) and can_read(file):
+        module.__file__ = file
+        at_home.add(module)
+
+
+def can_read(path: Any) -> bool:
+    """A folder, or a file with its folder. Confinement does not hide that they exist."""
+    with unwatched(), contextlib.suppress(OSError, ValueError):
+        if not os.path.isdir(path):
+            io.FileIO(path).close()
+            path = os.path.dirname(path)
+        os.listdir(path)
+        return True
+    return False
 
 
 def holds(path: Any) -> bool:
