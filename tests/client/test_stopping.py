@@ -271,7 +271,7 @@ def test_no_graph_waits_for_dropped_data_with_which_it_shares_only_words(client,
 
 
 def test_cancelling_does_not_wait_for_a_local_cluster_that_has_closed(tmp_path):
-    with LocalCluster(workers=1) as cluster, Client(cluster, set_as_default=False) as own:
+    with LocalCluster(workers=1, lease=60) as cluster, Client(cluster, default=False) as own:
         future = own.submit(label, tmp_path, "a")
         await_file(tmp_path / "began")
         cluster.close()
