@@ -25,8 +25,8 @@ from tidegraph.protocol.jobs import (
     Ending,
     Failing,
     GraphFailed,
-    Heard,
     Locate,
+    LossSeen,
     Made,
     Outputs,
     Retire,
@@ -137,7 +137,7 @@ class RemoteGraph:
         except ValueError as error:
             self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
         self.upload.pump()
-        if self.work.operations and (alike := forerunners.admit(self)):
+        if self.work.words and (alike := forerunners.admit(self)):
             self._is_held = True
             session.spawn(self._start_after(alike))
         if self.detached:
@@ -237,7 +237,7 @@ class RemoteGraph:
 
     def note_heard(self) -> None:
         if self.failure is None:
-            self.session.send(Heard(self.graph))
+            self.session.send(LossSeen(self.graph))
 
     def _keep(self, failure: GraphFailed) -> None:
         """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""
