@@ -6,6 +6,6 @@
 
 **Cause.** Since V103, only the owner frees such a value, by hearing of its failure. Once all its chunks are dropped, `get_dataset` raises by itself on `DatasetView.is_lost`, and sends no `Heard`. So `reinstating._undrop` refuses it for ever.
 
-**Fix.** None yet.
+**Fix.** Such a dataset is not listed as lost until its owner's read has failed, so that the owner can make that read.
 
 **Test.** `tests/bugs/core/strangers_read_loses_a_returning_dataset.py`.

@@ -450,6 +450,9 @@ class Graph:
             pending += fresh
         return list(found.values())
 
+    def rests_on_effects(self) -> bool:
+        return any(x.has_effects for x in self.lineage())
+
     def pack_of(self, task: int) -> int:
         return self.copies.saved[task] if self.copies.saved else 0
 

@@ -97,7 +97,15 @@ def chunks_lost(g: Graph | None) -> set[bool]:
     if g is None or g.submit.publication is None:
         return {True}
     outputs = g.submit.publication.outputs
-    return {t in x.lending.dropped for x in g.lending.sources.values() for t in outputs[x.id]}
+    return {_is_lost(x, t) for x in g.lending.sources.values() for t in outputs[x.id]}
+
+
+def _is_lost(g: Graph, task: int) -> bool:
+    """Not while it may return once its owner has tried to read it. See ``reinstating``."""
+    if task not in g.lending.dropped:
+        return False
+    missing = g.copies.missing.get(task)
+    return not missing or missing.is_heard or not g.rests_on_effects()
 
 
 def is_lent(source: Graph, outputs: Iterable[int], may_read: Callable[[Publication], bool]) -> bool:

@@ -62,12 +62,8 @@ def _out_of_reach(s: Cluster, g: Graph, names: list[int]) -> list[int]:
     return [task for task in tasks.tolist() if keeping.is_worth_taking_back(g, task)]
 
 
-def _rests_on_effects(g: Graph) -> bool:
-    return any(x.has_effects for x in g.lineage())
-
-
 def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
-    tasks, has_effects = [], bool(offered) and _rests_on_effects(g)
+    tasks, has_effects = [], bool(offered) and g.rests_on_effects()
     orders = (x for x in s.to_workers.get(w.id, ()) if type(x) is Replicate)
     room = _MEMORY_SHARE * w.memory_limit - sum([sum(x.sizes) for x in orders])
     for task in sorted(offered, key=partial(storage.is_only_kept, s, g)):
@@ -110,7 +106,7 @@ def _undrop(s: Cluster, g: Graph, task: int, has_effects: bool) -> None:
 
 def tend(s: Cluster, g: Graph) -> None:
     """Stop waiting for what is overdue, and forget what nobody could read any more."""
-    lending, has_effects = g.lending, _rests_on_effects(g)
+    lending, has_effects = g.lending, g.rests_on_effects()
     for task, missing in list(g.copies.missing.items()):
         is_let_go = lending.retired or task in lending.unwanted
         is_spare = is_let_go and not (lending.claims.get(task) or task in lending.holds)

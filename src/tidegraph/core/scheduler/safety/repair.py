@@ -275,7 +275,7 @@ def _park_for_imports(s: Cluster, g: Graph, task: int) -> bool:
     for source, x in reversed(g.imported_inputs(task)):
         if source.running and source.flags[x] & (OUTPUT | INLINE) != OUTPUT:
             failure = source.lending.dropped.get(x)
-            is_awaited = g.flags[task] & INLINE if g.submit.separate else not g.reported
+            is_awaited = g.flags[task] & INLINE if g.submit.separate else not g.submit.persist
             lost = source.copies.missing.get(x)
             if lost and not lost.is_heard and is_awaited and not g.closed:
                 note_heard(g)
