@@ -38,3 +38,18 @@ The same script and method. A limit of 50 s ended one run of af1c33f2 before its
 | A detached job of 80 MB | 452, 425, 449 | 451, 437, 453 |
 | Zarr, 200 chunks of 4 MB | 1,255, 810, 1,275 | 833, 919, 1,304 |
 | Zarr, 4,000 chunks of 8 kB | 5,402, 5,057 | 4,979, 5,999, 5,724 |
+
+## b9cb5e82
+
+Each commit ran its own script, so af1c33f2 has no figures for the first two rows. Every pair of ranges overlaps. The nights were not run again.
+
+| Milliseconds | af1c33f2 | b9cb5e82 |
+|---|---|---|
+| 8 calls write 200 small files each | | 1,556, 1,749, 1,768 |
+| 8 calls append 200 lines each | | 53, 52, 55 |
+| One task | 10.2, 10.1, 9.4 | 9.1, 11.5, 10.7 |
+| One call | 8.6, 8.5, 7.4 | 8.2, 10.4, 9.2 |
+| Persist 800 MB and sum it | 374, 318, 345 | 320, 381, 343 |
+| A detached job of 80 MB | 408, 399, 374 | 406, 419, 385 |
+| Zarr, 200 chunks of 4 MB | 1,103, 898, 908 | 814, 892, 946 |
+| Zarr, 4,000 chunks of 8 kB | 5,010, 5,738, 5,892 | 5,163, 6,249, 6,551 |

@@ -1633,3 +1633,15 @@ Another judged these by reading.
 | A rejoining client frees its graphs' sources in the witness | It demanded H89 | It also did so for a client that left, and no longer does |
 | `test_bounded_waits.py` and `test_cut_off_scheduler.py` | K15, J105 | Stricter |
 | Four scenarios gain `Unwanted` | Offers | As strict |
+| H38's script demands a slot for the light user, and no preemption | It forbade the extra slot that is promised | Stricter, though it watches for only 5 s afterwards |
+| J117's script kills the workers that it paused | A pause now passes without the fix | Stricter |
+| The tightened script of T143, `check_remains` and `check_suspension` | Above | Stricter. `check_remains` still exempts reinstated values |
+
+Others judged these.
+
+| Change | Why | Verdict |
+|---|---|---|
+| The tests of T140, T144, T145 and V62 lose their marks. Those of T56, T74, V83, V88 and N117 gain cases that must pass | Fixes | As strict, or stricter |
+| A write among shipped modules must be kept or refused | T152; it now reaches the original | As strict |
+| J118's script, and a list of keys in two tests of packs | J118 | As strict |
+| Four new excuses in `tests/outside`, for its new faults of disks | Runs failed without them | One is acceptable. **Three are looser than the promises:** any slow state disk excuses a refusal, a full one excuses any exit of the scheduler, and the spool's error is excused for attached graphs |

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.sim.run import run_seed
 
@@ -14,6 +15,11 @@ SEEDS += [-2500, 2803]
 @pytest.mark.parametrize("seed", SEEDS)
 def test_seeds_that_once_failed(seed):
     assert not run_seed(seed).failures
+
+
+@open_bug("H99: an answer that comes during a rollback is ignored")
+def test_a_graph_goes_on_after_a_long_rollback():
+    expect(not run_seed(-4664).failures, "a slot idles")
 
 
 def test_packs_may_have_large_numbers(monkeypatch):
