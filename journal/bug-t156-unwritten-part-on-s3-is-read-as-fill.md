@@ -6,4 +6,6 @@
 
 **Cause.** From reading: `store_uses._gets` reports only a key that exists. A task that is given an open array, and reads only absent chunks, meets no record.
 
+**Fix.** A read of a remote key meets the record, whether or not the key exists. So a task that writes only part of a missing chunk is refused too.
+
 **Test.** `tests/bugs/writers/unwritten_part_on_s3_is_read_as_fill.py`.
