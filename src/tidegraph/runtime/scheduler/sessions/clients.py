@@ -22,6 +22,7 @@ from tidegraph.protocol.jobs import (
     GraphFailed,
     JobMessage,
     Locate,
+    LossSeen,
     Marks,
     Pause,
     Retire,
@@ -132,7 +133,7 @@ class ClientSession(Party):
                     self._spool(message)
                 case Close() | Marks() | Retry() if self._is_anothers(message.graph):
                     pass
-                case Start() | Close() | Locate() | Retire() | Marks() | Pause():
+                case Start() | Close() | Locate() | Retire() | Marks() | Pause() | LossSeen():
                     self._tell_core(message)
                 case Retry():
                     self._retry_graph(message)
