@@ -168,6 +168,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
 - [A short manual, and what left it](short-manual.md)
 - [One queue for all of CI](test-queue.md)
+- [Eased checks, tried again](eased-checks-again.md)
 - [Two refusals by CI, and a history that was lost](landing.md)
 - [A first use, from the README alone](first-use.md)
 - [One of each, and a trial of the architecture page](one-of-each.md)
