@@ -30,7 +30,7 @@ _IN_NO_PATH: Final = re.compile(r"[\0\ud800-\udc7f\udd00-\udfff]")  # other surr
 _OF_FRAMES: Final = re.compile(r"dask\.((?!.*\.io\b)|.*_expr\.io\.io$)|pandas\.core|pyarrow\.lib")
 _OPENS: Final = re.compile("read|open|load|file|stream|memory_map", re.IGNORECASE)
 _SHORT_TEXT: Final = re.compile(
-    rb"[\x8czZ\xfa\xda](?=([^\0])([^\0-\x1f]{1,255}))"
+    rb"[\x8cuzZ\xfa\xda](?=([^\0])(?:\0\0\0)?([^\0-\x1f]{1,255}))"
 )  # and its length
 _LONGEST_PATH: Final = 4096
 _MOST_NAMES: Final = 64
