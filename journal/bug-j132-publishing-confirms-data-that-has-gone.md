@@ -6,6 +6,6 @@
 
 **Cause.** A missing value of unknown code is made again only for a reader, and `storage._has_reader` does not count a publication. `publishing._may_publish` looks only at flags, so a dataset is announced while its chunks are `RESTORING` with no copy or pack.
 
-**Fix.** None yet.
+**Fix.** A publication asks for its missing chunks as a reader does, and takes its name only once they are back. It fails if one is lost.
 
 **Test.** `tests/bugs/core/publishing_confirms_data_that_has_gone.py`.

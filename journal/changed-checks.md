@@ -1645,3 +1645,5 @@ Others judged these.
 | A write among shipped modules must be kept or refused | T152; it now reaches the original | As strict |
 | J118's script, and a list of keys in two tests of packs | J118 | As strict |
 | Four new excuses in `tests/outside`, for its new faults of disks | Runs failed without them | One is acceptable. **Three are looser than the promises:** any slow state disk excuses a refusal, a full one excuses any exit of the scheduler, and the spool's error is excused for attached graphs |
+
+These have no verdict yet: the four narrowings of the drivers' witness, N106's loop that now must pass, and the reasons in [eased checks](eased-checks-again.md).
