@@ -62,6 +62,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     history = scheduler.witness.histories[job.graph]
     if failure.ending is Ending.SOURCE_LOST and plan.publishes:
         sources = [world.jobs[source.name] for source in plan.publishes]
+        is_lost = any(x.dropped.keys() & plan.publishes[x.plan] for x in sources)
+        if is_lost and not history.called_done:
+            return True
         return any(x.removed and (x.failure is not None or job.orphan) for x in sources)
     if failure.ending is Ending.SOURCE_LOST and plan.lender and job.orphan:
         return True
