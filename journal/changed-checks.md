@@ -1646,4 +1646,11 @@ Others judged these.
 | J118's script, and a list of keys in two tests of packs | J118 | As strict |
 | Four new excuses in `tests/outside`, for its new faults of disks | Runs failed without them | One is acceptable. **Three are looser than the promises:** any slow state disk excuses a refusal, a full one excuses any exit of the scheduler, and the spool's error is excused for attached graphs |
 
-These have no verdict yet: the four narrowings of the drivers' witness, N106's loop that now must pass, and the reasons in [eased checks](eased-checks-again.md).
+One more judged these by reading.
+
+| Change | Why | Verdict |
+|---|---|---|
+| A simulated publication may fail for a lost chunk | J132; seed 2392 failed | Accepted |
+| The drivers' witness is narrowed | Above | Stricter. Releases of `at_most_once`, closed and futures' graphs are still unchecked |
+| N106's loop must pass | A partial fix | Stricter |
+| The reasons in [eased checks](eased-checks-again.md) | | Not refuted for K3 and C5. **Still weaker:** the insured test allows three repeats, harmless stragglers have no bound of 25 s, and the threshold is 50% |

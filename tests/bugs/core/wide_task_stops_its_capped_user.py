@@ -14,7 +14,7 @@ import dask
 from kit import CONTROL, PROMISE, Background, main, say, until, wait_until
 from kit.liveness import Cluster
 
-from tidegraph import Client
+from tidegraph import Client, at_most_once
 
 
 def simulate(path):
@@ -35,7 +35,7 @@ def check():
         tasks = [dask.delayed(simulate)(path)]
         if is_sibling := "--sibling" in sys.argv:
             before = dask.delayed(simulate)(side / "begun")
-            tasks.append(dask.delayed(lambda _: (side / "done").touch())(before))
+            tasks.append(dask.delayed(at_most_once(lambda _: (side / "done").touch()))(before))
             tasks.append(before)
         jobs = [ada.submit(dask.delayed(tasks))]
         until(path.exists, 60, "the long task")

@@ -50,11 +50,12 @@ def take_name(
     s: Cluster, g: Graph, publication: Publication, close: Callable[[Cluster, Graph], None]
 ) -> bool:
     """Or else fail, or wait for chunks that are missing."""
-    sources = [x for x in g.lending.sources.values() if x.copies.missing]
-    missing = [(x, t) for x in sources for t in x.copies.missing.keys() & publication.outputs[x.id]]
-    if any(t in x.lending.dropped for x, t in missing):
+    chunks = [(x, publication.outputs[x.id]) for x in g.lending.sources.values()]
+    if any(x.lending.dropped.keys() & tasks for x, tasks in chunks):
         s.fail(g, Ending.SOURCE_LOST)
-    if missing:
+        return False
+    missing = (x.copies.missing[t] for x, tasks in chunks for t in x.copies.missing.keys() & tasks)
+    if not all(x.old.pack for x in missing):
         return False
     if g.lending.is_overtaken:  # as if it had had the name, and then been replaced
         g.submit = replace(g.submit, keep_seconds=s.settings.lease)

@@ -224,8 +224,10 @@ def is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
 def _has_reader(g: Graph, task: int) -> bool:
     """Datasets claim an output too, and so do failed graphs that may be retried."""
     importers = g.lending.importers.values()
-    if task in g.copies.missing and any(x.submit.publication and not x.reported for x in importers):
-        return True
+    if task in g.copies.missing and not g.pack_of(task):
+        pending = (x.submit.publication for x in importers if not x.reported)
+        if any(task in x.outputs[g.id] for x in pending if x):
+            return True
     if not any(x.lending.claiming and not x.setback.is_suspended for x in importers):
         return False
     published = [x.submit.publication.outputs[g.id] for x in importers if x.submit.publication]
