@@ -1654,3 +1654,5 @@ One more judged these by reading.
 | The drivers' witness is narrowed | Above | Stricter. Releases of `at_most_once`, closed and futures' graphs are still unchecked |
 | N106's loop must pass | A partial fix | Stricter |
 | The reasons in [eased checks](eased-checks-again.md) | | Not refuted for K3 and C5. **Still weaker:** the insured test allows three repeats, harmless stragglers have no bound of 25 s, and the threshold is 50% |
+
+V89's script now begins again if its kills lost no path, once it has seen that all are right. That happened once in CI. It has no verdict yet.

@@ -14,7 +14,7 @@ import sys
 import time
 
 import dask
-from kit import CONTROL, PROMISE, Background, kill, main, say, until
+from kit import CONTROL, PROMISE, Background, HarnessError, kill, main, say, wait_until, within
 from kit.liveness import Cluster
 
 FILES = 24
@@ -47,7 +47,7 @@ def label(value, number):
     return f"{value[:8]}-{number}"
 
 
-def check():
+def check(tries=4):
     with Cluster() as cluster:
         workers = [cluster.worker("--slots", "2", memory="1GB") for _ in range(4)]
         cluster.await_workers(4)
@@ -57,14 +57,18 @@ def check():
         paths = [dask.delayed(write)(root / f"{n}.txt", value) for n in range(FILES)]
         labels = [dask.delayed(label)(value, n) for n in range(FILES * SIBLING)]
         paths, labels = dask.persist(paths, labels)
-        say(set(dask.compute(*map(dask.delayed(read), paths))))
+        say(before := set(dask.compute(*map(dask.delayed(read), paths))))
         (root / "killed").touch()
         if SIBLING:
             (root / "gate").touch()
         kill(*workers[:3])
         for _ in range(2):
             cluster.worker("--slots", "2", memory="1GB")
-        until((root / "first").exists, 60, "a repeat")
+        if not wait_until((root / "first").exists, 30):  # the survivor had a copy of every path
+            found = within(PROMISE, lambda: set(dask.compute(*map(dask.delayed(read), paths))))
+            if found != before or (root / "first").exists() or not tries:
+                raise HarnessError(f"nothing was repeated, and a reader got {found!r}")
+            return check(tries - 1)
         if SIBLING:
             time.sleep(10)
         reader = Background(dask.compute, *map(dask.delayed(read), paths))

@@ -7,6 +7,7 @@ comes to nothing unless the run is lost, the file has changed, and a later run t
 import os
 import stat
 import sys
+import traceback
 from collections import Counter
 from typing import Final
 
@@ -20,6 +21,11 @@ _MOST_MISSING: Final = 256  # at a time
 _MOST_PASSED: Final = 128  # besides
 _POLLS: Final = 4  # a run that misses a path so often is waiting for somebody else
 _LATEST: Final = 40  # those that are looked at whenever the run moves on
+
+
+def _is_importing_a_library() -> bool:
+    codes = (frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()))
+    return any(x.co_name == "<module>" and "-packages/" in x.co_filename for x in codes)
 
 
 class Guesses:
@@ -41,6 +47,8 @@ class Guesses:
 
     def _miss(self, path: str) -> None:
         if path not in self._missed and len(self.files) >= _MOST_MISSING:
+            return
+        if _is_importing_a_library():  # every executor looks there, and would wait for this run
             return
         self._missed[path] += 1
         if self._missed[path] < _POLLS:
