@@ -10,4 +10,6 @@
 
 **Test.** `tests/net/test_pacing.py`, `tests/scheduler/test_turn_sharing.py` and `tests/bugs/liveness/busy_scheduler_does_not_read_uploads.py`. That times 200 workers, so `make test-bugs` runs it by itself.
 
-**Cost.** A saturated core has as little as half of the time while bulk data moves.
+**Cost.** A saturated core has as little as a quarter of the time while bulk data moves.
+
+**Later.** The script had crept up to 43 s, and once took over 76 s in CI. So the wait is now three times the step's length, which gave 22 s. Also allowing longer gaps between pieces gave 27 s, and was not kept. Each is one run.

@@ -1656,3 +1656,4 @@ One more judged these by reading.
 | The reasons in [eased checks](eased-checks-again.md) | | Not refuted for K3 and C5. **Still weaker:** the insured test allows three repeats, harmless stragglers have no bound of 25 s, and the threshold is 50% |
 
 V89's script now begins again if its kills lost no path, once it has seen that all are right. That happened once in CI. It has no verdict yet.
+Nor has `test_turn_sharing.py`, which pinned the share of time that H12's further fix changes.

@@ -1,4 +1,4 @@
-"""Bulk data gets as much of a saturated scheduler's time as the core does, and no more."""
+"""Bulk data gets three quarters of a saturated scheduler's time, and no more."""
 
 from itertools import count
 
@@ -13,8 +13,8 @@ def wait_after(seconds, pieces):
     return next(n / 1000 for n in count() if not sharing.must_wait(n / 1000))
 
 
-@pytest.mark.parametrize(("step", "wait"), [(0.01, 0.0), (0.2, 0.2), (5.0, 0.3)])
-def test_the_core_waits_for_moving_data_as_long_as_its_step_took(step, wait):
+@pytest.mark.parametrize(("step", "wait"), [(0.01, 0.0), (0.25, 0.75), (5.0, 0.9)])
+def test_the_core_waits_for_moving_data_three_times_as_long_as_its_step_took(step, wait):
     assert wait_after(step, count(1).__next__) == wait
 
 

@@ -8,6 +8,7 @@ that this misses is refused where it happens: see ``executor.early_reads``.
 import contextlib
 import functools
 import os
+import pickletools
 import posixpath
 import re
 import sys
@@ -105,17 +106,28 @@ def writers_named_in(pickles: Iterable[bytes], among: list[claims.Claims]) -> li
 
 
 def _behind_links(data: bytes, links: "_Links") -> Iterator[bytes]:
-    """Where the texts in a pickle or a recipe lead. A ``Path`` may be pickled part by part."""
-    texts, parts, end = set[str](), "", 0
-    for found in islice(_SHORT_TEXT.finditer(data), _MOST_LISTED):
-        text = found[2][: ord(found[1])]
-        if len(text) == ord(found[1]):
-            texts.add(own := os.fsdecode(text))
-            if found.start() >= end:
-                parts = posixpath.join(parts, own) if found.start() <= end + 1 else own
-                end = found.start(2) + len(text)
-                texts.add(parts := parts[:_LONGEST_PATH])
+    """Where the texts in a pickle or a recipe lead."""
+    found = islice(_SHORT_TEXT.finditer(data), _MOST_LISTED)
+    texts = {os.fsdecode(x[2][: ord(x[1])]) for x in found if len(x[2]) >= ord(x[1])}
+    for start in islice(re.finditer(rb"\x80\x05", data), _MOST_NAMES * (b"pathlib" in data)):
+        with contextlib.suppress(ValueError, IndexError):  # it only looked like a pickle
+            texts.update(_joined_parts(data[start.start() :]))
     return (os.fsencode(_address(x)) for x in texts if links.are_on_the_way_to(x))
+
+
+def _joined_parts(pickled: bytes) -> Iterator[str]:
+    """A ``Path`` may be pickled part by part."""
+    memo, last, parts = list[str](), "", ""
+    for code, argument, _ in islice(pickletools.genops(pickled), _MOST_LISTED):
+        if code.name == "MEMOIZE":
+            memo.append(last)
+            continue
+        last = str(argument) if code.name == "SHORT_BINUNICODE" else ""
+        if code.name.endswith("BINGET") and isinstance(argument, int):
+            last = memo[argument]
+        is_part = last and not _IN_NO_PATH.search(last)
+        if parts := posixpath.join(parts, last)[:_LONGEST_PATH] if is_part else "":
+            yield parts
 
 
 def _naming(targets: set[str]) -> re.Pattern[bytes]:

@@ -2,7 +2,7 @@
 
 Each turn of the event loop moves only so much over a link, whether the core's step before it took
 a millisecond or a second. So after a long step, the next waits while bulk data is moving, for up to
-as long as that step took.
+three times as long as that step took.
 """
 
 from collections.abc import Callable
@@ -10,6 +10,7 @@ from typing import Final
 
 _LONG_SECONDS: Final = 0.04
 _MOST_SECONDS: Final = 0.3  # a step that took longer was held up, and the next is overdue
+_BULK_SHARE: Final = 3
 _QUIET_SHARE: Final = 0.25  # of the step's time: when no piece has moved for that, none is coming
 
 
@@ -22,7 +23,9 @@ class TurnSharing:
 
     def stepped(self, began: float, ended: float) -> None:
         seconds = ended - began
-        self._until = ended + min(seconds, _MOST_SECONDS) if seconds >= _LONG_SECONDS else 0.0
+        self._until = (
+            ended + _BULK_SHARE * min(seconds, _MOST_SECONDS) if seconds >= _LONG_SECONDS else 0.0
+        )
         self._quiet, self._quiet_at = _QUIET_SHARE * seconds, 0.0
 
     def must_wait(self, now: float) -> bool:
