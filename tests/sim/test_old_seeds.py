@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.sim.run import run_seed
 
@@ -17,9 +16,8 @@ def test_seeds_that_once_failed(seed):
     assert not run_seed(seed).failures
 
 
-@open_bug("H99: an answer that comes during a rollback is ignored")
 def test_a_graph_goes_on_after_a_long_rollback():
-    expect(not run_seed(-4664).failures, "a slot idles")
+    assert not run_seed(-4664).failures
 
 
 def test_packs_may_have_large_numbers(monkeypatch):

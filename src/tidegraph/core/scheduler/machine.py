@@ -372,7 +372,7 @@ def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
         return
     g = s.graphs[report.graph]
     if report.but:
-        stopping.hold_back(s, g, report.ticket, report.but)
+        g.repairs.going_on[report.ticket] = report.but
     else:
         del g.repairs.stopping[report.ticket]
     rollback.reconsider_fence(s, g)

@@ -89,6 +89,7 @@ class Repairs:
     changed: list[tuple[int, int]] = field(default_factory=list)
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
     finishing: dict[int, set[int]] = field(default_factory=dict)  # by ticket: all that it awaits
+    going_on: dict[int, list[int]] = field(default_factory=dict)  # as heard, until a rollback ends
 
     @property
     def pending(self) -> bool:

@@ -77,7 +77,7 @@ def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
 
     So do those behind them that must run again, since they may prepare what those runs write to.
     """
-    if g.failure or g.repairs.rollback or not all(0 <= task < g.spooled for task in tasks):
+    if g.failure or not all(0 <= task < g.spooled for task in tasks):
         return
     before = g.repairs.finishing.get(ticket, set())
     held = g.repairs.finishing[ticket] = set(pending := list(tasks))

@@ -19,3 +19,4 @@ def fill(core: SchedulerCore) -> None:
         vars(g.lending).setdefault("changed", [])
         vars(g.lending).setdefault("remade", [])
         vars(g.repairs).setdefault("finishing", {})
+        vars(g.repairs).setdefault("going_on", {})
