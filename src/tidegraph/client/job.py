@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, together
+from tidegraph.client.endings import explain, is_want_of_library, together
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -231,11 +231,12 @@ class Job:
     def _go_on(self, failed: GraphFailed) -> None:
         old, own = self._remote, [] if self._plan.claims is None else [self._plan.claims]
         amendment = pack_amendment(reads.unfinished(besides=own))
+        lacked_library = is_want_of_library(self._failure())
 
         async def send(session: Session) -> None:
             remote = RemoteGraph.attached(session, old.graph) if old.detached else old
             remote.session.send(Preamble(old.graph, amendment, retried=failed.suspension))
-            remote.retry(failed.suspension)
+            remote.retry(failed.suspension, lacked_library=lacked_library)
             if self._done is old.settled:
                 self._done = remote.settled
             if remote.failure is None:

@@ -33,6 +33,13 @@ def check_drops(scheduler: JudgedScheduler, job: Job, failures: list[GraphFailed
             check(_is_justified(scheduler, job, cause), "an unjustified loss in", job.plan, failure)
 
 
+def check_lack_of_room(scheduler: JudgedScheduler, job: Job) -> None:
+    """A graph that has failures is being cut short, and is to give up what it can make again."""
+    wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
+    check(any(_is_justified(scheduler, job, x) for x in wants), "there is room for", job.plan)
+    job.lacks_room = True
+
+
 def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
     """With ``keep_going``, each task that depends on none of the failures must have finished."""
     plan, history = job.plan, scheduler.witness.histories[job.graph]
@@ -40,9 +47,7 @@ def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed)
     check_failure(scheduler, job, failure)
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
-    wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
-    is_cut_short = job.lacks_room and any(_is_justified(scheduler, job, x) for x in wants)
-    goes_on, job.lacks_room = plan.keep_going and not is_cut_short, False
+    goes_on, job.lacks_room = plan.keep_going and not job.lacks_room, False
     for task, inputs in enumerate(plan.inputs) if goes_on else ():
         if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
             stopped.add(task)
@@ -130,6 +135,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
             )
+        case Ending.UNREADABLE if task not in plan.imports:
+            return task in job.granted and world.conditions.scheduler.storage and lossy
         case Ending.UNREADABLE:
             return scheduler.witness.has_unread_packs(world.jobs[plan.imports[task][0].name])
         case Ending.SOURCE_LOST if failure.cause:

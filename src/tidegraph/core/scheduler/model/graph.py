@@ -33,6 +33,7 @@ from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
+NO_NEED: Final = -1  # in place of an index in ``Submit.needs``
 
 
 def _ints() -> "array[int]":
@@ -119,6 +120,7 @@ class Attempts:
     crashes: dict[int, int] = field(default_factory=dict)
     mismatches: dict[int, int] = field(default_factory=dict)
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
+    own_faults: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and reader
     # By task, and the graph and task of its input: the first reader and holder that fell out.
     accusations: dict[tuple[int, int, int], tuple[int, int]] = field(default_factory=dict)
     bounced_at: dict[tuple[int, int], float] = field(default_factory=dict)  # the first of those
@@ -133,6 +135,9 @@ class Attempts:
     interrupted: set[int] = field(default_factory=set)
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 
+    def wait_anew_for_packs(self) -> None:
+        self.bounced_at = {x: at for x, at in self.bounced_at.items() if x[1] >= 0}
+
 
 @dataclass(eq=False)
 class Setback:
@@ -142,6 +147,7 @@ class Setback:
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
     lacks_room: bool = False  # so it is to make way as it is suspended
+    lacked_library: bool = False  # so it may go on where one has been added, until it has done so
     is_halted: bool = False  # its workers have been told
     is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
@@ -453,6 +459,9 @@ class Graph:
 
     def rests_on_effects(self) -> bool:
         return any(x.has_effects for x in self.lineage())
+
+    def environments_of(self, task: int) -> tuple[int, ...]:
+        return self.queues.environments_for(self.needs.get(task, NO_NEED))
 
     def pack_of(self, task: int) -> int:
         return self.copies.saved[task] if self.copies.saved else 0

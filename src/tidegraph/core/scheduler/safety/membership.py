@@ -27,7 +27,7 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
     )
     w.resources, w.joined_at = joined.resources, s.now
     for g in () if s.accepting else s.graphs.values():  # nobody has been trying their packs
-        g.attempts.bounced_at = {x: at for x, at in g.attempts.bounced_at.items() if x[1] >= 0}
+        g.attempts.wait_anew_for_packs()
     s.changed.update((g.id, g) for g in s.graphs.values() if g.copies.missing)
     s.workers[w.id] = w
     s.note_arrival()

@@ -12,11 +12,14 @@ def fill(core: SchedulerCore) -> None:
     for user in core.users.values():
         vars(user).setdefault("unwinding", {})
     for g in core.graphs.values():
+        vars(g.attempts).setdefault("own_faults", {})
         vars(g.cuts).setdefault("tripled", set())
         vars(g.copies).setdefault("missing", {})
         vars(g).setdefault("trial", Trial())
         vars(g.lending).setdefault("withdrawn", set())
         vars(g.lending).setdefault("changed", [])
         vars(g.lending).setdefault("remade", [])
+        vars(g.queues).setdefault("versions_for", {})
+        vars(g.queues).setdefault("apart", {})
         vars(g.repairs).setdefault("finishing", {})
         vars(g.repairs).setdefault("going_on", {})
