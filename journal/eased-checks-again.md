@@ -2,7 +2,7 @@
 
 | Check | In its first form | Outcome |
 |---|---|---|
-| `test_what_is_kept_is_insured_against_a_death` allowed no repeat | Failed 2 times of 6 | A cut's budget goes by the work since the last, and a failed graph does no more. With that limit lifted for such graphs, it passed 12 of 12. That change has not been kept, so the test still allows three |
+| `test_what_is_kept_is_insured_against_a_death` allowed no repeat | Failed 2 times of 6 | A cut's budget goes by the work since the last, and a failed graph does no more. That limit is lifted for such graphs, and the test has its first form again |
 | Over 60% of a wide graph's values are never stored | 57.2% | It was 61.0% until bceb20b3 shortened units on workers of few slots, for small graphs' sake. That is a choice about speed, so it stays at 50% |
 | The slow tasks beside it had no side effects | Four start twice | They are restarted as stragglers, which harmless tasks may be. So the first form was wrong |
 | K3's large graph met a restart before it was saved | It fails, naming the disk | An unsaved graph may fail in a restart. So the first form asked for more than is promised |

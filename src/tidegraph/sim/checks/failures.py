@@ -37,7 +37,8 @@ def check_lack_of_room(scheduler: JudgedScheduler, job: Job) -> None:
     """A graph that has failures is being cut short, and is to give up what it can make again."""
     wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
     check(any(_is_justified(scheduler, job, x) for x in wants), "there is room for", job.plan)
-    job.lacks_room = True
+    job.lacks_room, witness = True, scheduler.witness
+    witness.respites[witness.user(witness.histories[job.graph])] += 1
 
 
 def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
@@ -45,6 +46,7 @@ def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed)
     plan, history = job.plan, scheduler.witness.histories[job.graph]
     check(plan.retry_seconds and not history.announced, "a graph should have ended:", plan)
     check_failure(scheduler, job, failure)
+    job.unseen_by_many.clear()
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
     goes_on, job.lacks_room = plan.keep_going and not job.lacks_room, False
@@ -63,7 +65,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     losses = scheduler.losses(job.graph)
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
-    failures += job.unseen[task] and job.unseen[task] * _many_lack_a_mount(scheduler)
+    if job.unseen[task]:
+        failures += job.unseen[task] * job.unseen_by_many.get(task, many_lack_a_mount(scheduler))
     history = scheduler.witness.histories[job.graph]
     if failure.ending is Ending.SOURCE_LOST and plan.publishes:
         sources = [world.jobs[source.name] for source in plan.publishes]
@@ -151,7 +154,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     return False
 
 
-def _many_lack_a_mount(scheduler: JudgedScheduler) -> bool:
+def many_lack_a_mount(scheduler: JudgedScheduler) -> bool:
     witness = scheduler.witness
     staying = [x for x in scheduler.ledgers if witness.statuses.get(x) != Status.DRAINING]
     blind = sum(map(witness.may_be_blind, scheduler.workers))

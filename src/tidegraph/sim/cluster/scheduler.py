@@ -18,6 +18,7 @@ from tidegraph.sim.checks.failures import (
     check_failure,
     check_lack_of_room,
     check_suspension,
+    many_lack_a_mount,
 )
 from tidegraph.sim.checks.judged import JudgedScheduler
 from tidegraph.sim.checks.oracle import Oracle
@@ -294,6 +295,9 @@ class Scheduler(JudgedScheduler):
             if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
                 failing.append(g)
             job.has_failed = g.failure is not None
+            for task in g.setback.failures:
+                if job.unseen[task] and report is None and task not in job.unseen_by_many:
+                    job.unseen_by_many[task] = many_lack_a_mount(self)
             if g.setback.lacks_room and not job.lacks_room:
                 check_lack_of_room(self, job)
             for task in job.dropped.keys() - g.lending.dropped.keys():
