@@ -52,7 +52,7 @@ def _lists(g: Graph) -> dict[int, dict[str, str]]:
 
 def _leave(s: Cluster, g: Graph, index: int, versions: dict[str, str]) -> None:
     """The tasks with this need are to go on with these libraries. The graph is idle."""
-    is_free = g.setback.lacked_library
+    is_free = _may_gain_libraries(g)
     changed = [
         other
         for other, old in _lists(g).items()
@@ -60,6 +60,10 @@ def _leave(s: Cluster, g: Graph, index: int, versions: dict[str, str]) -> None:
     ]
     if not commands.is_confirmed(g) and any(_has_run(g, x) for x in changed):
         commands.begin_again(s, g)
+
+
+def _may_gain_libraries(g: Graph) -> bool:
+    return g.setback.lacked_library and g.queues.resumed < g.setback.count
 
 
 def _has_run(g: Graph, index: int) -> bool:
@@ -127,7 +131,7 @@ def _bind_needs(s: Cluster, g: Graph, environments: list[int]) -> None:
     is_idle = not any(load.runs for load in g.loads.values())
     unmet = resources.unmet(s, g) if is_idle and not g.halted else []
     for index, need in enumerate(g.submit.needs):
-        is_due = need in unmet or (is_idle and g.setback.lacked_library)
+        is_due = need in unmet or (is_idle and _may_gain_libraries(g))
         if _is_ordinary(need) or (index in lists and not is_due):
             continue
         others = [x for other, x in _lists(g).items() if other != index]
@@ -180,7 +184,8 @@ def reconsider(s: Cluster, g: Graph) -> None:
         wanted = [x for x in equipped if not pinning.is_doubted(s, x)]
     _widen(s, g, wanted)
     is_idle = not any(load.runs for load in g.loads.values())
-    g.setback.lacked_library &= is_idle
+    if not is_idle:
+        queues.resumed = g.setback.count
     if queues.needy:
         s.unblocked[g.id] = g
         if is_idle and resources.unmet(s, g):
