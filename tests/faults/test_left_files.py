@@ -311,6 +311,23 @@ def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, then):
     assert "day may be half written" in str(error) if then == "patches" else error is None
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("rest", [slice(0, 5), slice(1, 5), slice(2, 5), slice(3, 5)], ids=str)
+def test_nor_does_part_of_a_shard(client, tmp_path, crash, size, rest):
+    def write():
+        import zarr
+
+        if not path.exists():
+            zarr.create_array(path, shape=size, chunks=(1,), shards=(3,), dtype="f8")[0] = 1
+            crash()
+        zarr.open_array(path)[rest] = [1, 1, 0, 1, 1][:size][rest]
+
+    path = tmp_path / "day"
+    error = client.submit(write).exception(PATIENCE)
+    assert "day may be half written" in str(error) if rest.start > 1 else error is None
+
+
 @pytest.fixture(scope="module")
 def server():
     with s3_server() as options:

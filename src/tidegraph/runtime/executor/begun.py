@@ -26,6 +26,7 @@ from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
 from tidegraph.runtime.executor.guesses import Guesses
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
+from tidegraph.runtime.executor.shards import Cell
 
 _CONCERN_ITS_OWN: Final = (
     Use.MOVE_ON,
@@ -34,7 +35,6 @@ _CONCERN_ITS_OWN: Final = (
     Use.WRAP,
     Use.REMOVE,
     Use.ARRIVE,
-    Use.SPOIL,
 )
 
 
@@ -162,8 +162,6 @@ class BegunFiles:
                 guesses.found(path)
             case Use.REMOVE:
                 own.removes(path)
-            case Use.SPOIL:
-                own.spoils(path)
             case Use.ARRIVE:
                 own.replaced(path)
                 guesses.withdraw(path, Event.FINISHED)
@@ -193,7 +191,8 @@ class BegunFiles:
         def closed(closing: Closing) -> None:
             if os.getpid() != process:
                 return
-            closing = closing._replace(is_cut=self.is_stopped and not was_stopped)
+            if self.is_stopped and not was_stopped:
+                closing = closing._replace(is_cut=True)
             if file_watch.thread.is_ours or self._channel.is_asking():  # a finaliser has cut in
                 self._deferred.append(lambda: finish(closing))
                 return
@@ -204,9 +203,11 @@ class BegunFiles:
 
         return closed
 
-    def _wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
+    def _wrote_chunk(
+        self, address: str, key: Any, was_missing: bool, cells: set[Cell] | None
+    ) -> None:
         with self._lock:
-            self.left.wrote_chunk(address, key, was_missing)
+            self.left.wrote_chunk(address, key, was_missing, cells)
 
     @contextlib.contextmanager
     def _at_work(self) -> Iterator[None]:

@@ -12,12 +12,19 @@ import io
 import os
 import sys
 import tempfile
-import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import cut_uploads, file_watch, open_files, store_uses, system_uses
+from tidegraph.runtime.executor import (
+    cut_uploads,
+    file_watch,
+    lasting,
+    open_files,
+    store_uses,
+    system_uses,
+    uploads,
+)
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, opening, report
 
 _BY_MODE: Final = {"w": Use.REPLACE, "x": Use.CREATE, "a": Use.UPDATE, "+": Use.UPDATE}
@@ -36,7 +43,7 @@ def watch(watcher: Callable[[str, Use], Finish | None], minds_reads: Callable[[]
         if name in sys.modules:
             setattr(sys.modules[name], alias, watched)
     system_uses.install()
-    for hooks in (_HOOKS, store_uses.HOOKS, cut_uploads.HOOKS):
+    for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS, cut_uploads.HOOKS):
         Hooks(hooks, everywhere=False).activate(True)
 
 
@@ -90,7 +97,7 @@ def _closing(opened: Any, closed: Callable[[], None] | None) -> Any:
 
 def _flush_first(opened: Any, closed: Callable[[], None]) -> None:
     """If its last flush fails, as on a full disk, Python closes the raw file with no sign of it."""
-    held = weakref.ref(opened)
+    held = lasting.Reference(opened)
 
     def close() -> None:
         if (own := held()) is None or own.closed:

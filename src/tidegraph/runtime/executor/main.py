@@ -139,6 +139,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
         current.describe = makers.running = randomness.claim = None
         for number in _WORKERS_SIGNALS:
             signal.signal(number, signal.SIG_DFL)
+        signal.signal(signal.SIGINT, unwinding.interrupt_fork)
 
     os.register_at_fork(after_in_child=disown)
     _hold_signals_across_forks()

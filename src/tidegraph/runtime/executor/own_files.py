@@ -95,7 +95,7 @@ class OwnFiles:
         if path in self._open:
             self._finish(path)
 
-    def spoils(self, path: str) -> None:
+    def _spoil(self, path: str) -> None:
         """Part of its upload may be about to replace the object."""
         if (begun := self._open.get(path)) and begun.file.is_remote and begun.file.before:
             begun.file = begun.file._replace(before=None)
@@ -121,7 +121,7 @@ class OwnFiles:
                 if self._open.setdefault(path, begun) is begun:
                     self._amend(begun, begun.start)
         for path in self._open:
-            self.spoils(path)
+            self._spoil(path)
 
     def was_temporary(self, path: str) -> bool:
         """Whether this run made one of the same name but for its numbers, which has gone again."""
@@ -201,6 +201,7 @@ class OwnFiles:
         is_temporary = file_watch.is_temporary(name)
         if closing.error is not None or closing.is_cut:
             begun.is_closed = begun.is_spoilt = True
+            self._spoil(name)
             if closing.error is not None:
                 vars(closing.error).setdefault(_CLOSED, []).append(name)
             if sight := half_files.sight_of(name):

@@ -3,21 +3,28 @@
 The run gets a ``KeyboardInterrupt``, and its subprocesses SIGINT. That can leave any lock or
 library in any state, and the task may catch it and return half an answer. So however the run then
 ends, the executor ends with it, and reports nothing. ``cut_uploads`` has what may not unwind.
+
+A subprocess that is writing a local file is given a moment to close it, before anything kills it.
 """
 
 import contextlib
 import ctypes
+import functools
 import os
 import signal
+import sys
 import threading
+import time
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.runtime.executor import cut_uploads
+from tidegraph.runtime.executor import cut_uploads, programs
 
 _SIGNAL: Final = signal.SIGRTMIN + 5  # ``os.system`` ignores SIGINT, and tasks use the usual ones
+_CLOSING_SECONDS: Final = 3.0  # of the run's five, for its subprocesses to close their files
 
 _has_begun = False
+_writers: Final[dict[int, float]] = {}  # those subprocesses, and until when each is waited for
 
 
 class Stopped(KeyboardInterrupt):
@@ -28,8 +35,8 @@ def request(executor: int) -> None:
     """For the worker. The executor is told first, or it could go on from a subprocess's end."""
     with cut_uploads.cutting_programs(executor):
         ctypes.CDLL(None).tgkill(executor, executor, int(_SIGNAL))  # to wake the main thread
-    with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.killpg(executor, signal.SIGINT)
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.killpg(executor, signal.SIGINT)
 
 
 def begin_now() -> None:
@@ -47,9 +54,34 @@ def install(beginning: Callable[[], None]) -> None:
             _has_begun = True
             beginning()
             cut_uploads.cut_own(Stopped)
+            writers = filter(programs.writes_a_file, programs.of(os.getpid()))
+            _writers.update(dict.fromkeys(writers, time.monotonic() + _CLOSING_SECONDS))
+            vars(os)["kill"] = functools.partial(_kill, os.kill)
             raise Stopped
 
     signal.signal(_SIGNAL, begin)
+
+
+def interrupt_fork(*_: object) -> None:
+    """The handler of SIGINT in a task's forked child."""
+    global _has_begun
+    _has_begun = True
+    cut_uploads.cut_own(KeyboardInterrupt)
+    if pools := sys.modules.get("concurrent.futures.process"):  # whose worker would take more work
+        vars(pools)["_sendback_result"] = lambda *_, **__: end_if_begun()
+    raise KeyboardInterrupt
+
+
+def _kill(original: Callable[[int, int], None], pid: int, number: int) -> None:
+    """``subprocess.run`` and a ``Pool`` end their processes as an exception passes."""
+    if number in (signal.SIGTERM, signal.SIGKILL):
+        _await_closing(pid)
+    original(pid, number)
+
+
+def _await_closing(pid: int) -> None:
+    while time.monotonic() < _writers.get(pid, 0) and programs.writes_a_file(pid):
+        time.sleep(0.01)
 
 
 def has_begun() -> bool:
@@ -58,4 +90,6 @@ def has_begun() -> bool:
 
 def end_if_begun() -> None:
     if _has_begun:
+        for pid in list(_writers):
+            _await_closing(pid)
         os.kill(os.getpid(), signal.SIGKILL)  # and the worker then kills its subprocesses

@@ -1,0 +1,51 @@
+"""Look at the processes that a run has started, from its executor or its worker."""
+
+import contextlib
+import os
+import stat
+from pathlib import Path
+
+
+def of(executor: int) -> set[int]:
+    found = set()
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        with contextlib.suppress(OSError):
+            if pid != executor and os.getpgid(pid) == executor:
+                found.add(pid)
+    return found
+
+
+def is_fork(pid: int, executor: int) -> bool:
+    """If so, it has the executor's hooks."""
+    with contextlib.suppress(OSError):
+        return len({Path(f"/proc/{x}/cmdline").read_bytes() for x in (pid, executor)}) == 1
+    return False
+
+
+def writes_a_file(pid: int) -> bool:
+    return _has_a_file(pid, stat.S_IWUSR)
+
+
+def updates_a_file(pid: int) -> bool:
+    return _has_a_file(pid, stat.S_IRUSR | stat.S_IWUSR)
+
+
+def _has_a_file(pid: int, access: int) -> bool:
+    for descriptor in descriptors_of(pid):
+        with contextlib.suppress(OSError):
+            is_so_open = descriptor.lstat().st_mode & access == access
+            if is_so_open and descriptor.is_file() and descriptor.stat().st_nlink:
+                return True
+    return False
+
+
+def descriptors_of(pid: int) -> list[Path]:
+    with contextlib.suppress(OSError):  # it has ended, or runs as another user
+        return [x for x in Path(f"/proc/{pid}/fd").iterdir() if int(x.name) > 2]
+    return []
+
+
+def send(pids: set[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            os.kill(pid, number)
