@@ -684,7 +684,80 @@ def test_a_set_that_a_list_was_made_from_is_plain(run, load, size):
         NAMES = list(SET)
     """)
     assert run(lambda: [str(x) for x in helper.SET if x in helper.SET]) == helper.NAMES
-    expect(run(lambda: type(helper.SET) is set), "YAML would refuse it")
+    expect(run(lambda: type(helper.SET) is set), "it is of a subclass")
+
+
+NAMED = "NAMES = set(RAW)\nCOLUMNS = list(NAMES)\n"
+PAIRED = {
+    "copy": NAMED + "def again(): return NAMES.copy()",
+    "set": NAMED + "def again(): return set(NAMES)",
+    "frozenset": NAMED + "def again(): return frozenset(NAMES)",
+    "star": NAMED + "def again(): return {*NAMES}",
+    "union": NAMED + "def again(more=frozenset()): return NAMES | more",
+    "alike": "COLUMNS = list(set(RAW))\ndef again(): return set(RAW)",
+    "function": "def again(): return {x for x in RAW}\nCOLUMNS = numpy.array(list(again()))",
+    "class": "class C:\n NAMES = set(RAW)\nCOLUMNS = list(C.NAMES)\ndef again(): return C.NAMES",
+    "object": "class C:\n def __init__(self): self.a = set(RAW); self.b = list(self.a)\n"
+    " def __iter__(self): return iter(self.b)\nCOLUMNS = C()\ndef again(): return set(COLUMNS.a)",
+    "nested": "D = {'a': set(numpy.array(RAW))}\nCOLUMNS = [*D['a']]\ndef again(): return D['a']",
+    "import": "import of_set\nfrom of_set import COLUMNS\ndef again(): return set(of_set.NAMES)",
+}
+
+
+@pytest.mark.slow
+def test_a_set_that_a_task_makes_again_pairs_with_the_modules_list(lone, load):
+    for kind, text in PAIRED.items():
+        begin = f"import numpy\nRAW = ['{kind}%d' % i for i in range(12)]\n"
+        pathlib.Path(f"of_{kind}.py").write_text(begin + text)
+    script = f"""
+        helpers = [__import__("of_" + kind) for kind in {list(PAIRED)}]
+        def unpaired(): return [h.__name__ for h in helpers if list(h.again()) != list(h.COLUMNS)]
+        assert unpaired() == (found := client.submit(unpaired).result()) == [], found
+        h = helpers[0]
+        assert client.submit(lambda: list(h.NAMES.copy())).result() == h.COLUMNS
+    """
+    run_script(lone, script)
+
+
+@pytest.mark.slow
+@open_bug("V106: only a module's code is compiled again")
+def test_a_set_that_the_scripts_function_makes_pairs_with_a_modules_list(lone, load):
+    pathlib.Path("h.py").write_text("RAW = 'abcdefghijkl'\n" + NAMED)
+    script = """
+        import h, pathlib
+        def pairs(): return list(set(h.NAMES)) == h.COLUMNS
+        assert pairs()
+        pathlib.Path("out").write_text(str(client.submit(pairs).result()))
+    """
+    run_script(lone, script)
+    expect(pathlib.Path("out").read_text() == "True", "it had another order")
+
+
+def test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it(run, load):
+    helper = load("""
+        SETS = [{x * k % 997 for x in range(60)} for k in range(1, 30)]
+        def get(): return list(map(list, SETS))
+    """)
+    assert run(helper.get) == helper.get()
+
+
+@pytest.mark.slow
+def test_a_module_that_is_lent_an_order_may_use_yaml_numba_and_closures(lone, load):
+    load("""
+        import numba, numpy as np, yaml
+        NAMES = set(map(str, range(300)))
+        CODES = np.array(list(map(int, NAMES)))
+        @numba.njit
+        def count(x): return len(set(np.abs(x))) + (CODES.copy() - 1).sum()
+        def get(): return yaml.safe_dump([NAMES, set(NAMES)]), count(np.arange(-2, 3))
+        def later(): return lambda: len(set(NAMES))
+    """)
+    script = """
+        import helper
+        assert client.submit(helper.get).result() == helper.get()
+        assert client.submit(helper.later).result()() == 300
+    """
+    run_script(lone, script)
 
 
 KEYS = "aws_access_key_id='a', aws_secret_access_key='b', endpoint_url='http://127.0.0.1:9'"

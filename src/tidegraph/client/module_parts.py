@@ -45,9 +45,10 @@ class Parts:
         is_memo: Callable[[str], bool],
         *,
         is_unsteady: bool,
+        lends: bool,
         is_shrunk: bool,
     ) -> None:
-        """It ``is_unsteady`` if another import may not repeat it."""
+        """It ``is_unsteady`` if another import may not repeat it. See ``Packed.lenders``."""
         self.found, self._name = found, name
         self.encoded: dict[int, bytes] = {}  # by identity
         self.needed: set[int] = set()  # an executor's own would not do for these
@@ -61,7 +62,7 @@ class Parts:
             kind = (module_values.shrunk(part.described) if is_shrunk else part.described)[0]
             is_code = kind == LOCAL and _is_code(part.value)
             is_changed = before.get(identity) != part.described
-            if is_unsteady and type(part.value) in (set, frozenset):
+            if lends and type(part.value) in (set, frozenset):
                 pass  # for its order
             elif kind == COPY or not (is_changed or (is_unsteady and kind != LOCAL)):
                 if not (is_code and is_scripts(part.value)):

@@ -22,7 +22,14 @@ from tidegraph.graph.recipes.environment import Environment, ModuleState
 from tidegraph.graph.recipes.imports import Import, Packed, is_same
 from tidegraph.graph.recipes.module_memos import Memos, scratch_files
 from tidegraph.graph.recipes.module_sources import Chance, Named, Source, Trace
-from tidegraph.graph.recipes.module_values import LARGE, Global, is_whole, shrunk
+from tidegraph.graph.recipes.module_values import (
+    LARGE,
+    Global,
+    is_data,
+    is_whole,
+    package_of,
+    shrunk,
+)
 
 _MOST_BYTES: Final = 2 << 20  # of one module's copies
 _IDS: Final = datetime.date, str, int, PurePath, uuid.UUID
@@ -125,6 +132,21 @@ class _State:
             return Chance(0)
         return self.sources.trace.chances((self.sources.of[self._name], name))
 
+    def _lends(self, name: str) -> bool:
+        """Whether a set in it may have given its order to another global, or another part of it."""
+        found, sizes = self.now[name], (set[int](), set[int]())
+        for view in found.watch.views:
+            sizes[isinstance(view, set | frozenset)].add(len(view))
+        for part in found.parts.values():
+            if type(part.value) in (set, frozenset):
+                sizes[True].add(len(part.value))
+            elif is_data(part.value) and package_of(part.value) in ("numpy", "pandas"):
+                sizes[False].update(part.value.shape)
+        if not (of_sets := sizes[True] - {0, 1}):
+            return False
+        named = self.sources.of[self._name], name
+        return bool(of_sets & sizes[False]) or named in self.sources.lenders
+
     def _described(self) -> Packed:
         known, source = self._known, self.sources.of[self._name]
         described = {name: x.described for name, x in self.now.items()}
@@ -166,7 +188,7 @@ class _State:
             with_classes=set(),
             earlier={name: found for name in self.now if (found := self._earlier(name))},
             ordered=ordered,
-            lenders={name for name in ordered if (source, name) in self.sources.lenders},
+            lenders=set(filter(self._lends, self.now)),
             drawn=drawn,
             scratch=scratch,
             file=known.file,
@@ -186,17 +208,16 @@ class _State:
         found = self.now[name]
         if kept and kept.found is found and not kept.has_changed():
             return kept
-        is_set = type(found.value) in (set, frozenset) and id(found.value) in found.parts
-        is_large = is_set or any(shrunk(x.described)[0] == LARGE for x in found.parts.values())
-        is_unsteady = is_large and bool(self._chances(name) & ~Chance.DRAW)
-        if is_unsteady and is_set:
-            is_unsteady = (self.sources.of[self._name], name) in self.sources.lenders
+        is_large = type(found.value) not in (set, frozenset) and any(
+            shrunk(x.described)[0] == LARGE for x in found.parts.values()
+        )
         return Parts(
             name,
             found,
             self._imported.get(name),
             lambda x: x in self.sources.memos,
-            is_unsteady=is_unsteady,
+            is_unsteady=is_large and bool(self._chances(name) & ~Chance.DRAW),
+            lends=self._lends(name),
             is_shrunk=self._is_shrunk,
         )
 

@@ -181,8 +181,7 @@ def merged(
     if not all(type(x) is tuple for x in three) or imported[-1] != scripts[-1]:
         return scripts  # it is another object
     if not all(x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three):
-        is_data = edited[-1] in parts and type(parts[edited[-1]].value).__name__ in _DATA
-        is_assigned = caches is None or is_data
+        is_assigned = caches is None or (edited[-1] in parts and is_data(parts[edited[-1]].value))
         return scripts if is_assigned or shrunk(imported)[:2] == shrunk(edited)[:2] else edited
     if caches is not None and "default_factory" in scripts[3]:
         return edited
@@ -199,6 +198,11 @@ def merged(
             items = list(entries(*(dict(x[2]) for x in three)).items())
     old, own = ({k: x for k, x in each[3].items() if k not in (caches or ())} for each in three[:2])
     return *scripts[:2], items, entries(old, own, edited[3]), scripts[-1]
+
+
+def is_data(value: Any) -> bool:
+    """An array or a table."""
+    return type(value).__name__ in _DATA
 
 
 def name_of(defined: Any) -> str:

@@ -22,6 +22,7 @@ from tidegraph.runtime.executor import (
     current,
     file_uses,
     kernels,
+    lent_orders,
     libraries,
     shipped,
     unused_draws,
@@ -123,6 +124,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     unsent.stand_for_the_script()
     scripts.watch_for_helpers()
     heirs.watch()
+    lent_orders.yaml_hooks.activate(True)
     cache_downloads.install()
     storage_errors.install()
     if start.variant == USUAL:  # or the worker's compiler would have other libraries or settings

@@ -29,7 +29,7 @@ from tidegraph.graph.recipes.module_values import (
     leaf,
     name_of,
 )
-from tidegraph.runtime.executor import shipped, spared_files
+from tidegraph.runtime.executor import lent_orders, shipped, spared_files
 from tidegraph.values import sets
 from tidegraph.values.unsent import Refusing
 
@@ -273,6 +273,8 @@ class Matcher:
         found = [self._matched(have.get(i, _ABSENT), x, f"{place}[{i}]") for i, x in items]
         if self._name in self._packed.lenders:
             if own is None or not _holds(own, found):
+                if own is not None:
+                    lent_orders.note(found)
                 own = sets.with_order(cls, found, own if cls is set else None)
         elif own is None or (cls is frozenset and own != set(found)):
             own = cls(found)

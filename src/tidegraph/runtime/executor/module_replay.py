@@ -132,12 +132,13 @@ class Replay:
         def scripts(name: str) -> Any:
             return self._made(state, name, packed.ordered[name][1])
 
+        states = {name: self._packed(name) for name in self._states}
         with self._in_turn(packed.turn):
             with (
                 _within(packed.cwd) as is_there,
                 surroundings.applied(**packed.surroundings),
                 spared_files.sparing(is_there),
-                module_orders.following(loader, module, source.tree, places, scripts),
+                module_orders.following(loader, module, source, states, places, scripts),
             ):
                 loader.exec_module(module)
             self._matcher.memos.read(source.tree)
