@@ -6,6 +6,7 @@ import json
 import os
 import pickle
 import resource
+import runpy
 import subprocess
 import tempfile
 import time
@@ -88,6 +89,13 @@ UNSEEN = [by_program, by_descriptor, by_c]
 def test_skipping_what_was_written_out_of_sight_is_an_error(client, tmp_path, crash, write):
     fails(client, path := tmp_path / "day", unless_there, write, path, crash)
     assert values(text, path) == [1]
+
+
+def test_so_it_is_in_an_installed_script_that_runpy_runs(client, tmp_path, crash):
+    (script := tmp_path / "site-packages" / "convert.py").parent.mkdir()
+    script.write_text("path.exists() or write(path, midway)")
+    given = {"path": tmp_path / "day", "write": by_c, "midway": crash}
+    fails(client, given["path"], lambda: bool(runpy.run_path(str(script), given)))
 
 
 @pytest.mark.parametrize("write", UNSEEN)

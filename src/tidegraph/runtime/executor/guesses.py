@@ -5,27 +5,42 @@ comes to nothing unless the run is lost, the file has changed, and a later run t
 """
 
 import os
+import re
 import stat
 import sys
 import traceback
 from collections import Counter
+from itertools import islice
+from types import FrameType
 from typing import Final
 
 from tidegraph.protocol.begun import LONGEST_PATH, BegunFile, Event, Start
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import open_files
 from tidegraph.runtime.executor.file_news import Teller
-from tidegraph.runtime.executor.file_watch import Use
+from tidegraph.runtime.executor.file_watch import Use, own_frames
 
 _MOST_MISSING: Final = 256  # at a time
 _MOST_PASSED: Final = 128  # besides
 _POLLS: Final = 4  # a run that misses a path so often is waiting for somebody else
 _LATEST: Final = 40  # those that are looked at whenever the run moves on
+_INSTALLED: Final = "/(site|dist)-packages/"
+_SETTINGS: Final = re.compile(
+    rf"^/(etc|usr)/|/\.config/|{_INSTALLED}|(/\.?\w+rc|/config|\.(cfg|conf|env|ini|toml|ya?ml))$"
+)
 
 
-def _is_importing_a_library() -> bool:
-    codes = (frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()))
-    return any(x.co_name == "<module>" and "-packages/" in x.co_filename for x in codes)
+def _is_a_librarys_search(path: str) -> bool:
+    """For anything as it is imported, or later for its settings or its own parts."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        spec = frame.f_globals.get("__spec__")
+        if getattr(spec, "_initializing", False) and _is_installed(frame):
+            return True
+    return bool(_SETTINGS.search(path)) and any(map(_is_installed, islice(own_frames(), 1)))
+
+
+def _is_installed(frame: FrameType) -> bool:
+    return bool(re.search(_INSTALLED, frame.f_code.co_filename))
 
 
 class Guesses:
@@ -48,7 +63,7 @@ class Guesses:
     def _miss(self, path: str) -> None:
         if path not in self._missed and len(self.files) >= _MOST_MISSING:
             return
-        if _is_importing_a_library():  # every executor looks there, and would wait for this run
+        if _is_a_librarys_search(path):  # every executor looks there, and would wait for this run
             return
         self._missed[path] += 1
         if self._missed[path] < _POLLS:
