@@ -19,6 +19,7 @@ from collections.abc import Callable
 from types import ModuleType
 from typing import Any, Final
 
+from tidegraph import kernel
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.runtime.executor.file_watch import thread
 from tidegraph.runtime.executor.shared_names import unwatched
@@ -44,7 +45,7 @@ def store(archive: bytes | bytearray | memoryview) -> tuple[str, Callable[[], No
             os.makedirs(folder, 0o700, exist_ok=True)
             _unpack(archive, top := tempfile.mkdtemp(dir=folder))
             return top + _DEPTH, lambda: remove(top)
-    write_at(fd := os.memfd_create("tidegraph-modules"), archive, 0)
+    write_at(fd := kernel.memfd_create("tidegraph-modules"), archive, 0)
 
     def close() -> None:
         linecache.clearcache()  # the next archive may get the same descriptor

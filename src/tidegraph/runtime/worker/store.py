@@ -18,6 +18,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Final
 
+from tidegraph import kernel
 from tidegraph.net.transfer.server import Source
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES
 from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, SpillStalled, WorkerStimulus
@@ -303,7 +304,7 @@ class Store:
                 assert place is not None
                 data = memoryview(bytearray(min(size - offset, room)))
                 # What the kernel still caches is read in less time than a thread takes to wake.
-                if not place.read_into(data, offset, os.RWF_NOWAIT):
+                if not place.read_into(data, offset, kernel.NO_WAIT):
                     reads.append((value, place, offset, data))
             parts.append((size, data))
             room -= len(data)
@@ -326,7 +327,7 @@ class Store:
             elif (place := self._disk.get(value)) is not None:
                 for offset in range(start, place.size, PIECE_BYTES):
                     piece = room[: place.size - offset]
-                    if not place.read_into(piece, offset, os.RWF_NOWAIT):
+                    if not place.read_into(piece, offset, kernel.NO_WAIT):
                         return
                     yield piece
 
@@ -357,7 +358,7 @@ class Store:
                 room[start:end] = stored[offset : offset + end - start]  # type: ignore[index]
             elif (place := self._disk.get(value)) is not None:
                 # Once one is not in the kernel's cache, the rest probably are not either.
-                if reads or not place.read_into(room[start:end], offset, os.RWF_NOWAIT):
+                if reads or not place.read_into(room[start:end], offset, kernel.NO_WAIT):
                     reads.append((value, place, offset, room[start:end]))
             else:
                 return None
