@@ -7,7 +7,6 @@ One that is updating a local file loses only its connections, so that it can clo
 """
 
 import contextlib
-import ctypes
 import fcntl
 import gc
 import os
@@ -24,6 +23,7 @@ from pathlib import Path
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, Final
 
+from tidegraph import kernel
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.runtime.executor import programs
 
@@ -82,13 +82,11 @@ def _disconnect(pid: int) -> None:
     """It keeps its open files, and can open nothing more. Its sockets take a debugger's rights."""
     with contextlib.suppress(OSError), contextlib.ExitStack() as held:
         resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, 3))
-        held.callback(os.close, process := os.pidfd_open(pid))
+        held.callback(os.close, process := kernel.pidfd_open(pid))
         for descriptor in filter(_is_connection, programs.descriptors_of(pid)):
-            if (
-                copy := ctypes.CDLL(None).syscall(_PIDFD_GETFD, process, int(descriptor.name), 0)
-            ) > 0:
-                with contextlib.suppress(OSError), socket.socket(fileno=copy) as connection:
-                    connection.shutdown(socket.SHUT_RDWR)
+            copy = kernel.call("syscall", _PIDFD_GETFD, process, int(descriptor.name), 0)
+            with contextlib.suppress(OSError), socket.socket(fileno=copy) as connection:
+                connection.shutdown(socket.SHUT_RDWR)
 
 
 def _wake(pid: int, executor: int) -> None:
