@@ -1,15 +1,13 @@
-# N136: a notebook's module is lost after chdir
+# N136: a notebook's module is lost after `chdir`
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** A notebook imported a module beside it, or through `sys.path.append("../src")`, and then changed to its data folder. Every task of that module raised `ModuleNotFoundError`, with a note that blamed confinement.
+**How it showed.** After `import helper` and `%cd data`, every task of that module raised `ModuleNotFoundError`.
 
-**Promise.** A right program is refused.
+**Cause.** Executors were told a module's home only if the search path now found another of that name.
 
-**Cause.** `client/environment._strays` tells executors a module's home only if the search path now finds another of that name. If it finds none, the home is left out.
+**Fix.** They are also told if it finds none (`client/environment.py`).
 
-**In af1c33f2.** It fails there too.
+**Test.** `tests/bugs/analyst/notebooks_module_is_lost_after_chdir.py`.
 
-**Fix.** None was tried. It is open.
-
-**Test.** `tests/bugs/analyst/notebooks_module_is_lost_after_chdir.py`, and with `--relative`.
+**Cost.** None that we know of.

@@ -1,15 +1,13 @@
-# T163: a results folder is taken for scratch
+# T163: a folder for results is taken for scratch
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** A module had `OUT = f"results/temperature_{uuid.uuid4().hex}"`. Tasks saved their files in a folder for each executor, and the script found its own empty, with no error. With `rain_` in place of `temperature_` it is right. A run that is named by `os.getpid()` is scattered too.
+**How it showed.** With `OUT = f"results/temperature_{uuid4().hex}"`, or a name from `getpid`, each executor saved to a folder of its own.
 
-**Promise.** Promise 1, and the manual's rule that tasks see your own modules with the values that your script has at submission.
+**Cause.** `module_memos` found `temp` in `temperature`, and left whatever came from `getpid` to each process.
 
-**Cause.** `Memos.read` leaves a global to each process if its statement has `getpid`, or has `uuid4` and matches `_SCRATCH`. That pattern finds `temp` in `temperature`, `work` in `network` or `/work/`, and `part` in `departure`.
+**Fix.** Those words must begin a word, and not be `temperature` or its like. A path is the script's, whatever its id, if its words say that it is for results and the module's functions neither read it back nor run or remove anything beside it.
 
-**In af1c33f2.** It is wrong there too, whatever the name.
+**Test.** `tests/bugs/analyst/results_folder_is_taken_for_scratch.py`.
 
-**Fix.** None was tried. It is open.
-
-**Test.** `tests/bugs/analyst/results_folder_is_taken_for_scratch.py`, and with `--pid`.
+**Cost.** If only the script's own functions use such a path as scratch, tasks now share it, as in [V86](bug-v86-shared-scratch-file.md).

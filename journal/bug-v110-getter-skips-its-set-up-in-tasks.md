@@ -1,15 +1,13 @@
 # V110: a getter skips its set-up in tasks
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** A module's `get_logger()` added a file handler if its global `_logger` was `None`. Once the script had called it, every line that tasks logged was lost. So it was with a dictionary of loggers. A getter that imports and styles Matplotlib gave figures of 640 by 480 in place of 192 by 144. No error was raised.
+**How it showed.** `get_logger()` added a handler if `_logger` was `None`. Once the script had called it, tasks' lines were lost. af1c33f2 was right.
 
-**Promise.** Promise 1.
+**Cause.** Tasks were given the script's `_logger`, which travels by its name. Only flags and sets were known to say that a process is set up.
 
-**Cause.** The script's `_logger` is sent by its name, without its handlers or level, and so is a module. The task then skips the guarded set-up. `Memos.read` leaves a guard to each process only if it is a flag set to `True`, a set that is added to, or compared with `==` or `!=`. It does not for `is None` or a dictionary's key.
+**Fix.** Whatever a getter tests is each process's own, if the guarded code configures a logger, or calls or assigns in a library for the effect alone (`module_memos._is_for_this_process`). Effects on files do not count. Nor does a getter that keeps data from its arguments, since the script's may be others than a task's.
 
-**In af1c33f2.** **It is right there, so this is a regression.**
+**Test.** `tests/bugs/analyst/getter_skips_its_set_up_in_tasks.py`.
 
-**Fix.** None was tried. It is open.
-
-**Test.** `tests/bugs/analyst/getter_skips_its_set_up_in_tasks.py`, and with `--plot`.
+**Cost.** The script's later change to what such a getter keeps is missed, as it was in af1c33f2. That is listed under V85.

@@ -57,7 +57,7 @@ def _packages(_count: int, _last: str) -> str:
 
 
 def _homes(order: tuple[str, ...]) -> tuple[tuple[str, str], ...]:
-    """The analyst's modules that an import would now find elsewhere, as after a ``chdir``."""
+    """The analyst's modules that an import would not find where they are, as after a ``chdir``."""
     imported = list(sys.modules)
     specs = map(_spec_of, _own_modules(len(imported), imported[-1]))
     # Each time, since a reload may have taken another file.
@@ -98,11 +98,11 @@ def _strays(
     for name, origin, is_package in files:
         found = PathFinder.find_spec(name, order)
         home = _folder_of(origin, is_package)
-        if (
-            found
-            and found.origin
-            and _folder_of(found.origin, bool(found.submodule_search_locations)) != home
-        ):
+        if found and found.origin:
+            is_stray = _folder_of(found.origin, bool(found.submodule_search_locations)) != home
+        else:
+            is_stray = name != "tidegraph" and PathFinder.find_spec(name, [home]) is not None
+        if is_stray:
             homes.append((name, home))
     return tuple(homes)
 

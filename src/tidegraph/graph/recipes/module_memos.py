@@ -15,7 +15,11 @@ from tidegraph.graph.recipes.module_values import is_whole
 
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
 _PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
-_SCRATCH: Final = re.compile(r"scratch|te?mp|work|part", re.IGNORECASE)
+_SCRATCH: Final = re.compile(
+    r"scratch|tmp|(?<![a-z])(temp(?!era|oral|l)|work|part(?!ic))|(?-i:Work|Temp[A-Z])",
+    re.IGNORECASE,
+)
+_RESULTS: Final = re.compile(r"result|output|(?<![a-z])out(dir)?(?![a-z])", re.IGNORECASE)
 _INPUT: Final = re.compile(
     r"namelist|nml|input|conf|cfg|param|control|scratch|te?mp(?!era)", re.IGNORECASE
 )
@@ -26,6 +30,16 @@ _BUILDERS: Final = frozenset(
     {*vars(builtins), *vars(str), *vars(dict), "safe_load", "Path", "exists", "DataFrame"}
     | {"array", "asarray", "astype", "zeros", "ones", "arange", "linspace", "to_dict", "tolist"}
 ) - {"exec", "eval", "setattr", "__import__", "getattr", "vars", "globals"}
+_CALCULATORS: Final = frozenset(
+    {"np", "numpy", "pd", "pandas", "xr", "xarray", "math", "statistics", "scipy", "stats"}
+    | {"json", "yaml", "tomllib", "csv", "pickle", "copy", "configparser"}
+)
+_IN_PLACE: Final = frozenset({"fit", "partial_fit", "sort", "clear", "close", "read"})
+_OF_LOGGERS: Final = frozenset({"addHandler", "addFilter", "setLevel", "basicConfig", "dictConfig"})
+_LASTING: Final = re.compile(  # effects on files, and on settings that go with a graph
+    rf"{_WRITES.pattern}|(url)?retrieve|download|(make|mk|ch)dir|sleep|shuffle|environ|seterr"
+    r"|set_(print)?option|remove|unlink|rename|replace|move|rmtree|error|exception|exit|collect"
+)
 _SUBMITS: Final = frozenset(
     {"delayed", "submit", "gather", "persist", "map_blocks", "dask", "client"}
 )
@@ -53,7 +67,11 @@ class Memos:
                 containers |= {name_in(k) for k, x in pairs if isinstance(x, ast.Dict | ast.List)}
                 is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
-                    self.from_pid.update(filter(None, map(name_in, targets)))
+                    own = filter(None, map(name_in, targets))
+                    self.from_pid.update(x for x in own if not _is_for_results(x, node, tree))
+        imported = {
+            x.asname or x.name.partition(".")[0] for x in ast.walk(tree) if type(x) is ast.alias
+        }
         ever_stored = {name for x in ast.walk(tree) for name in _stored([x])}.union(
             *(x.names for x in ast.walk(tree) if isinstance(x, ast.Global | ast.Nonlocal))
         )
@@ -68,8 +86,10 @@ class Memos:
                 if tested := stored.intersection(_asked_about(test)):
                     self._groups.add(stored)
                     self.flagged |= tested if _sets_up(test, nodes, functions) else set()
-                    if not _only_loads(nodes, functions, containers):
-                        self.flagged |= _own_to_process(nodes, tested, stored)
+                    given = {x.arg for x in (*nodes, *ast.walk(function)) if type(x) is ast.arg}
+                    if not _only_loads(nodes, functions, containers, given):
+                        is_set_up = _is_for_this_process(function, nodes, tested, imported)
+                        self.flagged |= _own_to_process(nodes, tested, stored, is_set_up)
             self._groups.update(frozenset([x]) for x in _buffers(function))
 
     def __contains__(self, name: object) -> bool:
@@ -113,6 +133,30 @@ def scratch_files(source: Source) -> Iterator[str]:
             )
             if name in removed or (not is_kept and _INPUT.search(name)):
                 yield name
+
+
+def _is_for_results(name: str, statement: ast.AST, tree: ast.AST) -> bool:
+    """Its words say so, and no function that names it reads, runs or removes anything."""
+    last = ast.unparse(statement).rpartition("/")[2]
+    if not _RESULTS.search(ast.unparse(statement)) or _SCRATCH.search(f"{name} {last}"):
+        return False
+    for function in (x for x in ast.walk(tree) if isinstance(x, ast.FunctionDef)):
+        nodes = list(ast.walk(function)) if name in map(name_in, ast.walk(function)) else []
+        for call in (x for x in nodes if isinstance(x, ast.Call)):
+            if (called := name_in(call.func)) in {*_RUNS, "remove", "unlink", "rmtree", "move"}:
+                return False
+            is_read = _READS.match(called) and _asked_about(call).isdisjoint({*"wax", "wb", "wt"})
+            if (is_read or called in ("rename", "replace")) and _rests_on(call, name, nodes):
+                return False
+    return True
+
+
+def _rests_on(node: ast.AST, name: str, around: list[ast.AST]) -> bool:
+    names = {name}
+    for x in sorted((x for x in around if isinstance(x, ast.Assign)), key=lambda x: x.lineno):
+        if names & _asked_about(x.value):
+            names.update(filter(None, map(name_in, x.targets)))
+    return bool(names & _asked_about(node))
 
 
 def _path_in(node: ast.AST) -> str:
@@ -171,32 +215,80 @@ def _stored(nodes: list[ast.AST]) -> Iterator[str]:
             yield from filter(None, [name_in(node)])
 
 
-def _only_loads(nodes: list[ast.AST], functions: Container[str], containers: set[str]) -> bool:
-    """Whether all that it does is in the module's globals, so that those can stand for it."""
+def _only_loads(
+    nodes: list[ast.AST], functions: Container[str], containers: set[str], local: set[str]
+) -> bool:
+    """Whether all that it does is in the module's values, so that those can stand for it."""
     unused = {x.value for x in nodes if isinstance(x, ast.Expr)}
+    makers = {"", *local, *_CALCULATORS}
     for node in nodes:
         if isinstance(node, ast.Call):
             is_known = (name := name_in(node.func)) in functions or name in SAYERS | _FILLERS
-            if not is_known and (node in unused or not (name in _BUILDERS or _READS.match(name))):
+            if node in unused:
+                is_known |= name in _IN_PLACE and root_of(node.func) in local
+            else:
+                is_known |= name in _BUILDERS or bool(_READS.match(name)) or _is_class(node.func)
+                is_known |= type(node.func) is ast.Attribute and root_of(node.func) in makers
+            if not is_known:
                 return False
         elif isinstance(node, ast.Attribute | ast.Subscript):
             is_change = type(node.ctx) is not ast.Load or getattr(node, "attr", "") in _FILLERS
-            if is_change and getattr(node.value, "id", "") not in containers:
+            is_own = root_of(node) in ("self", "cls") or getattr(node.value, "id", "") in containers
+            if is_change and not is_own:
                 return False
-        elif isinstance(node, ast.alias | ast.Nonlocal):
+        elif type(node) is ast.Nonlocal or (
+            type(node) is ast.alias and node.name not in _CALCULATORS
+        ):
             return False
     return True
 
 
+def _is_class(called: ast.AST) -> bool:
+    return type(called) is ast.Name and called.id[0].isupper()
+
+
+def _is_for_this_process(
+    getter: ast.FunctionDef, nodes: list[ast.AST], tested: frozenset[str], imported: set[str]
+) -> bool:
+    """Whether a getter sets up a logger or a library, which its value would not bring along.
+
+    The script may have given it other arguments than a task would, so then its data comes first.
+    """
+    effects = [x.value.func for x in nodes if type(x) is ast.Expr and type(x.value) is ast.Call]
+    effects += (
+        x for x in nodes if isinstance(x, ast.Attribute | ast.Subscript) if type(x.ctx) is ast.Store
+    )
+    libraries = imported - {root_of(x) for x in effects if name_in(x) in tested}
+    if not any(_configures(x, libraries) for x in effects):
+        return False
+    given = {x.arg for x in ast.walk(getter.args) if type(x) is ast.arg} - {"self", "cls"}
+    kept = [x.value for x in nodes if type(x) is ast.Assign and tested & {*map(name_in, x.targets)}]
+    return bool(kept) and all(
+        _rests_on(x, "getLogger", nodes) or not any(_rests_on(x, name, nodes) for name in given)
+        for x in kept
+    )
+
+
+def _configures(effect: ast.expr, imported: set[str]) -> bool:
+    if name_in(effect) in _OF_LOGGERS:
+        return True
+    names = set(map(name_in, ast.walk(effect)))
+    if type(effect) is ast.Name and not re.match("set|init|use|configure|regist", effect.id):
+        return False  # such as a check of what it has loaded
+    is_lasting = names & (SAYERS | _RUNS) or any(map(_LASTING.match, names))
+    return root_of(effect) in imported and not is_lasting
+
+
 def _own_to_process(
-    nodes: list[ast.AST], tested: frozenset[str], stored: frozenset[str]
+    nodes: list[ast.AST], tested: frozenset[str], stored: frozenset[str], is_set_up: bool
 ) -> set[str]:
     """Flags, with what would be added to twice when this process sets itself up."""
     if _PROCESSES_OWN.intersection(map(name_in, nodes)):
         return set(stored)
     grown = {name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS}
     grown |= {name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
-    return grown & stored | flags if (flags := tested.intersection(_raised(nodes))) else set()
+    flags = tested if is_set_up else tested.intersection(_raised(nodes))
+    return grown & stored | flags if flags else set()
 
 
 def _sets_up(test: ast.AST, nodes: list[ast.AST], functions: dict[str, Any]) -> bool:

@@ -32,7 +32,7 @@ _NAMED: Final = {
     Chance.ROUNDING: "linalg dot matmul einsum tensordot inv pinv solve svd eigh cholesky cov"
     " corrcoef lstsq polyfit",
     Chance.DRAW: "uuid1 uuid4 urandom token_hex token_urlsafe random randint randrange choice"
-    " choices getrandbits time time_ns now utcnow strftime",
+    " choices getrandbits time time_ns now utcnow strftime getpid",
 }
 _CHANCES: Final = {name: chance for chance, names in _NAMED.items() for name in names.split()}
 _ORDERLESS: Final = frozenset({"sorted", "len", "min", "max", "any", "all", "isinstance", "isin"})
