@@ -273,17 +273,8 @@ class Store:
     def pieces_of(self, value: int) -> Iterator[memoryview]:
         """For another thread, since it may wait for the disk. Raises ``OSError`` if it has gone."""
         # In this order, because a value is on disk before it leaves memory.
-        if (stored := self.memory.get(value)) is not None:
-            view = view_of(stored)
-            yield from (view[at : at + PIECE_BYTES] for at in range(0, len(view), PIECE_BYTES))
-            return
-        if (place := self._disk.get(value)) is None:
-            raise OSError("a value was released before it could be written")
-        for offset in range(0, place.size, PIECE_BYTES):
-            piece = memoryview(bytearray(min(place.size - offset, PIECE_BYTES)))
-            if not place.read_into(piece, offset):
-                raise OSError("a spilled value cannot be read back")
-            yield piece
+        stored = self.memory.get(value)
+        return pieces_at(self._disk.get(value) if stored is None else stored)
 
     async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
         """See ``Holdings.read``. Serving from disk brings nothing back into the store."""
@@ -402,3 +393,18 @@ def _read_all(reads: list[_Read], step: Callable[[], None]) -> set[int]:
                 damaged.add(value)
                 break
     return damaged
+
+
+def pieces_at(where: Stored | Place | None) -> Iterator[memoryview]:
+    """See ``Store.pieces_of``."""
+    if where is None:
+        raise OSError("a value was released before it could be written")
+    if not isinstance(where, Place):
+        view = view_of(where)
+        yield from (view[at : at + PIECE_BYTES] for at in range(0, len(view), PIECE_BYTES))
+        return
+    for offset in range(0, where.size, PIECE_BYTES):
+        piece = memoryview(bytearray(min(where.size - offset, PIECE_BYTES)))
+        if not where.read_into(piece, offset):
+            raise OSError("a spilled value cannot be read back")
+        yield piece

@@ -31,7 +31,7 @@ from tidegraph.core.scheduler.tuning import (
     RETURN_LEASES,
     TICKS_PER_LEASE,
 )
-from tidegraph.protocol.control import Offer, Replicate, Unwanted
+from tidegraph.protocol.control import Offer, Replicate, Status, Unwanted
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT, REMAINS
 
@@ -46,7 +46,7 @@ def on_offer(s: Cluster, w: Worker, offer: Offer) -> None:
         wanted = {g.copies.missing[task].old.assignment for task in missing}
         wanted.update(g.assignment[task] for task in _out_of_reach(s, g, offer.assignments))
         names = {name: None for name in names if name not in wanted}
-        if w.id in s.accepting:
+        if w.id in s.accepting or w.status == Status.DRAINING:  # which then hands them over
             _restore(s, w, g, missing)
     if names:
         s.must_sync = True  # or a restart could find them missing
