@@ -58,6 +58,7 @@ def test_a_job_and_a_future_go_on_after_a_death_and_a_restart(rig):
     rig.workers[0].kill()
     rig.restart()
     eventually(lambda: client._connection.waiting is False and len(client.nthreads()) == 2, 60)
+    assert "its own client only" in run(rig, "status").stdout
     with pytest.raises(OSError, match="bad file"):
         client.recreate_error_locally(job)
     (rig.folder / "mended").touch()

@@ -320,8 +320,9 @@ class _Worker:
             holdings = Incarnation(
                 config, self._dialer, welcome, policy, self._remains, self._drained, self._broke
             )
-        except OSError as error:
-            logger.error("Cannot start a worker: %s", error)
+        except Exception as error:
+            is_bug = not isinstance(error, OSError)
+            logger.error("Cannot start a worker: %s", error, exc_info=is_bug)
             if not self._has_joined:  # one that has worked before tries again when its lease ends
                 self._stop(1)
             return
