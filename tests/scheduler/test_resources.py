@@ -135,20 +135,38 @@ def workers_by_kind(play, graph):
     return [{w for x, w in given if ((graph, x) in play.needs) == kind} for kind in (False, True)]
 
 
+@pytest.mark.parametrize("is_late", [False, True])
 @pytest.mark.parametrize("seed", range(5))
-def test_workers_with_more_libraries_run_only_the_tasks_that_need_them(seed):
+def test_each_kind_of_task_keeps_to_one_list_of_libraries(seed, is_late):
     """V75."""
     play = Play(seed)
     play.join({})
     play.join({})
+    graph = is_late and play.submit(1)
     play.join(EQUIPPED, environment={"cupy": "13"})
-    g = play.core.graphs[play.submit(1)]
+    g = play.core.graphs[graph or play.submit(1)]
+    play.now += play.core.tick_seconds
     play.finish_one()
     play.join({}, environment={"bottleneck": "1"})
     play.join(EQUIPPED, environment={"cupy": "13", "bottleneck": "1"})
     finish(play, g)
     ordinary, needy = workers_by_kind(play, g.id)
-    assert ordinary <= {1, 2} and needy == {3}
+    assert ordinary <= ({1, 2} if is_late else {3}) and needy == {3}
+
+
+def test_a_graph_keeps_its_libraries_while_it_waits_for_its_only_equipped_worker():
+    play = Play(0)
+    play.join({})
+    play.join(EQUIPPED, environment={"cupy": "13"})
+    g = play.core.graphs[play.submit(1)]
+    play.finish_one()
+    del play.ledgers[2]
+    play.step(io.WorkerExited(2))
+    for _ in range(2):
+        play.now += play.core.tick_seconds
+        play.step()
+    play.join(EQUIPPED, environment={"cupy": "13"})
+    finish(play, g)
 
 
 @pytest.mark.parametrize("added", [{}, {"bottleneck": "1"}], ids=["same", "another library"])
@@ -156,8 +174,9 @@ def test_workers_with_more_libraries_run_only_the_tasks_that_need_them(seed):
 def test_a_graph_begins_again_if_either_kind_of_its_workers_gains_a_library(leaver, added):
     play, lists = Play(0), {1: {}, 2: {"cupy": "13"}}
     play.join({})
-    play.join(EQUIPPED, environment=lists[2])
     g = play.core.graphs[play.submit(1, harmless=True)]
+    play.join(EQUIPPED, environment=lists[2])
+    play.now += play.core.tick_seconds
     while len({task in g.needs for task, mark in enumerate(g.fingerprint) if mark}) < 2:
         play.finish_one()
     del play.ledgers[leaver]

@@ -21,7 +21,9 @@ from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
 
 _MOST_LINES, _LONGEST_LINE = 100, 300
-_WANT_OF_LIBRARY = re.compile(r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b")
+_WANT_OF_LIBRARY = re.compile(
+    r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b|not available|not known"
+)
 
 
 def explain(

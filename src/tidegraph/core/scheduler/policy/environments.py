@@ -2,8 +2,8 @@
 
 Nobody can tell what a task will import, and libraries choose their code by what else is installed.
 So a graph takes the workers that are most like its client, and only others with the same libraries.
-Tasks that ask for a resource which those lack, such as a GPU, keep to a list of their own. It may
-have more libraries or fewer, but no other versions.
+It prefers those that have its resources. Tasks that ask for one which they lack keep to a list of
+their own, which may have more libraries or fewer, but no other versions.
 
 Workers can thus be upgraded a few at a time. A graph stays with the old ones for as long as any is
 left. Only then does it begin again on the others, or fail if that could repeat an effect. So the
@@ -15,6 +15,7 @@ from collections import Counter
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import NO_NEED, Graph
+from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.policy import affinity, pinning, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
@@ -94,6 +95,7 @@ def _rank(s: Cluster, g: Graph, environment: int) -> tuple[int, ...]:
         any(_conflicts(used, x) for x in _lists(g).values()),
         all(w.noticed for w in s.pool.members if w.environment == environment),
         len(g.submit.environment.items() - versions.items()),
+        sum([environment not in _having(s, x) for x in needs]),  # others could not read its values
         _conflicts(g.installed, versions),
         -len(affinity.ring(s, (environment,))),
     )
@@ -173,6 +175,12 @@ def _end_if_split(s: Cluster, g: Graph) -> None:
             s.fail(g, Ending.SPLIT_RESOURCES, task[0])
 
 
+def _must_wait_anyway(s: Cluster, g: Graph) -> bool:
+    """Whether a resource has gone with its workers. They will probably return as they were."""
+    gone = {x for x in g.queues.versions_for if not _having(s, g.submit.needs[x])}
+    return bool(gone) and any(x in gone and g.state[task] < DONE for task, x in g.needs.items())
+
+
 def reconsider(s: Cluster, g: Graph) -> None:
     queues = g.queues
     wanted = equipped = pinning.environments(s, g)
@@ -188,13 +196,13 @@ def reconsider(s: Cluster, g: Graph) -> None:
         queues.resumed = g.setback.count
     if queues.needy:
         s.unblocked[g.id] = g
-        if is_idle and resources.unmet(s, g):
+        if is_idle and not g.halted and resources.unmet(s, g):
             bind(s, g)  # it can do no more where it is
             _end_if_split(s, g)
         else:
             queues.split_ticks = 0
     is_served = any(x in queues.environments for x in s.pool.environments)
-    if is_served or not (g.has_work and s.accepting):
+    if is_served or not (g.has_work and s.accepting) or _must_wait_anyway(s, g):
         queues.unsuited_ticks = 0
     elif is_idle and not any(w.environment in queues.environments for w in s.workers.values()):
         bind(s, g)

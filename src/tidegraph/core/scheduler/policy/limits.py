@@ -292,11 +292,17 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
         s.pool.full_ticks = 0
         if room.make_way(s, graphs):
             return
-        largest = max(graphs, key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes))
-        is_vain = not commands.is_real_room(s.workers[full[0]], largest.tally.held_bytes)
-        s.pool.vain_endings += is_vain
-        is_hopeless = is_vain and s.pool.vain_endings > _VAIN_ENDINGS
-        for g in graphs:
-            if g is largest or (is_hopeless and g.tally.outputs_left):
-                amount = g.tally.held_bytes or max(1, held.total())
-                commands.end_for_room(s, g, Ending.NO_SPACE, amount)
+        for g in _choose_endings(s, s.workers[full[0]], graphs, held):
+            commands.end_for_room(s, g, Ending.NO_SPACE, g.tally.held_bytes or max(1, held.total()))
+
+
+def _choose_endings(s: Cluster, w: Worker, graphs: list[Graph], held: Counter[User]) -> list[Graph]:
+    """After a few that have freed nothing, one that will, or else all that are waiting."""
+    holding = [g for g in graphs if commands.is_real_room(w, g.tally.held_bytes)]
+    if s.pool.vain_endings >= _VAIN_ENDINGS:
+        if not holding:
+            return [g for g in graphs if g.tally.outputs_left]
+        graphs = holding
+    largest = max(graphs, key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes))
+    s.pool.vain_endings += largest not in holding
+    return [largest]
