@@ -22,7 +22,7 @@ from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError
 from tidegraph.protocol.jobs import Pause
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress, AskUnwinding
+from tidegraph.protocol.wire import AskCancel, AskProgress, AskUnwinding
 from tidegraph.protocol.worker_io import UNWIND_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -43,7 +43,17 @@ def say_why(reason: str) -> None:
 
 def await_unwinding(connection: Connection, remote: RemoteGraph) -> None:
     """After a cancellation, or its tasks' clean-up could undo what the script does next."""
-    wait_for(connection, remote.session, lambda: unwound(remote))
+
+    async def watch() -> None:
+        stopped, seen = [remote], set[int]()
+        for graph in stopped:  # which grows by the dropped data that went with it
+            sources = map(remote.session.graphs.get, graph.work.sources - seen)
+            dropped = [x for x in sources if isinstance(x, RemoteGraph) and x.is_dropped]
+            stopped += filter(_has_tasks_left, dropped)
+            seen |= graph.work.sources
+        await asyncio.gather(*map(unwound, stopped))
+
+    wait_for(connection, remote.session, watch)
 
 
 def _has_tasks_left(remote: RemoteGraph) -> bool:
@@ -56,8 +66,22 @@ async def abandon(session: Session) -> None:
     stopped = [x for x in own if x.work.has_effects and _has_tasks_left(x)]
     for remote in list(session.graphs.values()):
         remote.abandon()
+    if session.let_go and session.dialer.connected:
+        with contextlib.suppress(TimeoutError):
+            stopped += await asyncio.wait_for(_stop_dropped(session), _ANSWER_SECONDS)
     if stopped:
         await asyncio.wait([session.spawn(unwound(x, is_patient=False)) for x in stopped])
+
+
+async def _stop_dropped(session: Session) -> list[RemoteGraph]:
+    """The scheduler would do so only once we had gone. What a detached job reads is not failing."""
+    graphs = sorted(set(session.let_go), reverse=True)  # readers before their sources
+    answers = await asyncio.gather(*(session.ask(AskProgress, x) for x in graphs))
+    left = [x for x, answer in zip(graphs, answers, strict=True) if answer.result]
+    for graph in left:
+        if getattr((await session.ask(AskProgress, graph)).result, "state", "") == "failing":
+            await session.ask(AskCancel, graph)
+    return [RemoteGraph(session, graph) for graph in left]
 
 
 async def unwound(remote: RemoteGraph, is_patient: bool = True) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import math
 import queue
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from types import TracebackType
@@ -25,6 +26,8 @@ logger = logging.getLogger(__name__)
 
 _GLANCE_SECONDS: Final = 1.0  # for the scheduler to answer a caller that did not ask to wait
 
+_releasing: Final = threading.RLock()  # re-entrant, because a finalizer can release a future
+
 
 class Owner(Protocol):
     """What a future needs of its client's dispatcher."""
@@ -42,17 +45,20 @@ _NO_CLASSES: frozenset[Any] = frozenset()
 
 
 class Key(FutureKey):
-    __slots__ = ("call", "classes", "client", "generator", "owner")
+    __slots__ = ("call", "callbacks", "classes", "client", "generator", "leaving", "owner")
     call: Call
     owner: Owner
     client: Any  # which would close if it were collected
     classes: frozenset[Any]  # those that its value may have objects of: see ``kept_classes``
     generator: Any  # a copy of its value, if that is a scattered random generator
+    callbacks: int  # that have yet to return
+    leaving: "tuple[Future, ...]"  # released, but kept for those
 
     def __new__(cls, text: str, call: Call, owner: Owner, client: Any) -> Self:
         self = super().__new__(cls, text)
         self.call, self.owner, self.client = call, owner, client
         self.classes, self.generator = _NO_CLASSES, None
+        self.callbacks, self.leaving = 0, ()
         return self
 
     def source(self) -> PersistedKey | Encoded | Exception | None:
@@ -159,8 +165,13 @@ class Future(TaskRef):
         self.key.owner.retry([self.key])
 
     def release(self) -> None:
-        """Give up this handle, as deleting it would."""
+        """Give up this handle, as deleting it would. Its callbacks still get its value first."""
+        with _releasing:
+            if self.key.callbacks:
+                self.key.leaving += (self,)
+                return
         spent = Call(self.key.call.name)
+        spent.birth = self.key.call.birth
         spent.fail(FutureCancelled(f"future {spent.name!r} was released"))
         self.key = Key(self.key, spent, self.key.owner, self.client)
 
@@ -173,8 +184,16 @@ class Future(TaskRef):
                 function(self)
             except BaseException:
                 logger.exception("a callback of %r raised", self)
+            with _releasing:
+                key.callbacks -= 1
+                leaving, key.leaving = key.leaving, ()
+            for future in leaving:
+                future.release()
 
-        self.key.owner.chores.call_back(self.key.call, run)
+        with _releasing:
+            key = self.key
+            key.callbacks += 1
+        key.owner.chores.call_back(key.call, run)
 
 
 class Deadline:

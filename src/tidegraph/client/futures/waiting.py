@@ -84,26 +84,41 @@ def futures_in(holder: Any) -> list[Future]:
 
 
 def handles_in(holder: Any) -> Iterator[Future | Job]:
-    for item in _leaves(holder, spares_keys=True):  # which may be inputs
+    for item in _leaves(holder, spares_inputs=True):
         yield item if isinstance(item, Future) else _job_of(item)
 
 
 def _leaves(
-    holder: Any, *, is_given: bool = True, spares_keys: bool = False
+    holder: Any, *, is_given: bool = True, spares_inputs: bool = False
 ) -> Iterator[Future | Job | Chunk]:
-    """With ``spares_keys``, a mapping's keys count only if its values are mere labels."""
+    """With ``spares_inputs``, either a mapping's keys count or its values."""
     if isinstance(holder, Future | Job | Chunk):
         yield holder
     elif not isinstance(holder, _CONTAINERS) and is_dask_collection(holder):
         yield from _read_by(list(holder.__dask_graph__().values()))
+    elif len(sides := _contents(holder, is_given)) > 1 and spares_inputs:
+        yield from _outputs_among(*sides)
     else:
-        has_any = False
-        for items in _contents(holder, is_given):
-            for item in () if has_any and spares_keys else items:
-                if type(item) not in ATOMS:
-                    for leaf in _leaves(item, is_given=False, spares_keys=spares_keys):
-                        has_any = True
-                        yield leaf
+        for item in itertools.chain(*sides):
+            if type(item) not in ATOMS:
+                yield from _leaves(item, is_given=False, spares_inputs=spares_inputs)
+
+
+def _outputs_among(values: Iterable[Any], keys: Iterable[Any]) -> Iterator[Future | Job | Chunk]:
+    """Of ``{input: output}`` or ``{output: input}``. An input is older than its reader."""
+
+    def by_entry(side: Iterable[Any]) -> dict[int, list[Future | Job | Chunk]]:
+        items = ((n, x) for n, x in enumerate(side) if type(x) not in ATOMS)
+        found = ((n, list(_leaves(x, is_given=False, spares_inputs=True))) for n, x in items)
+        return {n: leaves for n, leaves in found if leaves}
+
+    def newest(leaves: list[Future | Job | Chunk]) -> int:
+        return max(x.key.call.birth if isinstance(x, Future) else _job_of(x)._birth for x in leaves)
+
+    in_values, in_keys = by_entry(values), by_entry(keys)
+    paired = in_keys.keys() & in_values.keys()
+    are_inputs = paired and all(newest(in_values[n]) < newest(in_keys[n]) for n in paired)
+    return itertools.chain(*(in_keys if are_inputs or not in_values else in_values).values())
 
 
 def _contents(holder: Any, is_given: bool) -> list[Iterable[Any]]:
