@@ -11,3 +11,5 @@
 **Cost.** A value that is taken back during the drain may be written to storage twice.
 
 **Test.** `tests/bugs/operating/drain_without_a_scheduler_drops_returned_values.py`.
+
+**The first fix left notes behind.** The scheduler looked for them only while a worker was silent or a value missing, and these can be written when neither is so. It now also looks for a lease after any worker goes. J122's script checks that storage ends up empty.

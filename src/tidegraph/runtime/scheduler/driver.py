@@ -477,6 +477,11 @@ class Driver:
             except Exception:
                 logger.exception("a query failed")
 
+    def _misses_workers(self) -> bool:
+        core = self.core
+        has_lost = any(core.now < x.time + core.settings.lease for x in core.deaths.values())
+        return has_lost or bool(core.silent) or any(g.copies.missing for g in core.graphs.values())
+
     def _close_bequest(self, name: PackName) -> None:
         assert self._folders is not None and self._bequests is not None
         self._folders.adopt(name.graph)
@@ -613,8 +618,7 @@ class Driver:
                 self._context.free_disk()
             self._shelves.tick()
             if self._bequests is not None:
-                misses_values = any(g.copies.missing for g in self.core.graphs.values())
-                self._bequests.tick(misses_workers=misses_values or bool(self.core.silent))
+                self._bequests.tick(misses_workers=self._misses_workers())
             self._sessions.reassure()
             self._multiplexer.tick()
             self.logged.catch_up(self._now())

@@ -36,6 +36,10 @@ class Bequeather:
             self._saving = asyncio.create_task(self._save_all())
         return self._saving
 
+    def retire(self) -> None:
+        """Begin no more packs. Those that are begun still get their notes."""
+        self._is_due = lambda: False
+
     def close(self) -> None:
         if self._saving is not None:
             self._saving.cancel()

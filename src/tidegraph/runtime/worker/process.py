@@ -332,7 +332,7 @@ class _Worker:
         self._adopt(policy)
         self._report_gaps(gaps)
         if self._remains_saver is not None:
-            self._remains_saver.close()
+            self._remains_saver.retire()
         self._remains_saver = holdings.remains_saver
         if self._leave_at < math.inf:
             holdings.notice(max(0.0, self._leave_at - clock()))
