@@ -6,6 +6,6 @@
 
 **Cause.** Letting runs finish put a wait between a failure and its suspension. Values were freed only after it, and admission took the graph for one that would never make way.
 
-**Fix.** It gives up what it can make again as it is halted, and admission waits for it.
+**Fix.** It makes way from when it is halted, as a suspended graph does, and admission waits for it.
 
 **Test.** `tests/sim/test_old_seeds.py`.

@@ -10,6 +10,8 @@
 
 **In af1c33f2.** It has no bequests: its workers save nothing without a scheduler.
 
-**Fix.** None yet.
+**Fix.** A worker that is found to have exited while notes cannot be read counts as one that was given up for its silence. Its irreplaceable values are missing, and are reinstated when a later look finds them.
+
+**Cost.** While storage is away, a death delays the remaking of kept values by 5 s.
 
 **Test.** `tests/bugs/operating/storage_mounted_late_loses_a_bequest.py`, `tests/bugs/operating/storage_mounted_late_loses_a_bequest.py --paused`.

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** Its workers bring nothing back, and it saves no datasets, so the script cannot tell.
 
-**Fix.** None yet.
+**Fix.** Once a pack has failed, an offer of the same value is taken. The two take turns, since an offer answers a ping, and so always found the next try of the pack under way. Offers are also kept during a trial.
 
 **Test.** `tests/bugs/operating/purged_checkpoint_discards_returning_copies.py`.

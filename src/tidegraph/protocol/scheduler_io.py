@@ -53,6 +53,7 @@ class WorkerExited(Record):
     """The process is known to be gone, or it broke the protocol."""
 
     worker: int
+    may_have_bequeathed: bool = False  # storage cannot be searched for that now
 
 
 class ClientJoined(Record):

@@ -429,7 +429,7 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
 
 _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.LinkChanged: membership.on_link_changed,
-    io.WorkerExited: lambda s, w, _: membership.dismiss(s, w, "its process is gone"),
+    io.WorkerExited: membership.on_exited,
     io.DrainOrdered: _on_drain_ordered,
     io.ClientLeft: lambda s, client, _: lifecycle.remove_client(s, client),
     io.ClientRejoined: restart.on_client_rejoined,

@@ -170,9 +170,9 @@ def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bo
     tasks = [task for task in range(len(plan.inputs)) if again or task not in history.fingerprints]
     for size in {_input_bytes(plan, task) for task in tasks}:
         able = [w.id for w in workers if size <= w.memory_limit]
-        times = [history.times_full[worker] for worker in able]
-        full = all(witness.statuses.get(worker) == Status.FULL for worker in able)
-        if able and (full or (all(times) and sum(history.times_full.values()) >= _TIMES_FULL)):
+        others = [worker for worker in able if witness.statuses.get(worker) != Status.FULL]
+        often = sum(history.times_full.values()) >= _TIMES_FULL
+        if able and (not others or (often and all(map(history.times_full.get, others)))):
             return True
     return False
 

@@ -869,7 +869,7 @@ class Witness:
                 continue
             self._judge_hand_over(name, workers)
             remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)
-            if (history.job.is_suspended or history.job.lacks_room) and not self.holders(name):
+            if (history.job.is_suspended or history.job.is_failing) and not self.holders(name):
                 self.write_offs += 1  # it has made way
             elif (
                 ((remote and self._may_speculate(name)) or self._may_make_way(history))

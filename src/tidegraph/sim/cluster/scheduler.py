@@ -294,7 +294,7 @@ class Scheduler(JudgedScheduler):
             job, report = self.jobs[g.id], g.setback.report
             if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
                 failing.append(g)
-            job.has_failed = g.failure is not None
+            job.has_failed, job.is_failing = g.failure is not None, g.is_failing
             for task in g.setback.failures:
                 if job.unseen[task] and report is None and task not in job.unseen_by_many:
                     job.unseen_by_many[task] = many_lack_a_mount(self)

@@ -62,6 +62,7 @@ class Copies:
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # See ``safety.reinstating``.
     missing: "dict[int, Missing]" = field(default_factory=dict)  # by task
+    offered_until: dict[int, float] = field(default_factory=dict)  # so its pack is not tried
     absence: int = 0  # ticks left for a worker that was given up to come back, while others work
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any

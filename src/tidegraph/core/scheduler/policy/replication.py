@@ -145,8 +145,10 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
     if len(s.accepting) < len(s.workers):
         _back_up_again(s, g, values, turn)
     tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
-    if g.copies.missing:  # those wait for an offer
-        tasks = tasks[~np.isin(tasks, [t for t, x in g.copies.missing.items() if x.is_awaited])]
+    if g.copies.missing or g.copies.offered_until:  # those wait for an offer
+        waiting = [t for t, x in g.copies.missing.items() if x.is_awaited]
+        waiting += [t for t, until in g.copies.offered_until.items() if s.now < until]
+        tasks = tasks[~np.isin(tasks, waiting)]
     if len(tasks) and (workers := s.pool.members):
         targets = [_reader(s, g, task, workers) for task in tasks.tolist()]
         for target, part in columns.grouped(columns.ints(targets), tasks):

@@ -15,6 +15,7 @@ def fill(core: SchedulerCore) -> None:
         vars(g.attempts).setdefault("own_faults", {})
         vars(g.cuts).setdefault("tripled", set())
         vars(g.copies).setdefault("missing", {})
+        vars(g.copies).setdefault("offered_until", {})
         vars(g).setdefault("trial", Trial())
         vars(g.lending).setdefault("withdrawn", set())
         vars(g.lending).setdefault("changed", [])
