@@ -45,6 +45,7 @@ class Queues:
     emptied: set[int] = field(default_factory=set)  # isolated workers whose values were given up
     environments: tuple[int, ...] = ()  # of the workers that may run them, once it has chosen
     unsuited_ticks: int = 0
+    is_inherited: bool = False  # from a release that pooled its workers' lists of libraries
     resumed: int = 0  # the latest of its suspensions after which it has been seen to run
     wary_ticks: int = 0  # for which it keeps away from doubted workers; see ``policy.pinning``
     split_ticks: int = 0  # in which a task could run only in another

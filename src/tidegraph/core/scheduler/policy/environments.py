@@ -64,7 +64,8 @@ def _leave(s: Cluster, g: Graph, index: int, versions: dict[str, str]) -> None:
 
 
 def _may_gain_libraries(g: Graph) -> bool:
-    return g.setback.lacked_library and g.queues.resumed < g.setback.count
+    is_allowed = g.setback.lacked_library or g.queues.is_inherited
+    return is_allowed and g.queues.resumed < g.setback.count
 
 
 def _has_run(g: Graph, index: int) -> bool:

@@ -20,7 +20,7 @@ def fill(core: SchedulerCore) -> None:
         vars(g.lending).setdefault("withdrawn", set())
         vars(g.lending).setdefault("changed", [])
         vars(g.lending).setdefault("remade", [])
-        vars(g.queues).setdefault("versions_for", {})
-        vars(g.queues).setdefault("apart", {})
+        if "apart" not in vars(g.queues):
+            g.queues.versions_for, g.queues.apart, g.queues.is_inherited = {}, {}, True
         vars(g.repairs).setdefault("finishing", {})
         vars(g.repairs).setdefault("going_on", {})
