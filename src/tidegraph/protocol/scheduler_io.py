@@ -53,7 +53,10 @@ class WorkerExited(Record):
     """The process is known to be gone, or it broke the protocol."""
 
     worker: int
-    may_have_bequeathed: bool = False  # storage cannot be searched for that now
+
+
+class BequestsUnread(Record):
+    """Storage cannot be searched, so a worker that goes in this step may have left values there."""
 
 
 class ClientJoined(Record):
@@ -171,6 +174,7 @@ SchedulerStimulus = (
     | RecipesSpooled
     | SpoolFailed
     | Bequeathed
+    | BequestsUnread
     | Durable
     | Shelved
     | ShelfDamaged

@@ -134,6 +134,8 @@ class SchedulerCore(Cluster):
             lifecycle.on_client_joined(self, stimulus)
         elif isinstance(stimulus, io.UserChanged):
             lifecycle.on_user_changed(self, stimulus)
+        elif isinstance(stimulus, io.BequestsUnread):
+            self.bequests_unread_at = self.now
         elif isinstance(stimulus, io.Durable):
             for g in filter(None, map(self.graphs.get, stimulus.graphs)):
                 g.unsynced -= 1
@@ -429,7 +431,7 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
 
 _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.LinkChanged: membership.on_link_changed,
-    io.WorkerExited: membership.on_exited,
+    io.WorkerExited: lambda s, w, _: membership.dismiss(s, w, "its process is gone"),
     io.DrainOrdered: _on_drain_ordered,
     io.ClientLeft: lambda s, client, _: lifecycle.remove_client(s, client),
     io.ClientRejoined: restart.on_client_rejoined,

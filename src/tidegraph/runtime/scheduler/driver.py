@@ -28,6 +28,7 @@ from tidegraph.protocol.control import Ping, Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     Bequeathed,
+    BequestsUnread,
     CancelRequested,
     DeleteFiles,
     DeletePacks,
@@ -45,7 +46,6 @@ from tidegraph.protocol.scheduler_io import (
     ToClient,
     ToWorker,
     WakeAt,
-    WorkerExited,
 )
 from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, Uploaded
 from tidegraph.runtime.checkpoints.bequests import Bequests
@@ -453,10 +453,8 @@ class Driver:
             return
         try:
             stimuli, self._notes, actions = self.inbox.take()
-            if self._bequests and self._bequests.may_lack_some:
-                stimuli = [
-                    WorkerExited(x.worker, True) if type(x) is WorkerExited else x for x in stimuli
-                ]
+            if stimuli and self._bequests and self._bequests.may_lack_some:
+                stimuli.insert(0, BequestsUnread())
             for bequest in self._bequests.take() if self._bequests else ():
                 name = bequest.name
                 if not self.state.is_outdated_by(bequest.mark):  # or its names may be reused

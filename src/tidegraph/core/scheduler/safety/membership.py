@@ -11,7 +11,7 @@ from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.safety import doubling, repair, rollback, stopping
 from tidegraph.core.scheduler.tuning import ABSENCE_TICKS, SILENT_TICKS, TICKS_PER_LEASE
 from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
-from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerExited, WorkerJoined
+from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
 from tidegraph.protocol.views import DeathView
 
 LONGEST_ROUND_TRIP: Final = 0.25  # a longer one is a fault, and no reason to queue more work
@@ -135,12 +135,6 @@ def _evacuate(s: Cluster, w: Worker) -> None:
         w.drain_ticket = min([w.drain_ticket, *writing])
 
 
-def on_exited(s: Cluster, w: Worker, news: WorkerExited) -> None:
-    if news.may_have_bequeathed or (s.settings.storage_away and w.id in s.returning):
-        _expect_values_back(s, w)
-    dismiss(s, w, "its process is gone")
-
-
 def _expect_values_back(s: Cluster, w: Worker) -> None:
     for g in [g for g in s.graphs.values() if w.id in g.loads]:
         g.copies.absence = ABSENCE_TICKS
@@ -148,6 +142,8 @@ def _expect_values_back(s: Cluster, w: Worker) -> None:
 
 def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     """End an incarnation. Nothing here depends on how much it held."""
+    if s.bequests_unread_at == s.now or (s.settings.storage_away and w.id in s.returning):
+        _expect_values_back(s, w)
     del s.workers[w.id]
     s.returning.pop(w.id, None)
     s.must_hold_all = True
