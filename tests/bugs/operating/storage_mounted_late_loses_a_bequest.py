@@ -33,7 +33,7 @@ def check():
         storage.mkdir(), remote.mkdir()
         mount = ["mount", "--bind", remote, storage]
         subprocess.run(mount, check=True)
-        cluster.options = ["--checkpoint-dir", storage]
+        cluster.options = ["--checkpoint-dir", storage, "--checkpoint-seconds", "3600"]
         cluster.start_scheduler()
         old = cluster.start_workers(2, "--drain-grace", "8")
         with Client(cluster.file, progress=False) as client:
