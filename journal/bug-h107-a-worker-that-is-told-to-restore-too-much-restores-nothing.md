@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It shows there too.
 
-**Fix.** None yet.
+**Fix.** A worker that has lately been full restores only what somebody waits for, and a tenth of its memory at a time. So it either serves the reader, or really fills up, and the reader fails.
 
 **Test.** `tests/bugs/liveness/full_spill_disk_restores_nothing_for_ever.py`.

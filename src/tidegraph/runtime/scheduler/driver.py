@@ -463,7 +463,7 @@ class Driver:
             now = self._now()
             if stimuli or self._notes or now >= self._wake_at:
                 self._step(now, stimuli)
-                self._sharing.stepped(now, self._now())
+                self._sharing.stepped(now, self._now(), expects_more=self.outbox.expects_more())
         except Exception as error:
             # Half a step may have happened. Carrying on could give a wrong answer.
             logger.critical("the scheduler's core failed; its event log can reproduce this")

@@ -163,6 +163,10 @@ def _reader(s: Cluster, g: Graph, task: int, workers: list[Worker]) -> int:
 
 
 def _restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
+    if _was_full(s, target):  # it would drop a large order whole
+        tasks = columns.ints([x for x in tasks.tolist() if not commands.is_only_kept(s, g, x)])
+        sizes = view(g.size).take(tasks)
+        tasks = tasks[sizes.cumsum() - sizes <= target.memory_limit // 10]
     fits = view(g.size).take(tasks) <= target.memory_limit
     if fits.any():
         commands.restore(s, g, target, tasks[fits])
