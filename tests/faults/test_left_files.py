@@ -115,7 +115,28 @@ def test_skipping_a_closed_header_is_an_error(client, tmp_path, crash):
     expect(future.exception(PATIENCE) or values(text, path) == [1, 1], "it was skipped")
 
 
-@open_bug("T116: nothing says which path C code writes")
+def by_script(path, midway):
+    with subprocess.Popen(["sh"], stdin=subprocess.PIPE, text=True) as shell:
+        print(f"exec 3>{path}; echo 1 >&3", file=shell.stdin, flush=True)
+        midway()
+        print("echo 1 >&3", file=shell.stdin)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [by_c, by_script])
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_listing_does_not_excuse_what_was_long_open(client, tmp_path, crash, write, skips):
+    def convert():
+        done = set(tmp_path.glob("*.bin"))
+        for name, midway in (("first.bin", bool), ("day.bin", crash)):
+            if not (skips and tmp_path / name in done):
+                write(tmp_path / name, lambda then=midway: done or (time.sleep(2), then()))
+
+    error = client.submit(convert).exception(PATIENCE)
+    assert f": {tmp_path}/day.bin may be half written" in str(error) if skips else error is None
+
+
+@open_bug("T116: it is lost before its file has been sighted")
 def test_skipping_by_a_listing_what_c_code_wrote_is_an_error(client, tmp_path, crash):
     path = tmp_path / "day"
     error = client.submit(lambda: os.listdir(tmp_path) or by_c(path, crash)).exception(PATIENCE)

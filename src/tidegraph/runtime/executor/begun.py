@@ -1,6 +1,7 @@
 """The files that the running task has begun. See ``protocol.begun``."""
 
 import contextlib
+import functools
 import gc
 import os
 import threading
@@ -27,6 +28,7 @@ from tidegraph.runtime.executor.guesses import Guesses
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
 from tidegraph.runtime.executor.shards import Cell
+from tidegraph.runtime.executor.sightings import Sightings
 
 _CONCERN_ITS_OWN: Final = (
     Use.MOVE_ON,
@@ -113,6 +115,9 @@ class BegunFiles:
             if not self.is_in_batch:
                 return None
             with self._at_work():
+                if use is Use.SURVEY:
+                    self._sightings.lists(*os.path.split(path))
+                    return None
                 if use is Use.RUN:
                     lost_drafts.remove(self._running().graph, self._teller.is_over)
                     return None
@@ -203,6 +208,13 @@ class BegunFiles:
 
         return closed
 
+    def _sighted(self, own: OwnFiles, path: str) -> None:
+        with self._lock:
+            if own is self._own and not own.covers(path) and path not in own.created:
+                if not (self.is_stopped or own.has_failed):
+                    self._guesses.move_on()
+                self._guesses.sighted(path)
+
     def _wrote_chunk(
         self, address: str, key: Any, was_missing: bool, cells: set[Cell] | None
     ) -> None:
@@ -237,6 +249,7 @@ class BegunFiles:
         elif self._own.files() or self._guesses.files:
             ending = Event.DIED if event is Event.DIED else Event.RETURNED
             self._teller.tell(ending, waits=bool(self._own.files()))
+        self._sightings.is_over = True
         self._reset()
 
     def _leave(self, files: list[BegunFile]) -> None:
@@ -259,4 +272,5 @@ class BegunFiles:
         self.run = None
         self._deferred.clear()
         self._own, self._guesses = OwnFiles(self._teller), Guesses(self._teller)
+        self._sightings = Sightings(functools.partial(self._sighted, self._own))
         self.left = LeftFiles(self._teller, self._watched)

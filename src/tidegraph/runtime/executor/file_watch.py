@@ -18,6 +18,7 @@ class Use(enum.Enum):
     READ = enum.auto()
     LOOK = enum.auto()  # at whether it is there, or at its size or date
     LIST = enum.auto()  # a folder. The path ends with a pattern of the names that are sought
+    SURVEY = enum.auto()  # likewise, in its own code, which may go on to write what is missing
     TOUCH = enum.auto()  # set its date
     REPLACE = enum.auto()  # create or empty it
     CREATE = enum.auto()  # or else fail

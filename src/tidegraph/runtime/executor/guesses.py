@@ -80,6 +80,12 @@ class Guesses:
         if len(self.files) > _MOST_MISSING + _MOST_PASSED:
             self.withdraw(next(iter(self.files)))
 
+    def sighted(self, path: str) -> None:
+        """It is new, and one of the run's processes has it open."""
+        if path not in self.files and len(self.files) < _MOST_MISSING:
+            self.files[path] = file = half_files.describe(path, Start.POSSIBLE)
+            self._teller.tell(Event.BEGINS, file)
+
     def found(self, path: str) -> None:
         """The run looks again. If it is there, whoever made it, the run takes it for whole."""
         file = self.files.get(path)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import stat
+from collections.abc import Iterator
 from pathlib import Path
 
 
@@ -37,6 +38,19 @@ def _has_a_file(pid: int, access: int) -> bool:
             if is_so_open and descriptor.is_file() and descriptor.stat().st_nlink:
                 return True
     return False
+
+
+def outputs_of(pid: int) -> Iterator[str]:
+    """The files that it has open for writing, other than to append."""
+    for descriptor in descriptors_of(pid):
+        with contextlib.suppress(OSError):
+            if (
+                descriptor.lstat().st_mode & stat.S_IWUSR
+                and (path := os.readlink(descriptor))[0] == "/"
+            ):
+                details = Path(f"/proc/{pid}/fdinfo/{descriptor.name}").read_bytes().split()
+                if not int(details[3], 8) & os.O_APPEND and not path.endswith(" (deleted)"):
+                    yield path
 
 
 def descriptors_of(pid: int) -> list[Path]:
