@@ -1,15 +1,15 @@
 # V107: a module's open dataset is not the script's
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** A module had `REFERENCE = xr.open_dataset(path)`. The script converted a variable of it from kelvin, and tasks still read kelvin. With no change by the script, tasks read another file altogether if the path came from the newest file in a folder, an edited config file, or `MEMBER=3 python run.py`, though the module's `PATH` was the script's. No error was raised.
+**How it showed.** The script converted a variable of a module's `xr.open_dataset(...)`, and tasks still read kelvin. If the import chose the newest file, tasks opened a later one.
 
-**Promise.** Promise 1, and the manual's rule that tasks see your own modules with the values that your script has at submission. The dataset is small and picklable, so V85 does not cover it.
+**Cause.** An open dataset, file or database was described only by its class, so any of that class passed for it.
 
-**Cause.** `module_values._is_bound` takes xarray's `SerializableLock` for a library's one object, so a lazily opened netCDF dataset is `LOCAL`, with no digest. `Matcher._compound` then accepts any `Dataset` as its counterpart. netCDF4 and h5py handles, memmaps, SQLite connections and SQLAlchemy engines are likewise kept though they name another file.
+**Fix.** xarray's open objects have two digests (`module_values._as_local`). One is of their variables' names, shapes and sources, and a change to it must be sent or refused. The other is of what is loaded, which mere reading changes too, so that is sent only if it fits. And an executor refuses what its import opened from other files than the script's did, unless they are its own temporary ones, or namesakes of files that it cannot read.
 
-**In af1c33f2.** It is wrong there too.
+**What was weighed.** Pickling the dataset for each submission would be simpler, but is slow for one of many files.
 
-**Fix.** None was tried. It is open.
+**Test.** `tests/bugs/analyst/modules_open_dataset_is_not_the_scripts.py`, `test_what_an_import_opens_must_be_the_scripts_file` and `test_an_open_dataset_may_be_read_and_a_change_to_it_is_sent_or_refused`.
 
-**Test.** `tests/bugs/analyst/modules_open_dataset_is_not_the_scripts.py`, and with `--newest`.
+**Cost.** Once the script has loaded part of such a dataset, each graph carries it, up to 32 MiB. A change in place to a larger one is still missed, which is listed under V85.

@@ -1,15 +1,13 @@
 # V108: a dataclass has the executor's defaults
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** A module's dataclass had a field that defaulted to the run's folder, named after the time. Tasks that called `Config()` saved their results in other folders. Under `SCENARIO=ssp585`, one task saw `Config.scenario == "ssp585"` and `Config().scenario == "historical"`. No error was raised. `NamedTuple`, attrs and pydantic classes do the same.
+**How it showed.** `Config()` in a task had another folder than in the script, since the default was named after the time.
 
-**Promise.** Promise 1, and the manual's rule that tasks see your own modules with the values that your script has at submission.
+**Cause.** Defaults live in `__init__`, `__new__` or pydantic's validator, and no name with double underscores was matched.
 
-**Cause.** `module_values.attributes_of` leaves out a class's names with double underscores, so `__init__.__defaults__`, `__new__.__defaults__` and pydantic's validator are never matched.
+**Fix.** Each default is described and matched as an attribute of its class (`recipes/class_defaults.py`). Changeable ones are left out of a method's, since they may be caches.
 
-**In af1c33f2.** It is wrong there too.
+**Test.** `tests/bugs/analyst/dataclass_has_the_executors_defaults.py`, and four more `HOLDERS` in `tests/client/test_module_values.py`.
 
-**Fix.** None was tried. It is open.
-
-**Test.** `tests/bugs/analyst/dataclass_has_the_executors_defaults.py`, and with `--scenario`.
+**Cost.** A module's pydantic models are rebuilt in an executor whose default differs.

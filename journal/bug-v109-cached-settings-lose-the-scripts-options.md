@@ -1,15 +1,15 @@
 # V109: cached settings lose the script's options
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** The script put its command line's threshold in the object that its module's `get_settings()` keeps under `lru_cache`. Tasks counted by the default threshold, with no error. So they did with a `@singleton` class decorator. A global, a metaclass, `__new__` or a `cached_property` gives the serial answer.
+**How it showed.** The script set `get_settings().threshold`, and tasks used the default. So they did with a `@singleton` class.
 
-**Promise.** Promise 1, and the manual's rule that tasks see your own modules with the values that your script has at submission. The manual says that each process fills its own `lru_cache`, but not that a script's change to its entry is lost. It says nothing of the decorator.
+**Cause.** An `lru_cache`'s entries were never described. The singleton's class could not be pickled, since its name means the decorator's function.
 
-**Cause.** An `lru_cache`'s entries are never described or compared. The decorator's dictionary is in a closure, and its key is a class whose name now means the decorator's function. It probably cannot be described whole, and so is left as a cache: that part was not traced.
+**Fix.** What a cached function keeps for a call without arguments is described, if it is small, plain and changeable. An executor still runs the function when a task first asks, and then matches the result (`executor/cached_getters.py`). A class is now also found in whatever has taken its name.
 
-**In af1c33f2.** It is wrong there too.
+**What was weighed.** Putting the script's value in the cache would skip any set-up that the getter does, as in V110. Calling the getter on import would run it where no task needs it.
 
-**Fix.** None was tried. It is open.
+**Test.** `tests/bugs/analyst/cached_settings_lose_the_scripts_options.py`, and `test_a_cached_getter_runs_in_the_task_and_has_the_scripts_changes`.
 
-**Test.** `tests/bugs/analyst/cached_settings_lose_the_scripts_options.py`, and with `--singleton`.
+**Cost.** None that we know of. Changes to other entries are still missed, which is listed under V85.

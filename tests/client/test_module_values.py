@@ -5,6 +5,7 @@ import importlib
 import io
 import os
 import pathlib
+import sqlite3
 import subprocess
 import sys
 import textwrap
@@ -12,6 +13,7 @@ import threading
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from tests.bugs.marks import BugShows, expect, open_bug
 from tidegraph import Client, GraphError, LocalCluster
@@ -61,6 +63,15 @@ HOLDERS = {
     "frozen": "@dataclasses.dataclass(frozen=True, slots=True)\nclass C: x: int\n"
     "X = C(read())\ndef get(): return X.x",
     "named tuple": "C = collections.namedtuple('C', 'x')\nX = C(read())\ndef get(): return X.x",
+    "field": "@dataclasses.dataclass\nclass C:\n"
+    " y: list = dataclasses.field(default_factory=list)\n"
+    " x: int = read()\ndef get(): return C().x + len(C().y)",
+    "tuple's field": "import typing\nclass C(typing.NamedTuple): x: int = read()\n"
+    "def get(): return C().x",
+    "model's field": "from pydantic import BaseModel\nclass C(BaseModel): x: int = read()\n"
+    "class D(BaseModel): c: C\ndef get(): return D(c={}).c.x",
+    "constructor": "class C:\n def __init__(self, *, x=read()): self.x = x\n"
+    "def get(): return C().x",
     "namespace": "X = argparse.Namespace(x=read())\ndef get(): return X.x",
     "parser": "X = configparser.ConfigParser()\nX['a'] = {'x': read()}\n"
     "def get(): return X['a'].getint('x')",
@@ -758,6 +769,75 @@ def test_a_module_that_is_lent_an_order_may_use_yaml_numba_and_closures(lone, lo
         assert client.submit(helper.later).result()() == 300
     """
     run_script(lone, script)
+
+
+@pytest.mark.parametrize("cache", ["cache", "lru_cache"])
+def test_a_cached_getter_runs_in_the_task_and_has_the_scripts_changes(run, load, cache):
+    helper = load(f"""
+        import functools, sys, tempfile
+        @functools.{cache}
+        def options():
+            sys.set_up_by = {cache!r}
+            return dict(k=1)
+        @functools.{cache}
+        def workspace(): return [tempfile.mkdtemp(dir=".")]
+        def get(): return options()["k"], sys.set_up_by
+        def afresh(): return options.cache_clear() or options()["k"]
+    """)
+    assert run(lambda: helper.__name__) == "helper"
+    for helper.options()["k"] in (2, 3):
+        assert run(helper.get) == helper.get()
+    helper.options.cache_clear()
+    helper.options()["k"] = 4
+    assert run(helper.get) == helper.get()
+    assert run(helper.afresh) == 1
+    assert helper.workspace() != run(helper.workspace)
+    del sys.set_up_by
+
+
+OPENED = {
+    "sqlite": ("sqlite3.connect(NAME + '.db')", "X.execute('pragma user_version').fetchone()[0]"),
+    "memmap": ("numpy.load(NAME + '.npy', 'r')", "X[0]"),
+    "netCDF4": ("netCDF4.Dataset(NAME + '.nc')", "X['k'][0]"),
+    "chunked": ("xarray.open_dataset(NAME + '.nc', chunks={})", "X.k.values[0]"),
+}
+
+
+@pytest.mark.parametrize("kind", OPENED)
+def test_what_an_import_opens_must_be_the_scripts_file(run, load, kind):
+    source = f"""
+        import netCDF4, numpy, pathlib, sqlite3, xarray
+        NAME = pathlib.Path("name").read_text()
+        X = {OPENED[kind][0]}
+        def get(): return int({OPENED[kind][1]})
+    """
+    for k in (2, 1):
+        np.save(str(k), [k])
+        xr.Dataset({"k": ("x", [k])}).to_netcdf(f"{k}.nc")
+        with contextlib.closing(sqlite3.connect(f"{k}.db")) as database:
+            database.execute(f"pragma user_version = {k}")
+    pathlib.Path("name").write_text("1")
+    helper, other = load(source), load(source, "other")
+    assert run(helper.get) == 1
+    pathlib.Path("name").write_text("2")
+    with pytest.raises(GraphError, match="another file"):
+        run(other.get)
+
+
+def test_an_open_dataset_may_be_read_and_a_change_to_it_is_sent_or_refused(run, load):
+    xr.Dataset({"big": ("x", np.ones(5 * 10**6)), "k": ("y", [1])}).to_netcdf("a.nc")
+    helper = load("""
+        import xarray
+        X = xarray.open_dataset("a.nc")
+        def get(): return int(X.big[0] + X.k[0])
+    """)
+    helper.X.k.values[0] = 2
+    assert run(helper.get) == 3
+    importlib.reload(helper).X.load()
+    assert run(helper.get) == 2
+    helper.X["big"] = helper.X.big + 1
+    with pytest.raises(GraphError, match=r"helper\.X"):
+        run(helper.get)
 
 
 KEYS = "aws_access_key_id='a', aws_secret_access_key='b', endpoint_url='http://127.0.0.1:9'"

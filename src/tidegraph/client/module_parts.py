@@ -19,7 +19,7 @@ from tidegraph.client import kept_classes
 from tidegraph.graph.recipes import library_hooks, module_values
 from tidegraph.graph.recipes.imports import Imported
 from tidegraph.graph.recipes.likenesses import likeness_of
-from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest, is_scripts
+from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, is_altered, is_scripts
 from tidegraph.values.digests import Digest
 
 MOST_BYTES: Final = 32 << 20  # of one module's
@@ -71,7 +71,9 @@ class Parts:
                 not is_code and _is_cache(name, part, is_memo)
             ):
                 continue
-            if kind == LOCAL and (identity in self.new or _is_altered(before[identity], part)):
+            if kind == LOCAL and (
+                identity in self.new or is_altered(before[identity], part.described)
+            ):
                 self.needed.add(identity)
             encoded = self._encode(part.value) if room > 0 else b""
             room -= len(encoded)
@@ -110,11 +112,6 @@ class Parts:
         )
         self.classes.update(x for x in named if isinstance(x, type))
         return encoded
-
-
-def _is_altered(before: Any, part: Part) -> bool:
-    """In place, and not merely by being loaded."""
-    return bool(before[0] == LOCAL and has_digest(before) and before != part.described)
 
 
 def _is_alike(value: Any, imported: Imported | None) -> bool:

@@ -192,6 +192,12 @@ class _State:
             drawn=drawn,
             scratch=scratch,
             file=known.file,
+            opened=tuple(
+                (identity, files)
+                for x in self._imported.values()
+                for identity, files in x.opened.items()
+                if x.alive[identity]() is not None
+            ),
         )
 
     def _earlier(self, name: str) -> dict[int, Any]:

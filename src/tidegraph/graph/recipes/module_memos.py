@@ -90,6 +90,8 @@ class Memos:
                     if not _only_loads(nodes, functions, containers, given):
                         is_set_up = _is_for_this_process(function, nodes, tested, imported)
                         self.flagged |= _own_to_process(nodes, tested, stored, is_set_up)
+            if _keeps_its_processs_own(function, tree, functions):
+                self.from_pid.add(function.name)
             self._groups.update(frozenset([x]) for x in _buffers(function))
 
     def __contains__(self, name: object) -> bool:
@@ -133,6 +135,17 @@ def scratch_files(source: Source) -> Iterator[str]:
             )
             if name in removed or (not is_kept and _INPUT.search(name)):
                 yield name
+
+
+def _keeps_its_processs_own(
+    getter: ast.FunctionDef, tree: ast.AST, functions: dict[str, list[ast.FunctionDef]]
+) -> bool:
+    """Whether it is cached, and it or a class that it names makes a scratch folder or its like."""
+    if not any(_asked_about(x) & {"cache", "lru_cache"} for x in getter.decorator_list):
+        return False
+    names = set(map(name_in, _reached(getter.body, functions)))
+    classes = [x for x in ast.iter_child_nodes(tree) if type(x) is ast.ClassDef and x.name in names]
+    return bool(names.union(*map(_asked_about, classes)) & {*_PROCESSES_OWN, "uuid4"})
 
 
 def _is_for_results(name: str, statement: ast.AST, tree: ast.AST) -> bool:

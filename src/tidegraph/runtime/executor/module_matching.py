@@ -11,25 +11,28 @@ import copy
 import enum
 import os
 import pathlib
+import re
 import types
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import module_values
+from tidegraph.graph.recipes import class_defaults, module_values
 from tidegraph.graph.recipes.imports import Packed
+from tidegraph.graph.recipes.likenesses import files_of
 from tidegraph.graph.recipes.module_memos import Memos
 from tidegraph.graph.recipes.module_values import (
     ABOVE,
     CODE,
     COPY,
     HOLDER,
+    KEPT,
     LOCAL,
     is_whole,
     leaf,
     name_of,
 )
-from tidegraph.runtime.executor import lent_orders, shipped, spared_files
+from tidegraph.runtime.executor import cached_getters, lent_orders, shipped, spared_files
 from tidegraph.values import sets
 from tidegraph.values.unsent import Refusing
 
@@ -43,7 +46,7 @@ class _Differing(Refusing):
     def __init__(self, place: str, imported: Any) -> None:
         super().__init__(
             f"{place} is not the same in this task as in your script, and cannot be sent: it is "
-            "too large, or belongs to the script's process. Pass "
+            "too large, belongs to the script's process, or was opened from another file. Pass "
             "it to the task as an argument, or have the module's import give that value"
         )
         self._imported = imported
@@ -171,6 +174,8 @@ class Matcher:
         if wanted[0] == LOCAL:
             if not _could_be(value, wanted[1].partition(" ")[0]):
                 return _ABSENT
+            if _leads_elsewhere(value, dict(self._packed.opened).get(wanted[2])):
+                return _ABSENT
             self._counterparts[wanted[2]] = value
             return value
         if wanted[0] == COPY and wanted[2:]:
@@ -233,6 +238,7 @@ class Matcher:
     def _code(
         self, value: Any, place: str, name: str, whole: Any, held: dict[str, Any], identity: int
     ) -> Any:
+        kept, held = held.get(KEPT), {key: x for key, x in held.items() if key != KEPT}
         value = self._objects.get(identity, _ABSENT if held and id(value) in self._taken else value)
         value = self._counterparts.get(whole[-1], value)
         inner = module_values.unwrapped(value)
@@ -247,7 +253,18 @@ class Matcher:
         if whole[2:]:
             self._counterparts[whole[2]] = value
         self._match_attributes(inner, inner, held, place)
+        if module_values.is_getter(value):
+            cached_getters.amend(value, kept and self._later(kept, place + KEPT))
         return self._take(value, identity) if held and value is inner else value
+
+    def _later(self, wanted: Any, place: str) -> Callable[[Any], Any]:
+        about = self._packed, self._name, self._fetch
+
+        def match(value: Any) -> Any:
+            with self._about(*about):
+                return self._matched(value, wanted, place)
+
+        return match
 
     def _definition(self, value: Any, whole: Any, place: str) -> Any:
         if whole[0] == COPY:
@@ -401,6 +418,21 @@ def _could_be(value: Any, kind: str) -> bool:
     return (name_of(type(value)) == kind and not is_defined) or leaf(value)[0] == LOCAL
 
 
+def _leads_elsewhere(value: Any, scripts: list[str] | None) -> bool:
+    """Unless to this process's own file, or to a namesake of one that this machine lacks."""
+    if not scripts:
+        return False
+    visible = set(map(os.path.realpath, scripts))
+    if not (others := [x for x in files_of(value) if os.path.realpath(x) not in visible]):
+        return False  # without opening it, since closing would end SQLite's locks
+    unseen = {os.path.basename(x) for x in scripts if x[0] == "/" and not shipped.can_read(x)}
+    own = rf"\.tidegraph-|(?<!\d){os.getpid()}(?!\d)"
+    return not all(
+        os.path.basename(x) in unseen or _is_temporary(x) or shipped.holds(x) or re.search(own, x)
+        for x in others
+    )
+
+
 def unfilled_in(module: types.ModuleType) -> dict[str, Any]:
     """Just after its import."""
     return {name: copy.copy(x) for name, x in vars(module).items() if not _is_filled(x)}
@@ -425,6 +457,8 @@ def _assign(holder: Any, name: str, value: Any) -> None:
         holder[name]._value_ = value
         holder._value2member_map_.clear()
         holder._value2member_map_.update({member._value_: member for member in holder})
+    elif issubclass(type(holder), type) and "__." in name:
+        class_defaults.assign(holder, name, value)
     elif issubclass(type(holder), type):
         type.__setattr__(holder, name, value)
     else:
