@@ -8,6 +8,6 @@
 
 **Cause.** That build lacks `os.memfd_create`, `os.MFD_CLOEXEC`, `os.MFD_ALLOW_SEALING`, `os.pidfd_open`, `signal.pidfd_send_signal`, `fcntl.F_ADD_SEALS`, `F_SEAL_SEAL` and `F_SEAL_SHRINK`. `segments.unshrinkable_memory` raises first, within the handler of the worker's welcome. With those eight names supplied through `ctypes`, clusters ran on it.
 
-**Fix.** None was tried. It is open.
+**Fix.** It is [H101](bug-h101-condas-python-lacks-calls.md).
 
 **Test.** `tests/bugs/operating/workers_run_nothing_on_condas_python.py`. It shows with the real build. Given another Python, it first takes those names away.

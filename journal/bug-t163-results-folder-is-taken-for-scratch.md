@@ -6,7 +6,7 @@
 
 **Cause.** `module_memos` found `temp` in `temperature`, and left whatever came from `getpid` to each process.
 
-**Fix.** Those words must begin a word, and not be `temperature` or its like. A path is the script's, whatever its id, if its words say that it is for results and the module's functions neither read it back nor run or remove anything beside it.
+**Fix.** Those words must begin a word, and not be `temperature` or its like. A path is the script's, whatever its id, if its words say that it is for results and the module's functions only write there afresh. Adding to it, or passing it on, keeps it each process's own.
 
 **Test.** `tests/bugs/analyst/results_folder_is_taken_for_scratch.py`.
 

@@ -12,4 +12,4 @@
 
 **Test.** `tests/bugs/analyst/modules_open_dataset_is_not_the_scripts.py`, `test_what_an_import_opens_must_be_the_scripts_file` and `test_an_open_dataset_may_be_read_and_a_change_to_it_is_sent_or_refused`.
 
-**Cost.** Once the script has loaded part of such a dataset, each graph carries it, up to 32 MiB. A change in place to a larger one is still missed, which is listed under V85.
+**Cost.** Once the script has loaded part of such a dataset, each graph carries it, up to 32 MiB: with 28 MB loaded, a tester's 30 small graphs took 8 s, against under 3. A change in place to a larger one is still missed, which is listed under V85.

@@ -6,7 +6,7 @@
 
 **Cause.** An `lru_cache`'s entries were never described. The singleton's class could not be pickled, since its name means the decorator's function.
 
-**Fix.** What a cached function keeps for a call without arguments is described, if it is small, plain and changeable. An executor still runs the function when a task first asks, and then matches the result (`executor/cached_getters.py`). A class is now also found in whatever has taken its name.
+**Fix.** What a cached function keeps for a call without arguments is described, if it is small, plain and changeable. An executor still runs the function when a task first asks, and then matches the result (`executor/getters.py`). A class is now also found in whatever has taken its name.
 
 **What was weighed.** Putting the script's value in the cache would skip any set-up that the getter does, as in V110. Calling the getter on import would run it where no task needs it.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Tasks were given the script's `_logger`, which travels by its name. Only flags and sets were known to say that a process is set up.
 
-**Fix.** Whatever a getter tests is each process's own, if the guarded code configures a logger, or calls or assigns in a library for the effect alone (`module_memos._is_for_this_process`). Effects on files do not count. Nor does a getter that keeps data from its arguments, since the script's may be others than a task's.
+**Fix.** The global is still the script's. But if the guarded code configures a logger or a library, a task's first call of the getter first runs just that code, with the script's value hidden and existing files spared (`executor/getters.py`). A method's private logger is each process's own.
 
-**Test.** `tests/bugs/analyst/getter_skips_its_set_up_in_tasks.py`.
+**What failed.** The first fix left such a global to each process. An independent tester saw that tasks then read `None` where only the script calls the function, and that a run's folder or a fitted model was no longer the script's.
 
-**Cost.** The script's later change to what such a getter keeps is missed, as it was in af1c33f2. That is listed under V85.
+**Test.** `tests/bugs/analyst/getter_skips_its_set_up_in_tasks.py`, and `test_a_getter_that_sets_a_library_up_has_the_scripts_changes_too`.
+
+**Cost.** Whatever else that code loads or makes is made once more in each executor, and dropped.

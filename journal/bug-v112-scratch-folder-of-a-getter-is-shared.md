@@ -1,15 +1,13 @@
 # V112: a getter's scratch folder is shared
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** A module made its scratch folder on first use, named by `uuid4`. The script tried its function on one station, and then computed eight. Most tasks read another station's text file, on one machine and with no error.
+**How it showed.** A module made its scratch folder on first use, named by `uuid4`. After the script had tried one station, tasks read each other's files. af1c33f2 was right.
 
-**Promise.** Promise 1. V86 says that one machine's tasks take turns at such a file.
+**Cause.** Executors were given the script's folder, and only ids that an import draws were known as such.
 
-**Cause.** Executors are given the script's `_scratch`, since `module_memos._PROCESSES_OWN` has `mkdtemp` and `getpid` but not `uuid4`. They took no turns, probably because only ids that are drawn on import are known: that part was not traced.
-
-**In af1c33f2.** **It is right there, so this is a regression.**
-
-**Fix.** None was tried. It is open.
+**Fix.** What a getter draws now goes by the rule for imports. It is each process's own if its words say scratch, unless the module only writes there. Otherwise it is the script's, and a machine's tasks take turns at files that it names, as in V86.
 
 **Test.** `tests/bugs/analyst/scratch_folder_of_a_getter_is_shared.py`.
+
+**Cost.** V86's, for those ids too.

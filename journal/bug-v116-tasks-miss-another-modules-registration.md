@@ -1,11 +1,13 @@
 # V116: tasks miss another module's registration
 
-**Found by** an independent tester.
+**Found by:** An independent tester.
 
-**How it showed.** The script imported `units`, which has a `functools.singledispatch` function, and `celsius`, which registers a case with it. In a task the function took its default, and gave 20 for 293, with no error. So it did when the script registered the case. A function that goes through `Base.__subclasses__()` likewise found none. A register that is a dictionary or a list gives the serial answer. It breaks B1. af1c33f2 has it too.
+**How it showed.** A `singledispatch` function took its default in a task, though the script or another module had registered a case. `__subclasses__()` missed another module's class.
 
-**Cause.** Executors import only the modules that a task or a described value names. Neither a `singledispatch` function's register nor a class's subclasses are described in `module_values`, so `celsius` is never imported. The control, in which `units` imports it, is right.
+**Cause.** Executors import only what a task or a value names, and neither register was described.
 
-**Fix.** None was tried. It is open.
+**Fix.** A generic function's cases are matched like any dictionary. Each graph names the subclasses that the analyst's modules give each other's classes, and a task imports those modules when it asks (`values/heirs.py`). Importing all of the script's modules would also run those that workers cannot.
 
-**Test.** `tests/bugs/analyst/tasks_miss_another_modules_registration.py`.
+**Test.** `tests/bugs/analyst/tasks_miss_another_modules_registration.py`, and `test_a_generic_function_has_the_cases_that_the_script_has`.
+
+**Cost.** Each submission asks every class of the analyst's modules for its subclasses.

@@ -79,14 +79,14 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_b
 @pytest.mark.parametrize(
     "kind",
     [
-        *("int", "Mode.FAST", "AUTO", "USUAL", "LIST"),
-        pytest.param("LIST[0]", marks=open_bug("V83: nothing can intercept `is` on a stand-in")),
+        *("int", "Mode.FAST", "AUTO", "USUAL", "LIST", "LIST[0]", "MARKS[0]"),
+        pytest.param("LIST[1]", marks=open_bug("V83: nothing can intercept `is` on a stand-in")),
     ],
 )
 def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig, kind):
     helper = (
         "import enum, sys\nclass Mode(enum.Enum): FAST = 1\nclass Grid: pass\n"
-        "AUTO, USUAL, LIST, int = object(), Grid(), [[]], int\n"
+        "AUTO, USUAL, LIST, int = object(), Grid(), [[], (1, 2)], int\nMARKS = [object()]\n"
         f"def is_exact(): return sys._getframe(1).f_globals['KIND'] is {kind}"
     )
     (rig.folder / "helper.py").write_text(helper)

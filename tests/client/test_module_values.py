@@ -1,6 +1,7 @@
 """A task sees the analyst's own module as the script has it, and importing it harms no file."""
 
 import contextlib
+import functools
 import importlib
 import io
 import os
@@ -759,7 +760,7 @@ def test_a_module_that_is_lent_an_order_may_use_yaml_numba_and_closures(lone, lo
         NAMES = set(map(str, range(300)))
         CODES = np.array(list(map(int, NAMES)))
         @numba.njit
-        def count(x): return len(set(np.abs(x))) + (CODES.copy() - 1).sum()
+        def count(x): return len(set(CODES)) + len(set(np.abs(x))) + (CODES.copy() - 1).sum()
         def get(): return yaml.safe_dump([NAMES, set(NAMES)]), count(np.arange(-2, 3))
         def later(): return lambda: len(set(NAMES))
     """)
@@ -838,6 +839,105 @@ def test_an_open_dataset_may_be_read_and_a_change_to_it_is_sent_or_refused(run, 
     helper.X["big"] = helper.X.big + 1
     with pytest.raises(GraphError, match=r"helper\.X"):
         run(helper.get)
+
+
+def test_a_generic_function_has_the_cases_that_the_script_has(run, load):
+    helper = load("""
+        import functools
+        @functools.singledispatch
+        def convert(x): return x
+        @convert.register
+        def _(x: str): return "text"
+        @convert.register
+        def _(x: bytes): return "bytes"
+        class C:
+            @functools.singledispatchmethod
+            def convert(self, x): return x
+        def get(): return [*map(convert, ("", b"", 1, 1.5)), C().convert(1)]
+    """)
+    assert run(helper.get) == helper.get()
+    helper.convert.register(int, lambda x: x + 273)
+    helper.C.convert.register(int, lambda _, x: -x)
+    assert run(helper.get) == ["text", "bytes", 274, 1.5, -1]
+
+
+def test_what_only_the_script_has_set_up_is_not_refused_needlessly(run, load):
+    helper = load("""
+        import copy, logging, threading, rich.progress
+        LOG, BAR, CONFIG = None, None, {"k": 1}
+        def prepare():
+            global LOG, BAR
+            LOG = logging.LoggerAdapter(logging.getLogger("a"), {"run": 7})
+            BAR, CONFIG["lock"] = rich.progress.Progress(), threading.Lock()
+        def get():
+            if BAR:
+                BAR.refresh()
+            return LOG.extra["run"], copy.deepcopy(CONFIG)["k"]
+    """)
+    helper.prepare()
+    assert run(helper.get) == (7, 1)
+
+
+def test_a_getter_that_sets_a_library_up_has_the_scripts_changes_too(run, load):
+    helper = load("""
+        import logging
+        _tuning = None
+        def tuning():
+            global _tuning
+            if _tuning is None:
+                _tuning = {"k": 1}
+                logging.getLogger("tuned").setLevel(7)
+            return _tuning
+        _logs = {}
+        def log(name):
+            if name not in _logs:
+                _logs[name] = logging.getLogger("tuned." + name)
+                _logs[name].addHandler(logging.NullHandler())
+            return len(_logs[name].handlers)
+        def get(): return tuning()["k"], logging.getLogger("tuned").level
+    """)
+    helper.log("a")
+    for helper.tuning()["k"] in (2, 3):
+        assert run(lambda: helper._tuning) == helper.tuning()
+        assert run(helper.get) == helper.get()
+        assert run(lambda: [helper.log(x) for x in "abab"]) == [1] * 4
+
+
+@pytest.mark.parametrize("place", [":memory:", "a.db"])
+def test_the_scripts_change_to_a_modules_database_is_seen(run, load, place):
+    helper = load(f"""
+        import sqlite3
+        STORE = sqlite3.connect({place!r})
+        STORE.create_function("twice", 1, lambda x: 2 * x)
+        STORE.execute("create table if not exists t (x)")
+        def get(): return STORE.execute("select sum(twice(x)) from t").fetchall()
+    """)
+    for k in (1, 2):
+        with helper.STORE:
+            helper.STORE.execute("insert into t values (?)", [k])
+        assert run(helper.get) == helper.get()
+
+
+def test_what_is_each_processs_own_stays_so_in_defaults_caches_and_outputs(run, load):
+    helper = load("""
+        import dataclasses, functools, os, sqlite3, sys
+        ADDED = f"results_{os.getpid()}.csv"
+        PASSED = f"output_{os.getpid()}.txt"
+        ROWS = sqlite3.connect("a.db").execute("select 7")
+        @dataclasses.dataclass
+        class Run: folder: str = f"work_{os.getpid()}"
+        @functools.cache
+        def state(): return {"ready": False}
+        def model(parse): return open(ADDED, "a"), parse(PASSED)
+        def get():
+            now = state()
+            if not now["ready"]:
+                sys.set_up_in = str(os.getpid())
+                now["ready"] = True
+            own = ADDED, PASSED, Run().folder, vars(sys).pop("set_up_in")
+            return [str(os.getpid()) in x for x in own], ROWS.fetchall()
+    """)
+    assert helper.get() == run(helper.get) == ([True] * 4, [(7,)])
 
 
 KEYS = "aws_access_key_id='a', aws_secret_access_key='b', endpoint_url='http://127.0.0.1:9'"
@@ -946,13 +1046,37 @@ def test_what_a_lone_shipped_module_writes_beside_it_is_kept_or_refused(run, loa
         run(helper.save, modules=["moved/helper.py"])
 
 
-@pytest.mark.parametrize(
-    "place", [".", pytest.param("moved", marks=open_bug("V88: workers cannot see the original"))]
-)
+def test_a_shipped_module_is_refused_only_what_lies_beside_its_original(run, load):
+    helper = load("""
+        import importlib.metadata, pathlib, pkgutil
+        def find(pattern):
+            importlib.metadata.version("numpy"), list(pkgutil.iter_modules())
+            return list(pathlib.Path(__file__).parent.glob(pattern))
+    """)
+    os.renames("helper.py", "moved/helper.py")
+    pathlib.Path("moved/a.csv").touch()
+    for pattern in ("*.toml", "optional"):
+        assert run(functools.partial(helper.find, pattern), modules=["moved/helper.py"]) == []
+    with pytest.raises(GraphError, match=r"a\.csv lies beside"):
+        run(lambda: helper.find("*.csv"), modules=["moved/helper.py"])
+
+
+@open_bug("V88: only the names in its own folder are known")
+def test_a_shipped_module_finds_a_file_above_it_or_raises(run, load):
+    helper = load(
+        "from pathlib import Path\ndef get(): return (Path(__file__).parents[1] / 'a').exists()"
+    )
+    os.renames("helper.py", "moved/helper.py")
+    pathlib.Path("a").touch()
+    with contextlib.suppress(GraphError):
+        expect(run(helper.get, modules=["moved/helper.py"]), "it seemed to be absent")
+
+
+@pytest.mark.parametrize("place", [".", "moved"])
 def test_a_shipped_module_finds_a_file_beside_it_or_raises(run, load, place):
     helper = load(f"import os\ndef get(): return os.path.exists(__file__ + '.csv')  # {place}")
-    pathlib.Path("helper.py.csv").touch()
     os.renames("helper.py", f"{place}/helper.py")
+    pathlib.Path(place, "helper.py.csv").touch()
     with contextlib.suppress(GraphError):
         expect(run(helper.get, modules=[f"{place}/helper.py"]), "it seemed to be absent")
 

@@ -5,16 +5,20 @@ Such a value may differ from the script's without harm, since each process fills
 
 import ast
 import builtins
+import copy
 import re
+import weakref
 from collections import defaultdict
-from collections.abc import Container, Iterator
-from typing import Any, Final
+from collections.abc import Collection, Container, Iterator
+from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in, root_of
 from tidegraph.graph.recipes.module_values import is_whole
 
 _FILLERS: Final = frozenset({"add", "append", "extend", "fill", "insert", "setdefault", "update"})
-_PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "getpid"})
+_PROCESSES_OWN: Final = frozenset({"mkdtemp", "mkstemp", "mktemp", "getpid"})
+_RANDOM_IDS: Final = frozenset({"uuid1", "uuid4", "urandom", "token_hex", "token_urlsafe"})
+_OWN_NAMES: Final = _PROCESSES_OWN | _RANDOM_IDS
 _SCRATCH: Final = re.compile(
     r"scratch|tmp|(?<![a-z])(temp(?!era|oral|l)|work|part(?!ic))|(?-i:Work|Temp[A-Z])",
     re.IGNORECASE,
@@ -34,10 +38,13 @@ _CALCULATORS: Final = frozenset(
     {"np", "numpy", "pd", "pandas", "xr", "xarray", "math", "statistics", "scipy", "stats"}
     | {"json", "yaml", "tomllib", "csv", "pickle", "copy", "configparser"}
 )
+_NAMERS: Final = frozenset(
+    {"join", "joinpath", "Path", "str", "format", "with_suffix", "makedirs", "mkdir", "exists"}
+)
 _IN_PLACE: Final = frozenset({"fit", "partial_fit", "sort", "clear", "close", "read"})
 _OF_LOGGERS: Final = frozenset({"addHandler", "addFilter", "setLevel", "basicConfig", "dictConfig"})
 _LASTING: Final = re.compile(  # effects on files, and on settings that go with a graph
-    rf"{_WRITES.pattern}|(url)?retrieve|download|(make|mk|ch)dir|sleep|shuffle|environ|seterr"
+    rf"{_WRITES.pattern}|(url)?retrieve|download|(make|mk|ch)dir|sleep|seed|shuffle|environ|seterr"
     r"|set_(print)?option|remove|unlink|rename|replace|move|rmtree|error|exception|exit|collect"
 )
 _SUBMITS: Final = frozenset(
@@ -46,11 +53,22 @@ _SUBMITS: Final = frozenset(
 _RUNS: Final = frozenset({"run", "call", "check_call", "check_output", "Popen", "system", "popen"})
 
 
+class SetUp(NamedTuple):
+    """What a getter does for its process, as it fills in a global."""
+
+    name: str  # of that global
+    by_key: bool  # it is a dictionary, whose entries are filled in one by one
+    stored: frozenset[str]  # all that it fills in
+    start: ast.FunctionDef  # the getter, up to the end of that
+
+
 class Memos:
     def __init__(self) -> None:
         self._groups: set[frozenset[str]] = set()  # names that are filled in together
         self.flagged: set[str] = set()  # those of groups that say that this process is set up
         self.from_pid: set[str] = set()  # globals, such as the name of a scratch file
+        self.set_ups = weakref.WeakKeyDictionary[ast.AST, list[SetUp]]()  # by a module's tree
+        self.drawn: set[str] = set()  # those that may be filled in with a random id
 
     def read(self, tree: ast.AST) -> None:
         functions = defaultdict[str, list[ast.FunctionDef]](list)
@@ -65,10 +83,11 @@ class Memos:
                 sides = (x.elts if type(x) is ast.Tuple else [x] for x in (targets[0], node.value))
                 pairs = zip(*sides, strict=False)
                 containers |= {name_in(k) for k, x in pairs if isinstance(x, ast.Dict | ast.List)}
-                is_scratch = "uuid4" in names and _SCRATCH.search(ast.unparse(node))
+                is_scratch = names & _RANDOM_IDS and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
                     own = filter(None, map(name_in, targets))
                     self.from_pid.update(x for x in own if not _is_for_results(x, node, tree))
+        self.flagged.update(_own_defaults(tree, _OWN_NAMES | self.from_pid))
         imported = {
             x.asname or x.name.partition(".")[0] for x in ast.walk(tree) if type(x) is ast.alias
         }
@@ -85,14 +104,60 @@ class Memos:
                 )
                 if tested := stored.intersection(_asked_about(test)):
                     self._groups.add(stored)
+                    if _RANDOM_IDS.intersection(map(name_in, nodes)):
+                        self.drawn |= tested
+                        self.flagged |= stored if _names_scratch(function, tested, tree) else set()
                     self.flagged |= tested if _sets_up(test, nodes, functions) else set()
                     given = {x.arg for x in (*nodes, *ast.walk(function)) if type(x) is ast.arg}
+                    given = set() if imported & {"ctypes", "CDLL", "cdll", "cffi", "FFI"} else given
                     if not _only_loads(nodes, functions, containers, given):
-                        is_set_up = _is_for_this_process(function, nodes, tested, imported)
-                        self.flagged |= _own_to_process(nodes, tested, stored, is_set_up)
-            if _keeps_its_processs_own(function, tree, functions):
-                self.from_pid.add(function.name)
+                        self.flagged |= _own_to_process(nodes, tested, stored)
+                        if _configures_something(nodes, tested, imported):
+                            self._note_getter(tree, function, test, nodes, stored)
+            if any(_asked_about(x) & {"cache", "lru_cache"} for x in function.decorator_list):
+                self._note_cached(tree, function, functions)
             self._groups.update(frozenset([x]) for x in _buffers(function))
+
+    def _note_cached(
+        self, tree: ast.AST, getter: ast.FunctionDef, functions: dict[str, list[ast.FunctionDef]]
+    ) -> None:
+        """What it keeps is each process's own, if that has a flag or names a scratch file."""
+        names = {
+            x.value if type(x) is ast.Constant else name_in(x)
+            for x in _reached(getter.body, functions)
+        }
+        classes = [
+            x for x in ast.iter_child_nodes(tree) if type(x) is ast.ClassDef and x.name in names
+        ]
+        names = names.union([getter.name], *map(_asked_about, classes))
+        is_drawn = names & {*_RANDOM_IDS, "time", "time_ns", "now", "randint"}
+        is_scratch = is_drawn and any(_SCRATCH.search(str(x)) for x in names)
+        if is_scratch or names & _PROCESSES_OWN or _keeps_a_flag(getter, functions):
+            self.from_pid.add(getter.name)
+        elif is_drawn:
+            self.drawn.add(getter.name)
+
+    def _note_getter(
+        self,
+        tree: ast.AST,
+        getter: ast.FunctionDef,
+        test: ast.AST,
+        nodes: list[ast.AST],
+        stored: frozenset[str],
+    ) -> None:
+        """Where its start cannot be run alone, as in a method, a note or a logger is left to it."""
+        start = _start_of(getter, test) if getter in ast.iter_child_nodes(tree) else None
+        for node in (x for x in nodes if type(x) is ast.Assign):
+            for target in node.targets:
+                if (name := name_in(target)) not in (stored & _asked_about(test)) - self.flagged:
+                    continue
+                if start and root_of(target) == name:
+                    set_up = SetUp(name, type(target) is ast.Subscript, stored, start)
+                    self.set_ups.setdefault(tree, []).append(set_up)
+                elif _is_a_note(target, node.value) or (
+                    name.startswith("_") and _rests_on(node.value, "getLogger", nodes)
+                ):
+                    self.flagged.add(name)
 
     def __contains__(self, name: object) -> bool:
         return any(name in group for group in self._groups)
@@ -137,31 +202,77 @@ def scratch_files(source: Source) -> Iterator[str]:
                 yield name
 
 
-def _keeps_its_processs_own(
-    getter: ast.FunctionDef, tree: ast.AST, functions: dict[str, list[ast.FunctionDef]]
-) -> bool:
-    """Whether it is cached, and it or a class that it names makes a scratch folder or its like."""
-    if not any(_asked_about(x) & {"cache", "lru_cache"} for x in getter.decorator_list):
-        return False
-    names = set(map(name_in, _reached(getter.body, functions)))
-    classes = [x for x in ast.iter_child_nodes(tree) if type(x) is ast.ClassDef and x.name in names]
-    return bool(names.union(*map(_asked_about, classes)) & {*_PROCESSES_OWN, "uuid4"})
+def _keeps_a_flag(getter: ast.FunctionDef, functions: dict[str, list[ast.FunctionDef]]) -> bool:
+    for user in (x for each in functions.values() for x in each if getter.name in _asked_about(x)):
+        guarded = (x for node in ast.walk(user) if type(node) is ast.If for x in ast.walk(node))
+        flags = (x.targets[0] for x in guarded if type(x) is ast.Assign and _is_true(x.value))
+        if any(
+            type(x) is ast.Subscript
+            and _rests_on(x, getter.name, [*ast.walk(user)])
+            and _is_tested(x, user)
+            for x in flags
+        ):
+            return True
+    return False
+
+
+def _is_tested(flag: ast.AST, function: ast.AST) -> bool:
+    tests = (x.test for x in ast.walk(function) if type(x) is ast.If)
+    return any(_asked_about(flag) <= _asked_about(test) for test in tests)
+
+
+def _names_scratch(getter: ast.FunctionDef, tested: frozenset[str], tree: ast.AST) -> bool:
+    return not _is_only_written(getter.name, tree) and any(
+        _SCRATCH.search(f"{getter.name} {ast.unparse(x)}")
+        and any(_rests_on(x.value, name, list(ast.walk(getter))) for name in _RANDOM_IDS)
+        for x in ast.walk(getter)
+        if type(x) is ast.Assign and tested.intersection(map(name_in, x.targets))
+    )
 
 
 def _is_for_results(name: str, statement: ast.AST, tree: ast.AST) -> bool:
-    """Its words say so, and no function that names it reads, runs or removes anything."""
-    last = ast.unparse(statement).rpartition("/")[2]
-    if not _RESULTS.search(ast.unparse(statement)) or _SCRATCH.search(f"{name} {last}"):
-        return False
+    text = ast.unparse(statement)
+    is_scratch = _SCRATCH.search(f"{name} {text.rpartition('/')[2]}")
+    return bool(_RESULTS.search(text)) and not is_scratch and _is_only_written(name, tree)
+
+
+def _is_only_written(name: str, tree: ast.AST) -> bool:
+    """Whether the module's functions write paths that rest on it afresh, and do no more there."""
+    is_written = False
     for function in (x for x in ast.walk(tree) if isinstance(x, ast.FunctionDef)):
-        nodes = list(ast.walk(function)) if name in map(name_in, ast.walk(function)) else []
-        for call in (x for x in nodes if isinstance(x, ast.Call)):
-            if (called := name_in(call.func)) in {*_RUNS, "remove", "unlink", "rmtree", "move"}:
+        around = [*ast.iter_child_nodes(tree), *ast.walk(function)]
+        for call in ast.walk(function):
+            if not isinstance(call, ast.Call) or not _rests_on(call, name, around):
+                continue
+            called, words = name_in(call.func), _asked_about(call)
+            writes = bool(_WRITES.match(called) or words & {"w", "wb", "wt", "x"})
+            if words & {"a", "ab", "a+", "r+"} or not (writes or called in _NAMERS | SAYERS):
                 return False
-            is_read = _READS.match(called) and _asked_about(call).isdisjoint({*"wax", "wb", "wt"})
-            if (is_read or called in ("rename", "replace")) and _rests_on(call, name, nodes):
-                return False
-    return True
+            is_written |= writes
+    return is_written
+
+
+def _own_defaults(tree: ast.AST, own: Collection[str]) -> Iterator[str]:
+    """Of fields and constructors, as ``class_defaults`` names them, that rest on these names."""
+    for kind in (x for x in ast.walk(tree) if type(x) is ast.ClassDef):
+        found: list[tuple[str, ast.expr | None]] = []
+        for node in kind.body:
+            if type(node) is ast.AnnAssign:
+                found.append((name_in(node.target), node.value))
+            elif type(node) is ast.FunctionDef:
+                names = [
+                    x.arg for x in (*node.args.posonlyargs, *node.args.args, *node.args.kwonlyargs)
+                ]
+                found += zip(
+                    names[::-1], [*node.args.defaults, *node.args.kw_defaults][::-1], strict=False
+                )
+        for name, default in found:
+            if default and _asked_about(default).intersection(own):
+                text = f"{name} {ast.unparse(default)}"
+                if "getpid" in text or _SCRATCH.search(text) or not _RESULTS.search(text):
+                    yield from (
+                        f"__{x}__.{name}" for x in ("init", "new", "call", "pydantic_fields")
+                    )
 
 
 def _rests_on(node: ast.AST, name: str, around: list[ast.AST]) -> bool:
@@ -260,26 +371,41 @@ def _is_class(called: ast.AST) -> bool:
     return type(called) is ast.Name and called.id[0].isupper()
 
 
-def _is_for_this_process(
-    getter: ast.FunctionDef, nodes: list[ast.AST], tested: frozenset[str], imported: set[str]
-) -> bool:
-    """Whether a getter sets up a logger or a library, which its value would not bring along.
-
-    The script may have given it other arguments than a task would, so then its data comes first.
-    """
+def _configures_something(nodes: list[ast.AST], tested: frozenset[str], imported: set[str]) -> bool:
+    """A logger or a library, in a way that no value would bring along."""
     effects = [x.value.func for x in nodes if type(x) is ast.Expr and type(x.value) is ast.Call]
     effects += (
         x for x in nodes if isinstance(x, ast.Attribute | ast.Subscript) if type(x.ctx) is ast.Store
     )
     libraries = imported - {root_of(x) for x in effects if name_in(x) in tested}
-    if not any(_configures(x, libraries) for x in effects):
-        return False
-    given = {x.arg for x in ast.walk(getter.args) if type(x) is ast.arg} - {"self", "cls"}
-    kept = [x.value for x in nodes if type(x) is ast.Assign and tested & {*map(name_in, x.targets)}]
-    return bool(kept) and all(
-        _rests_on(x, "getLogger", nodes) or not any(_rests_on(x, name, nodes) for name in given)
-        for x in kept
+    return any(_configures(x, libraries) for x in effects)
+
+
+def _is_a_note(target: ast.expr, value: ast.expr) -> bool:
+    """That something has been done, as in ``known[name] = name``."""
+    is_key = type(target) is ast.Subscript and ast.unparse(target.slice) == ast.unparse(value)
+    return is_key or (
+        type(target) is ast.Subscript
+        and type(value) is ast.Constant
+        and type(target.slice) is ast.Name
     )
+
+
+def _start_of(getter: ast.FunctionDef, test: ast.AST) -> ast.FunctionDef | None:
+    """As far as what this test guards, unless it does more than assign before that."""
+    for at, statement in enumerate(getter.body):
+        if type(statement) is ast.With and type(statement.body[0]) is ast.If:  # as for a lock
+            statement = statement.body[0]
+        if type(statement) is ast.If and statement.test is test:
+            start = copy.copy(getter)
+            is_exit = type(statement.body[0]) is ast.Return
+            start.body = getter.body if is_exit else [*getter.body[:at], statement]
+            is_plain = not any(type(x) in (ast.Yield, ast.YieldFrom) for x in ast.walk(getter))
+            return start if is_plain and not getattr(getter, "type_params", ()) else None
+        is_text = type(statement) is ast.Expr and type(statement.value) is ast.Constant
+        if not (is_text or type(statement) in (ast.Global, ast.Import, ast.ImportFrom, ast.Assign)):
+            break
+    return None
 
 
 def _configures(effect: ast.expr, imported: set[str]) -> bool:
@@ -293,14 +419,14 @@ def _configures(effect: ast.expr, imported: set[str]) -> bool:
 
 
 def _own_to_process(
-    nodes: list[ast.AST], tested: frozenset[str], stored: frozenset[str], is_set_up: bool
+    nodes: list[ast.AST], tested: frozenset[str], stored: frozenset[str]
 ) -> set[str]:
     """Flags, with what would be added to twice when this process sets itself up."""
     if _PROCESSES_OWN.intersection(map(name_in, nodes)):
         return set(stored)
     grown = {name_in(x.value) for x in nodes if isinstance(x, ast.Attribute) and x.attr in _FILLERS}
     grown |= {name_in(x.target) for x in nodes if isinstance(x, ast.AugAssign)}
-    flags = tested if is_set_up else tested.intersection(_raised(nodes))
+    flags = tested.intersection(_raised(nodes))
     return grown & stored | flags if flags else set()
 
 

@@ -19,7 +19,7 @@ import pickle
 import sys
 import types
 import zlib
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_64
@@ -161,6 +161,16 @@ def is_whole(described: Any, sent: Container[int] = ()) -> bool:
     return all(is_whole(x, sent) for x in (kind, *itertools.chain(*items), *attributes.values()))
 
 
+def identities(described: Any) -> Iterator[int]:
+    """Of the value and all that it holds, where their descriptions have them."""
+    items = [described]
+    for item in items:  # which grows
+        if type(item) is tuple and item[2:]:
+            yield item[-1]
+            items += item[3].values() if item[0] in (HOLDER, CODE) else ()
+            items += itertools.chain(*item[2]) if item[0] == HOLDER else ()
+
+
 def shrunk(described: Any) -> Any:
     """With digests in place of all but the smallest copies."""
     if type(described) is not tuple:
@@ -207,6 +217,10 @@ def merged(
     return *scripts[:2], items, entries(old, own, edited[3]), scripts[-1]
 
 
+def is_database(value: Any) -> bool:
+    return name_of(type(value)) == "sqlite3.Connection"
+
+
 def is_data(value: Any) -> bool:
     """An array or a table."""
     return type(value).__name__ in _DATA
@@ -225,11 +239,19 @@ def name_of(defined: Any) -> str:
 def unwrapped(value: Any) -> Any:
     while type(value) in _WRAPPERS:
         value = value.__wrapped__
-    return value
+    return value.dispatcher if type(value) is functools.singledispatchmethod else value
+
+
+def is_generic(value: Any) -> bool:
+    """Whether ``singledispatch`` made it."""
+    is_wrapper = type(value) is types.FunctionType and value.__globals__ is vars(functools)
+    return is_wrapper and "registry" in vars(value)
 
 
 def attributes_of(value: Any) -> dict[str, Any]:
     """What a module, a class or an object holds, or a function, with its defaults and cells."""
+    if is_generic(value):
+        return {"<cases>": gc.get_referents(value.registry)[0]}
     if type(value) is types.FunctionType:
         found = {x: held for x in ("__defaults__", "__kwdefaults__") if (held := getattr(value, x))}
         found |= {name: x for name, x in vars(value).items() if str(name)[:2] != "__"}
@@ -253,9 +275,14 @@ def attributes_of(value: Any) -> dict[str, Any]:
 
 def is_getter(value: Any) -> bool:
     """Whether it is a cached function that needs no argument."""
-    if type(value) is not CACHED or type(inner := value.__wrapped__) is not types.FunctionType:
+    return type(value) is CACHED and needs_nothing(value.__wrapped__)
+
+
+def needs_nothing(function: Any) -> bool:
+    """Neither an argument nor a closure."""
+    if type(function) is not types.FunctionType or function.__closure__:
         return False
-    return not inner.__closure__ and inner.__code__.co_argcount <= len(inner.__defaults__ or ())
+    return function.__code__.co_argcount <= len(function.__defaults__ or ())
 
 
 def kept_by(getter: Any) -> list[Any]:
@@ -306,7 +333,8 @@ class _Walk:
         if not issubclass(kind, type | types.FunctionType):
             return None
         if kind is types.FunctionType:
-            if inner.__globals__.get("__name__") not in self._own:
+            home = inner.__module__ if is_generic(inner) else inner.__globals__.get("__name__")
+            if home not in self._own:
                 return None
             self.watch.add_cells(*inner.__closure__ or ())
         elif inner.__module__ not in self._own:
@@ -437,7 +465,10 @@ def _by_contents(value: Any) -> tuple[int, Any]:
 
 
 def _as_local(value: Any) -> tuple[int, Any]:
-    """One of xarray's that still leads to its file has a digest of what has been loaded so far."""
+    """With a database's count of changes, or a digest of what xarray has loaded so far."""
+    if is_database(value):
+        with contextlib.suppress(Exception):  # it has been closed
+            return LOCAL, f"{name_of(type(value))} {value.total_changes}"
     if package_of(value) != "xarray":
         return LOCAL, name_of(type(value))
     with contextlib.suppress(Exception):

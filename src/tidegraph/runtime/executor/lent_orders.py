@@ -14,6 +14,7 @@ from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.runtime.executor import spared_files
 from tidegraph.values import sets
 
+_MOST_PLAIN: Final = 64  # members. A larger table would take too long for each copy
 _copy: Final = set.copy
 _places: Final[dict[int, dict[frozenset[Any], dict[Any, int]]]] = {}  # by size, and by members
 
@@ -33,7 +34,8 @@ def follow(made: Any) -> Any:
     if places is None or list(made) == list(places):
         return made
     base = set if isinstance(made, set) else frozenset
-    return sets.remember(base, sorted(made, key=places.__getitem__))
+    make = sets.with_order if len(made) <= _MOST_PLAIN else sets.remember
+    return make(base, sorted(made, key=places.__getitem__))
 
 
 @functools.cache

@@ -25,6 +25,7 @@ from tidegraph.runtime.executor import (
     lent_orders,
     libraries,
     shipped,
+    spared_files,
     unused_draws,
     unwinding,
     variants,
@@ -124,6 +125,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     unsent.stand_for_the_script()
     scripts.watch_for_helpers()
     heirs.watch()
+    heirs.is_importing = spared_files.is_sparing
     lent_orders.yaml_hooks.activate(True)
     cache_downloads.install()
     storage_errors.install()

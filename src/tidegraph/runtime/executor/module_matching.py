@@ -32,11 +32,15 @@ from tidegraph.graph.recipes.module_values import (
     leaf,
     name_of,
 )
-from tidegraph.runtime.executor import cached_getters, lent_orders, shipped, spared_files
+from tidegraph.runtime.executor import getters, lent_orders, shipped, spared_files
 from tidegraph.values import sets
 from tidegraph.values.unsent import Refusing
 
 _ABSENT: Final = object()
+_BARS: Final = (
+    "tqdm.",
+    "rich.progress.",
+)  # of progress, without which a module gives the same answers
 _PLAIN: Final = type(None), bool, int, float, str, bytes
 
 
@@ -53,6 +57,9 @@ class _Differing(Refusing):
 
     def _refuse(self, *_: Any, **__: Any) -> Any:
         raise GraphError(self._reason)
+
+    def __deepcopy__(self, _: Any) -> "_Differing":
+        return self
 
 
 for _name in (
@@ -89,9 +96,9 @@ class Matcher:
         """What tasks have filled in may rest on the old values, so it goes back to ``unfilled``."""
         named, unsent = vars(module), self.memos.unsent(packed.described, _sent(packed))
         for name in sorted(names, key=packed.changed.__contains__):  # which may hold the others
+            place, wanted = f"{module.__name__}.{name}", packed.described[name]
             if name in self.memos.flagged or name in self.memos.from_pid:
                 continue
-            place, wanted = f"{module.__name__}.{name}", packed.described[name]
             if name in packed.scratch and name in named:
                 named[name] = _beside(self.made(wanted, packed, name, fetch), named[name])
             elif name not in unsent:
@@ -117,6 +124,10 @@ class Matcher:
             packed, name, fetch
         ):
             return matcher._matched(within, wanted, name)
+
+    def counterpart(self, identity: int) -> Any:
+        """Of an object that one of the script's modules holds, if that has been matched."""
+        return self._objects.get(identity, self._counterparts.get(identity))
 
     def forget(self) -> None:
         """The script may have given its objects' identities to others since."""
@@ -146,6 +157,9 @@ class Matcher:
             value = self._displaced.pop(place)[1]
         if _is_temporary(value):
             return value
+        is_drawn = KEPT in place and self._name in self.memos.drawn and _has_random_id(value)
+        if is_drawn and (type(wanted) is not str or _has_random_id(wanted)):
+            return value  # tasks would take no turns at a file that the script's names
         if shipped.holds(value) and os.path.exists(value):  # as in ``HERE = dirname(__file__)``
             found = self._matched(_ABSENT, wanted, place)
             is_same = type(found) is type(value) and os.path.basename(found) == os.path.basename(
@@ -167,6 +181,8 @@ class Matcher:
             return value if callable(value) else self._objects.get(wanted[1], value)
         if wanted[0] == CODE:
             return self._code(value, place, *wanted[1:])
+        if wanted[0] == LOCAL and value is None and wanted[1].startswith(_BARS):
+            return None
         if wanted[2:] and wanted[2] in self._apart:
             if (found := self._bring(value, *wanted)) is not value and found is not _ABSENT:
                 self._displaced[place] = found, value
@@ -192,7 +208,12 @@ class Matcher:
         if identity not in self._brought:
             if (where := self._apart[identity]) is None:
                 return _ABSENT
-            if kind == LOCAL or identity in self._packed.new or isinstance(value, set | frozenset):
+            if module_values.is_database(value) and identity not in self._packed.new:
+                value.commit()
+                value.deserialize(self._fetch(where))  # in place, so it keeps its functions
+            elif (
+                kind == LOCAL or identity in self._packed.new or isinstance(value, set | frozenset)
+            ):
                 value = self._fetch(where)
                 if type(value) in (sets.OrderedSet, sets.OrderedFrozenSet):
                     value = sets.with_order(value._base, list(value))
@@ -253,8 +274,10 @@ class Matcher:
         if whole[2:]:
             self._counterparts[whole[2]] = value
         self._match_attributes(inner, inner, held, place)
+        if module_values.is_generic(inner):
+            inner._clear_cache()
         if module_values.is_getter(value):
-            cached_getters.amend(value, kept and self._later(kept, place + KEPT))
+            getters.amend(value, kept and self._later(kept, place + KEPT))
         return self._take(value, identity) if held and value is inner else value
 
     def _later(self, wanted: Any, place: str) -> Callable[[Any], Any]:
@@ -426,7 +449,7 @@ def _leads_elsewhere(value: Any, scripts: list[str] | None) -> bool:
     if not (others := [x for x in files_of(value) if os.path.realpath(x) not in visible]):
         return False  # without opening it, since closing would end SQLite's locks
     unseen = {os.path.basename(x) for x in scripts if x[0] == "/" and not shipped.can_read(x)}
-    own = rf"\.tidegraph-|(?<!\d){os.getpid()}(?!\d)"
+    own = rf"/\.cache/|\.tidegraph-|(?<!\d){os.getpid()}(?!\d)"
     return not all(
         os.path.basename(x) in unseen or _is_temporary(x) or shipped.holds(x) or re.search(own, x)
         for x in others
@@ -440,6 +463,11 @@ def unfilled_in(module: types.ModuleType) -> dict[str, Any]:
 
 def _is_filled(value: Any) -> bool:
     return type(value) not in (*_PLAIN, dict, list, set, collections.OrderedDict) or bool(value)
+
+
+def _has_random_id(value: Any) -> bool:
+    is_text = issubclass(type(value), str | pathlib.PurePath) or name_of(type(value)) == "uuid.UUID"
+    return is_text and bool(re.search("[0-9a-f]{8}", str(value)))
 
 
 def _is_temporary(value: Any) -> bool:

@@ -8,6 +8,7 @@ value and cannot be sent, such as a database. What its functions make later foll
 import ast
 import collections
 import contextlib
+import re
 import warnings
 from collections.abc import Callable, Iterator
 from types import CodeType, ModuleType
@@ -101,6 +102,10 @@ class _Following(ast.NodeTransformer):
 
     def visit(self, node: ast.AST) -> Any:
         if isinstance(node, ast.Compare | ast.arg):  # no order shows there
+            return node
+        if any(
+            re.search("jit|vectorize", ast.unparse(x)) for x in getattr(node, "decorator_list", ())
+        ):
             return node
         is_wanted = self._is_wanted(node)
         with contextlib.suppress(RecursionError):  # as in a generated formula

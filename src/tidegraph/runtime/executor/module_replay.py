@@ -37,7 +37,7 @@ from tidegraph.graph.recipes.module_values import (
     name_of,
     unwrapped,
 )
-from tidegraph.runtime.executor import module_orders, shipped, spared_files
+from tidegraph.runtime.executor import getters, module_orders, shipped, spared_files
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
 from tidegraph.values import decode
 
@@ -101,6 +101,9 @@ class Replay:
                 elif (packed := self._packed(state.name)).apart:
                     known.again = known.names & (packed.with_classes | _refused_in(module))
         self._in_force = graph, states, modules
+
+    def counterpart(self, identity: int) -> Any:
+        return self._matcher.counterpart(identity)
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
@@ -226,6 +229,9 @@ class Replay:
     ) -> None:
         packed, fetch = self._packed(state.name), functools.partial(self._fetch, state)
         self._matcher.edited = self._edited()
+        for set_up in self._matcher.memos.set_ups.get(known.source.tree, ()):
+            if set_up.name in packed.changed:
+                getters.await_set_up(vars(module), set_up)
         if self._follows_edit(known):
             packed = packed._replace(described=packed.described.copy())
             for name in packed.imported.keys() & vars(module).keys() & set(names):
