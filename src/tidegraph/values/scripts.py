@@ -38,7 +38,7 @@ _NO_HELPERS: Final = frozenset({"tidegraph", "cloudpickle", "tblib", "dask", "nu
 of_script = b""
 """The running graph's ``roll_call``."""
 
-counterpart: Callable[[int], Any] = {}.get
+counterpart: Callable[[int], Any] = dict[int, Any]().get
 """Set by an executor. Gives its own for an object within a module's global, by the script's id."""
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing

@@ -1,7 +1,7 @@
 """`tidegraph up` silently leaves out `hide` under [worker] if the file has another at its top.
 
-With `hide` only under [worker], `up` refuses to start. With a shorter one at the top too, it starts,
-and a task reads what [worker] hides. It should hide both, or refuse. The control has both at the top.
+With `hide` only under [worker], `up` refuses. With a shorter one at the top too, it starts,
+and a task reads what [worker] hides. It should hide both, or refuse. The control has both on top.
 """
 
 import kit

@@ -28,6 +28,7 @@ from tidegraph.protocol.control import Ping, Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     Bequeathed,
+    BequestsUnread,
     CancelRequested,
     DeleteFiles,
     DeletePacks,
@@ -452,6 +453,8 @@ class Driver:
             return
         try:
             stimuli, self._notes, actions = self.inbox.take()
+            if stimuli and self._bequests and self._bequests.may_lack_some:
+                stimuli.insert(0, BequestsUnread())
             for bequest in self._bequests.take() if self._bequests else ():
                 name = bequest.name
                 if not self.state.is_outdated_by(bequest.mark):  # or its names may be reused
@@ -476,6 +479,11 @@ class Driver:
                 action()
             except Exception:
                 logger.exception("a query failed")
+
+    def _misses_workers(self) -> bool:
+        core = self.core
+        has_lost = any(core.now < x.time + core.settings.lease for x in core.deaths.values())
+        return has_lost or bool(core.silent) or any(g.copies.missing for g in core.graphs.values())
 
     def _close_bequest(self, name: PackName) -> None:
         assert self._folders is not None and self._bequests is not None
@@ -613,8 +621,7 @@ class Driver:
                 self._context.free_disk()
             self._shelves.tick()
             if self._bequests is not None:
-                misses_values = any(g.copies.missing for g in self.core.graphs.values())
-                self._bequests.tick(misses_workers=misses_values or bool(self.core.silent))
+                self._bequests.tick(misses_workers=self._misses_workers())
             self._sessions.reassure()
             self._multiplexer.tick()
             self.logged.catch_up(self._now())
