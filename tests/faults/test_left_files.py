@@ -6,6 +6,7 @@ import json
 import os
 import pickle
 import resource
+import runpy
 import subprocess
 import tempfile
 import time
@@ -88,6 +89,13 @@ UNSEEN = [by_program, by_descriptor, by_c]
 def test_skipping_what_was_written_out_of_sight_is_an_error(client, tmp_path, crash, write):
     fails(client, path := tmp_path / "day", unless_there, write, path, crash)
     assert values(text, path) == [1]
+
+
+def test_so_it_is_in_an_installed_script_that_runpy_runs(client, tmp_path, crash):
+    (script := tmp_path / "site-packages" / "convert.py").parent.mkdir()
+    script.write_text("path.exists() or write(path, midway)")
+    given = {"path": tmp_path / "day", "write": by_c, "midway": crash}
+    fails(client, given["path"], lambda: bool(runpy.run_path(str(script), given)))
 
 
 @pytest.mark.parametrize("write", UNSEEN)
@@ -309,6 +317,23 @@ def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, then):
     path = tmp_path / "day"
     error = client.submit(write).exception(PATIENCE)
     assert "day may be half written" in str(error) if then == "patches" else error is None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("rest", [slice(0, 5), slice(1, 5), slice(2, 5), slice(3, 5)], ids=str)
+def test_nor_does_part_of_a_shard(client, tmp_path, crash, size, rest):
+    def write():
+        import zarr
+
+        if not path.exists():
+            zarr.create_array(path, shape=size, chunks=(1,), shards=(3,), dtype="f8")[0] = 1
+            crash()
+        zarr.open_array(path)[rest] = [1, 1, 0, 1, 1][:size][rest]
+
+    path = tmp_path / "day"
+    error = client.submit(write).exception(PATIENCE)
+    assert "day may be half written" in str(error) if rest.start > 1 else error is None
 
 
 @pytest.fixture(scope="module")
