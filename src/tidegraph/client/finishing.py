@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS: Final = 0.1
 _ANSWER_SECONDS: Final = 2.0
 _QUIET_SECONDS: Final = 2.0
+_CLOSING_SECONDS: Final = 17.0 + UNWIND_SECONDS  # by default, a silent worker is given up by then
 
 connections: Final[weakref.WeakSet[Connection]] = weakref.WeakSet()
 """Of this process's clients."""
@@ -60,17 +61,21 @@ def _has_tasks_left(remote: RemoteGraph) -> bool:
     return not remote.settled.is_set() and bool(getattr(remote, "pending", True))
 
 
-async def abandon(session: Session) -> None:
-    """Closing cancels too. It waits for no scheduler that is away, or no script could exit."""
+async def abandon(session: Session, is_patient: bool) -> None:
+    """Closing cancels too. Even if it is patient, it waits out only a short outage."""
     own = [x for x in session.graphs.values() if isinstance(x, RemoteGraph) and not x.detached]
     stopped = [x for x in own if x.work.has_effects and _has_tasks_left(x)]
     for remote in list(session.graphs.values()):
         remote.abandon()
-    if session.let_go and session.dialer.connected:
-        with contextlib.suppress(TimeoutError):
-            stopped += await asyncio.wait_for(_stop_dropped(session), _ANSWER_SECONDS)
-    if stopped:
-        await asyncio.wait([session.spawn(unwound(x, is_patient=False)) for x in stopped])
+
+    async def watch() -> None:
+        if session.let_go and (is_patient or session.dialer.connected):
+            with contextlib.suppress(TimeoutError):
+                limit = None if is_patient else _ANSWER_SECONDS
+                stopped.extend(await asyncio.wait_for(_stop_dropped(session), limit))
+        await asyncio.gather(*(unwound(x, is_patient) for x in stopped))
+
+    await asyncio.wait([session.spawn(watch())], timeout=_CLOSING_SECONDS)
 
 
 async def _stop_dropped(session: Session) -> list[RemoteGraph]:
