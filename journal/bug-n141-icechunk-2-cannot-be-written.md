@@ -8,6 +8,8 @@
 
 **Cause.** `icechunk_files._set` reads a private attribute that Icechunk 2 has dropped, and its hook stays for good. The rest of that module reads Icechunk 1's pickles and folders, and could not be tried with 2. A fix must check that commits are still synced, and that a worker which cannot see the repository still raises.
 
-**Fix.** None was tried. It is open.
+**Fix.** A store's session says whether it is a fork, in both versions. The file `repo`, which has Icechunk 2's branches and tags, is synced too.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/writers/icechunk_2_cannot_be_written.py`. It shows with the real 2.6.1. Given Icechunk 1, it first takes that attribute from its store.

@@ -8,6 +8,8 @@
 
 **Cause.** The hooks of `absent_arrays`, `unfilled`, `own_writes` and `zarr_fences` all name Zarr 3's classes, and are passed over in silence. So writes have no fences either, which was not tried. T164 may have a part in the append.
 
-**Fix.** None was tried. It is open.
+**Fix.** Each read in a task is checked (`writes/older_zarr.py`). It raises if the array is out of sight, or has the record of an unfinished append. Dask's stores to Zarr 2 are refused before anything is emptied, and the error names Zarr 3. Fences and records for a second family of stores would have doubled that code, and CI has no Zarr 2 to keep it right.
+
+**Cost.** A program that saves lazy data with Zarr 2 must upgrade it. Each read asks the store two more questions. The script's own reads and saves from memory are left to Zarr.
 
 **Test.** `tests/bugs/writers/zarr_2_reads_what_is_missing_as_fill_values.py`. It needs Zarr 2, and is skipped without that.

@@ -8,6 +8,8 @@
 
 **Cause.** `settings._read_pandas` sends only the options that differ from their `defval`, and pandas takes that default from the environment. `PANDAS_COPY_ON_WRITE` in pandas 2, or either variable on a worker alone, should do the same, but was not tried.
 
-**Fix.** None was tried. It is open.
+**Fix.** The options whose defaults pandas takes from variables are always sent. An executor sets those whose default it has otherwise, so a variable on a worker alone is covered too.
+
+**Cost.** A few hundred bytes in each graph of a script that has imported pandas.
 
 **Test.** `tests/bugs/analyst/pandas_option_from_the_shell_misses_tasks.py`.
