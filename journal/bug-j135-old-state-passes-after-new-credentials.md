@@ -11,3 +11,5 @@
 **Cost.** While former keys are kept, whoever has the old file can sign a mark, as they can a pack.
 
 **Test.** `tests/bugs/operating/old_state_passes_after_new_credentials.py`.
+
+The name that turns give their cluster also changes with that key. A write made after new credentials still waited for a detached job's at the same path, and both were right. Through another mount, that job would be taken for another cluster's. The name is left, since changing it would do the same at every cluster's upgrade.
