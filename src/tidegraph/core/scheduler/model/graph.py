@@ -62,6 +62,7 @@ class Copies:
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # See ``safety.reinstating``.
     missing: "dict[int, Missing]" = field(default_factory=dict)  # by task
+    offered_until: dict[int, float] = field(default_factory=dict)  # so its pack is not tried
     absence: int = 0  # ticks left for a worker that was given up to come back, while others work
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
@@ -147,7 +148,7 @@ class Setback:
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
     lacks_room: bool = False  # so it is to make way as it is suspended
-    lacked_library: bool = False  # so it may go on where one has been added, until it has done so
+    lacked_library: bool = False  # so it may go on where one has been added
     is_halted: bool = False  # its workers have been told
     is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
