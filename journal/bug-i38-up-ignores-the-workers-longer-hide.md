@@ -6,6 +6,8 @@
 
 **Cause.** `up` in `cli/serve.py` compares only the names of the guards under `[worker]` with its own, and not their values. By reading, `data` and `read-only` go the same way.
 
-**Fix.** None was tried. It is open.
+**Fix.** `up` compares the value of every setting under `[worker]` and `[scheduler]` with its own, unless that came from `[up]`, a flag or a variable. It refuses to drop a guard, encryption, or a folder for the state or checkpoints. It names any other in a warning, since tables have always been for one command each.
+
+**Cost.** A file that gave `up` and `scheduler` different such folders needs a line under `[up]`.
 
 **Test.** `tests/bugs/operating/up_ignores_the_workers_longer_hide.py`.

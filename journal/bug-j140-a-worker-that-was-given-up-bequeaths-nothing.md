@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It shows there too.
 
-**Fix.** None yet.
+**Fix.** [J133's](bug-j133-drain-without-a-scheduler-drops-returned-values.md).
 
 **Test.** `tests/bugs/operating/given_up_worker_bequeaths_nothing.py`.
