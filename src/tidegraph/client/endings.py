@@ -22,7 +22,7 @@ from tidegraph.version import PYTHON
 
 _MOST_LINES, _LONGEST_LINE = 100, 300
 _WANT_OF_LIBRARY = re.compile(
-    r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b|not available|not known"
+    r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b|codec not available|Protocol not known"
 )
 
 

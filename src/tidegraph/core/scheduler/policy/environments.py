@@ -18,7 +18,7 @@ from tidegraph.core.scheduler.model.graph import NO_NEED, Graph
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.policy import affinity, pinning, resources, suiting
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import PATIENT_TICKS
+from tidegraph.core.scheduler.tuning import PATIENT_TICKS, RETURN_LEASES
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.resources import SLOTS
@@ -179,7 +179,11 @@ def _end_if_split(s: Cluster, g: Graph) -> None:
 def _must_wait_anyway(s: Cluster, g: Graph) -> bool:
     """Whether a resource has gone with its workers. They will probably return as they were."""
     gone = {x for x in g.queues.versions_for if not _having(s, g.submit.needs[x])}
-    return bool(gone) and any(x in gone and g.state[task] < DONE for task, x in g.needs.items())
+    lately = s.now - RETURN_LEASES * s.settings.lease
+    return bool(gone) and (
+        any(death.time > lately for death in s.deaths.values())
+        or any(x in gone and g.state[task] < DONE for task, x in g.needs.items())
+    )
 
 
 def reconsider(s: Cluster, g: Graph) -> None:

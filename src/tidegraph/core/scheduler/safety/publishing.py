@@ -77,11 +77,17 @@ def take_name(
 
 
 def _are_at_hand(s: Cluster, g: Graph, tasks: Ints) -> bool:
-    """Whether each is in a pack, or on a worker that answers. Any other may prove to be lost."""
+    """Whether each is on a worker that answers, or in a pack that nobody has failed to read."""
     is_answering = view(s.responsive).take(view(g.holder).take(tasks)) != 0
     others = tasks[(view(g.state).take(tasks) != DONE) | ~is_answering].tolist()
-    found = (g.pack_of(x) or (g.state[x] == DONE and s.sources(g, x)) for x in others)
+    found = ((g.state[x] == DONE and s.sources(g, x)) or _is_saved(g, x) for x in others)
     return all(found) and not g.is_in_doubt
+
+
+def _is_saved(g: Graph, task: int) -> bool:
+    is_being_tried = g.state[task] != DONE and g.copies.backups[0][task]
+    has_failed = g.attempts.bounces.get((task, -g.pack_of(task)))
+    return bool(g.pack_of(task)) and not (is_being_tried or has_failed)
 
 
 def _overtake(s: Cluster, g: Graph, publication: Publication) -> None:

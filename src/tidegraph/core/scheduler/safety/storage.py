@@ -225,7 +225,7 @@ def is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
 def _has_reader(g: Graph, task: int) -> bool:
     """Datasets claim an output too, and so do failed graphs that may be retried."""
     importers = g.lending.importers.values()
-    if task in g.copies.missing and not g.pack_of(task):
+    if not g.pack_of(task) or g.attempts.bounces.get((task, -g.pack_of(task))):
         pending = (x.submit.publication for x in importers if not x.reported)
         if any(task in x.outputs[g.id] for x in pending if x):
             return True
