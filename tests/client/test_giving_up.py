@@ -1,5 +1,6 @@
 """Cancelling, releasing and closing end what was meant, and nothing of it follows them."""
 
+import gc
 import queue
 import time
 
@@ -68,3 +69,46 @@ def test_no_clean_up_of_dropped_data_comes_later(client, tmp_path, how):
     else:
         client.close()
     assert not out.exists()
+
+
+@pytest.mark.parametrize("steps", [1, 2])
+def test_cancelling_a_reader_of_dropped_data_stops_only_what_it_reads(client, tmp_path, steps):
+    def write(name):
+        try:
+            (tmp_path / name).write_text("half")
+            eventually((tmp_path / "go").exists, PATIENCE)
+            (tmp_path / name).write_text("whole")
+        except KeyboardInterrupt:
+            (tmp_path / name).write_text("stopped")
+
+    def written():
+        return [x.read_text() for x in sorted(tmp_path.glob("[ab]"))]
+
+    reader = client.persist(*map(dask.delayed(write), "ab"), wait=False)[0]
+    eventually(lambda: written() == ["half"] * 2, PATIENCE)
+    for _ in range(steps):
+        reader = client.persist(dask.delayed(str)(reader), wait=False)
+    gc.collect()
+    client.cancel(reader)
+    assert written()[0] == "stopped"
+    (tmp_path / "go").touch()
+    eventually(lambda: written()[1] not in ("half", ""), PATIENCE)
+    assert written() == ["stopped", "whole"]
+
+
+def test_cancelling_a_part_of_a_chain_stops_its_first_step(client, tmp_path):
+    def load():
+        try:
+            (tmp_path / "running").touch()
+            time.sleep(600)
+        finally:
+            (tmp_path / "running").unlink()
+
+    data = client.persist(dask.delayed(load)(), wait=False)
+    eventually((tmp_path / "running").exists, PATIENCE)
+    data = client.persist(dask.delayed(str)(data), dask.delayed(repr)(data), wait=False)[0]
+    data = client.persist(dask.delayed(len)(data), wait=False)
+    gc.collect()
+    client.cancel(data)
+    assert not (tmp_path / "running").exists()
+    eventually(lambda: not client.status().cluster.graphs, PATIENCE)

@@ -112,6 +112,7 @@ class Job:
         owners = compiled.owners if compiled is not None else []
         self._sources: list[Job] = [x.job for x in owners if isinstance(x, PersistedOutputs)]
         self._batches = {x.graph for x in owners if isinstance(x, Held)}
+        self._read = [(x.source, x.source_tasks) for x in compiled.imports] if compiled else []
         if compiled is not None and owners:
             compiled.replace_handles(_without_value)
         self._done = remote.settled
@@ -302,6 +303,8 @@ class Job:
             seen = f"; when last asked, {self._latest()}" if remote.view else ""
             raise TimeoutError(f"job {self.id} is not done after {timeout} s{seen}")
         if (error := self._failure()) is not None:
+            if getattr(remote.failure, "ending", None) is Ending.SOURCE_LOST:
+                self._connection.post(remote.session.note_heard, self._read)
             raise error
         if not self.done():  # another thread has retried it
             self._await_end(timeout)
@@ -529,7 +532,9 @@ class PersistedOutputs:
         lost = filter(None, map(remote.lost.get, read.get(remote.graph, ()) if remote.lost else ()))
         if (failure := next(lost, None)) is None:
             return None
-        self.job._connection.post(remote.note_heard)
+        self.job._connection.post(
+            remote.session.note_heard, [(remote.graph, [*read[remote.graph]])]
+        )
         return self.job._explain(failure.origin)
 
     def failure(self) -> Exception | None:

@@ -26,7 +26,6 @@ from tidegraph.protocol.jobs import (
     Failing,
     GraphFailed,
     Locate,
-    LossSeen,
     Made,
     Outputs,
     Retire,
@@ -234,10 +233,6 @@ class RemoteGraph:
             self.fail(message)
         elif message.suspension > self._retried and self.failure is None:
             self._keep(message)
-
-    def note_heard(self) -> None:
-        if self.failure is None:
-            self.session.send(LossSeen(self.graph))
 
     def _keep(self, failure: GraphFailed) -> None:
         """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""

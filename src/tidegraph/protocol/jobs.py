@@ -249,9 +249,10 @@ class Made(Record):
 
 
 class LossSeen(Record):
-    """Its user has had the error of a value that was lost. Any persisted graph may be sent this."""
+    """Its user has had the error of a read of these outputs, of any persisted graph."""
 
     graph: int
+    tasks: list[int]
 
 
 class Find(Record):

@@ -546,11 +546,12 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
     for item in items:
         call, (function, keywords, arguments, inputs) = item.key.call, item.frozen
         small: list[bytes | None] = []
-        imported = []
+        imported, read = [], []
         for key in inputs if item.is_awaited else ():
             if isinstance(outcome := key.call.outcome, Held):
                 imported.append(alias := f"input-{id(outcome):x}")
                 imports[alias] = Persisted(outcome.graph.graph, outcome.task, outcome)
+                read.append((outcome.graph.graph, [outcome.task]))
                 small.append(None)
             elif isinstance(outcome, bytes):
                 small.append(outcome)
@@ -568,6 +569,7 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
                 arguments,
             )
             tasks[call.name if own else str.__str__(item.key)] = task
+            call.read = tuple(read)
             calls.append(call)
     return tasks, imports, calls
 

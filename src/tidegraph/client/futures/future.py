@@ -11,7 +11,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self, cast
 
 from tidegraph import unsupported
-from tidegraph.client.call_state import Call, Graph, Held, Status
+from tidegraph.client.call_state import Call, Graph, Held, Lost, Status
 from tidegraph.client.connection import TICK
 from tidegraph.client.futures import cancelling, repeats
 from tidegraph.client.futures.chores import Chores
@@ -265,6 +265,7 @@ def _blobs(keys: Sequence[Key], deadline: Deadline, *, may_skip: bool) -> list[A
         if not may_skip and call.status != "finished" and (error := call.error()):
             if call.status == "error":
                 repeats.note_error(call, (key.call for key in keys))
+            _note_heard(call.outcome, keys)
             raise error
     outcomes = [key.call.outcome for key in keys]
     if any(outcome is None for outcome in outcomes):
@@ -283,9 +284,20 @@ def _blobs(keys: Sequence[Key], deadline: Deadline, *, may_skip: bool) -> list[A
             if failure is None or isinstance(failure, bytes):
                 return None
             if not may_skip:
+                _note_heard(failure, keys)
                 raise failure() if callable(failure) else failure
         blobs.append(blob)
     return blobs
+
+
+def _note_heard(failure: object, keys: Sequence[Key]) -> None:
+    """One lost value has failed the read of them all, so each may be given back."""
+    read: dict[Graph, list[int]] = {}
+    for outcome in (key.call.outcome for key in keys) if isinstance(failure, Lost) else ():
+        if isinstance(held := outcome.held if isinstance(outcome, Lost) else outcome, Held):
+            read.setdefault(held.graph, []).append(held.task)
+    for graph, tasks in read.items():
+        graph.note_heard(tasks)
 
 
 def seal(keys: Iterable[Key], deadline: Deadline) -> None:

@@ -197,6 +197,8 @@ class SchedulerCore(Cluster):
                 lifecycle.on_submit(self, client, request)
             elif isinstance(request, jobs.Attach):
                 lifecycle.on_attach(self, client, request)
+            elif isinstance(request, jobs.LossSeen):
+                reinstating.on_loss_seen(self, client, request)
             elif (g := gate.live_graph(self, request.graph)) and g.client == sender:
                 _REQUESTS[type(request)](self, g, request)
             elif type(request) is jobs.Retire and (g := self.graphs.get(request.graph)):
@@ -421,7 +423,6 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Find: calls.on_find,
     jobs.Forget: calls.on_forget,
     jobs.Withdraw: calls.on_withdraw,
-    jobs.LossSeen: lambda s, g, _: repair.note_heard(g),
     jobs.Retire: lifecycle.on_retire,
     jobs.Pause: stopping.on_pause,
     jobs.Retry: suspending.on_retry,

@@ -459,7 +459,7 @@ def _remove(s: Cluster, g: Graph) -> None:
         del source.lending.importers[g.id]
         s.changed[source.id] = source
         if is_cancelled and source.lending.retired and not source.lending.importers:
-            source.setback.is_cancelled = True
+            stopping.cancel_with_reader(s, source, g)
         if source.lending.watchers:
             source.lending.watchers = {
                 output: others

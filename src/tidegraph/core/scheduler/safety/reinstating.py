@@ -22,7 +22,7 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import Client, Worker
 from tidegraph.core.scheduler.model.tasks import ABSENT, DONE, RESTORING
 from tidegraph.core.scheduler.safety import copies, gate, keeping, repair, storage
 from tidegraph.core.scheduler.safety.moves import TO_ABSENT
@@ -33,7 +33,7 @@ from tidegraph.core.scheduler.tuning import (
     TICKS_PER_LEASE,
 )
 from tidegraph.protocol.control import Offer, Replicate, Status, Unwanted
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.jobs import Ending, LossSeen
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT, REMAINS
 
 _STRAGGLING_TICKS: Final = 5  # workers that were cut off together do not join together
@@ -54,6 +54,13 @@ def on_offer(s: Cluster, w: Worker, offer: Offer) -> None:
     if names:
         s.must_sync = True  # or a restart could find them missing
         s.outbox(w.id).append(Unwanted(offer.graph, list(names)))
+
+
+def on_loss_seen(s: Cluster, client: Client, seen: LossSeen) -> None:
+    """Only its owner's hearing counts, though through any of that user's clients."""
+    if (g := gate.live_graph(s, seen.graph)) is not None and g.user is client.user:
+        for missing in filter(None, map(g.copies.missing.get, seen.tasks)):
+            missing.is_heard |= not missing.is_awaited
 
 
 def _out_of_reach(s: Cluster, g: Graph, names: list[int]) -> list[int]:

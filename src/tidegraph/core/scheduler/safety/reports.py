@@ -69,6 +69,8 @@ def _fail_for_room(s: Cluster, g: Graph, task: int, amount: int) -> None:
                 s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=amount)
         elif g not in seen:
             seen.add(g)
+            if not (g.submit.persist or g.submit.publication):  # its collector may try again
+                s.tell_client(g.client, GraphFailed(g.id, Ending.NO_SPACE, amount=amount))
             pending += [watcher for some in g.lending.watchers.values() for watcher in some]
             for x in g.lending.importers.values():
                 if x.submit.publication and not x.reported:
