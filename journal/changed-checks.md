@@ -1657,3 +1657,5 @@ One more judged these by reading.
 
 V89's script now begins again if its kills lost no path, once it has seen that all are right. That happened once in CI. It has no verdict yet.
 Nor has `test_turn_sharing.py`, which pinned the share of time that H12's further fix changes.
+
+The drivers' witness lets `Drain` pass a sync, for H102, which is looser. The outside checker's three loose excuses are [tightened](outside-checker.md#with-tighter-excuses-for-the-states-disk). Neither change has a verdict yet.

@@ -14,3 +14,5 @@
 `dashboard/test_causes.py` passed four times on two cores, mostly beside five other clusters. A fifth run was cut off at 140 s. No new cause was found. The one that was guessed, pings that all come in the job's own turns, now has `test_sampled_causes.py`, of which three cases fail without the correction.
 
 H12's script needs twelve cores, and was not run again.
+
+The memory tests, `test_causes.py` and `test_fault_spell.py` each ask for four cores of their own. All passed once while they shared four, beside a bug's script. One run shows too little to take those marks off.
