@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** A path with the process's id is the script's only if the module's functions do nothing but write there afresh.
 
 **Test.** `tests/bugs/analyst/each_processs_results_file_is_shared.py`.

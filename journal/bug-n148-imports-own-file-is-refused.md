@@ -10,6 +10,8 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** A file whose name rests on a random id or the time, or that is in a `.cache` folder, may be the executor's own.
+
+**Still open** for the added variable. Giving tasks the dataset without it would be silently wrong for one that goes through all its variables. `test_a_task_may_read_an_open_dataset_to_which_much_has_been_added` is expected to fail.
 
 **Test.** `tests/bugs/analyst/imports_own_file_is_refused.py`.

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** A function with a decorator such as `njit` is left as it is (`executor/module_orders.py`).
 
 **Test.** `tests/bugs/analyst/numba_cannot_compile_a_followed_set.py`.

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It has it too. But it was right just before V110's fix.
 
-**Fix.** It is open.
+**Fix.** The global is the script's again, and only the getter's guarded code is run apart: see V110.
 
 **Test.** `tests/bugs/analyst/set_ups_value_is_missing_in_tasks.py`.

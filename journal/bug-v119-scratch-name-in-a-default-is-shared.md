@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** A default, or a cached getter's value, stays each process's own if it rests on `getpid`, a temporary name or a random id (`module_memos`). A default that is for results is the script's.
 
 **Test.** `tests/bugs/analyst/scratch_name_in_a_default_is_shared.py`.

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** A cached getter whose dictionary has a tested flag is each process's own, as is a method's note of what it has registered. In a module that imports ctypes or cffi, a call through `self` is no longer taken for loading.
 
 **Test.** `tests/bugs/analyst/kept_flag_skips_a_set_up.py`.

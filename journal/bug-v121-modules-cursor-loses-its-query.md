@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** A cursor's connection is asked for its file, and not the cursor (`recipes/likenesses.py`).
 
 **Test.** `tests/bugs/analyst/modules_cursor_loses_its_query.py`.

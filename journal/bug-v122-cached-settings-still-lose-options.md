@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It has it too, as part of V109.
 
-**Fix.** It is open.
+**Fix.** Every call that misses the cache gets the script's changes. Of settings with a random id, only that id stays each process's own.
 
 **Test.** `tests/bugs/analyst/cached_settings_still_lose_options.py`.

@@ -921,8 +921,7 @@ def test_the_scripts_change_to_a_modules_database_is_seen(run, load, place):
 def test_what_is_each_processs_own_stays_so_in_defaults_caches_and_outputs(run, load):
     helper = load("""
         import dataclasses, functools, os, sqlite3, sys
-        ADDED = f"results_{os.getpid()}.csv"
-        PASSED = f"output_{os.getpid()}.txt"
+        ADDED, PASSED = f"results_{os.getpid()}.csv", f"output_{os.getpid()}.txt"
         ROWS = sqlite3.connect("a.db").execute("select 7")
         @dataclasses.dataclass
         class Run: folder: str = f"work_{os.getpid()}"
@@ -938,6 +937,17 @@ def test_what_is_each_processs_own_stays_so_in_defaults_caches_and_outputs(run, 
             return [str(os.getpid()) in x for x in own], ROWS.fetchall()
     """)
     assert helper.get() == run(helper.get) == ([True] * 4, [(7,)])
+
+
+@open_bug("N148: a dataset is sent or refused as a whole")
+def test_a_task_may_read_an_open_dataset_to_which_much_has_been_added(run, load):
+    xr.Dataset({"k": ("y", [1])}).to_netcdf("a.nc")
+    helper = load("import xarray\nX = xarray.open_dataset('a.nc')\ndef get(): return int(X.k[0])")
+    helper.X["big"] = "x", np.ones(5 * 10**6)
+    try:
+        assert run(helper.get) == 1
+    except GraphError as error:
+        raise BugShows from error
 
 
 KEYS = "aws_access_key_id='a', aws_secret_access_key='b', endpoint_url='http://127.0.0.1:9'"

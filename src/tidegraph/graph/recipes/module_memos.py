@@ -9,7 +9,7 @@ import copy
 import re
 import weakref
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes.module_sources import SAYERS, Source, name_in, root_of
@@ -85,7 +85,7 @@ class Memos:
                 containers |= {name_in(k) for k, x in pairs if isinstance(x, ast.Dict | ast.List)}
                 is_scratch = names & _RANDOM_IDS and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
-                    own = filter(None, map(name_in, targets))
+                    own = _bound_from({"getpid", *_RANDOM_IDS, *self.from_pid}, targets, node.value)
                     self.from_pid.update(x for x in own if not _is_for_results(x, node, tree))
         self.flagged.update(_own_defaults(tree, _OWN_NAMES | self.from_pid))
         imported = {
@@ -275,11 +275,21 @@ def _own_defaults(tree: ast.AST, own: Collection[str]) -> Iterator[str]:
                     )
 
 
+def _bound_from(names: set[str], targets: Iterable[ast.expr], value: ast.expr) -> list[str]:
+    """Those of an assignment's targets whose values mention any of these."""
+    pairs: list[tuple[ast.expr, ast.expr]] = []
+    for target in targets:
+        if type(target) is ast.Tuple and type(value) is ast.Tuple:
+            pairs += zip(target.elts, value.elts, strict=False)
+        else:
+            pairs.append((target, value))
+    return [name for x, given in pairs if (name := name_in(x)) and names & _asked_about(given)]
+
+
 def _rests_on(node: ast.AST, name: str, around: list[ast.AST]) -> bool:
     names = {name}
     for x in sorted((x for x in around if isinstance(x, ast.Assign)), key=lambda x: x.lineno):
-        if names & _asked_about(x.value):
-            names.update(filter(None, map(name_in, x.targets)))
+        names.update(_bound_from(names, x.targets, x.value))
     return bool(names & _asked_about(node))
 
 
