@@ -6,8 +6,10 @@
 
 **Cause.** [V96's fix](bug-v96-wait-passes-over-containers.md) took a mapping with futures on both sides for `{input: output}`.
 
-**Fix.** An input is older than its reader, so submissions are numbered. The keys count if each is newer than its value, and otherwise the values do. A call's own list of inputs would not serve, since it goes when the call finishes.
+**Fix.** Each call remembers the keys of its inputs. If a mapping's keys read some of its values, those are spared, and the keys count. A job among the keys always counts, and then finished futures are spared.
 
-**Cost.** One integer for each call.
+The first fix took the older side for the inputs. An independent tester broke that with labels that were scattered after their runs.
+
+**Cost.** One string for each input of a call.
 
 **Test.** `test_cancelling_a_mapping_of_runs_and_their_inputs_spares_the_inputs`.

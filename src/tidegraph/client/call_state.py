@@ -1,6 +1,5 @@
 """What has become of one call. Any thread may read it, and whichever learns something writes it."""
 
-import itertools
 import threading
 from collections.abc import Callable, Hashable
 from typing import Any, Final, Literal, Protocol
@@ -14,9 +13,6 @@ Watcher = Callable[["Call"], object]
 """It may be called on the connection's loop, so it must neither block nor run the user's code."""
 
 _lock: Final = threading.RLock()  # re-entrant, because a collection can close a client
-
-births: Final = itertools.count()
-"""Numbers submissions, so that a call or a job comes after its inputs."""
 
 
 class Graph(Protocol):
@@ -84,8 +80,8 @@ class Call:
         "_watchers",
         "again",
         "attempt",
-        "birth",
         "family",
+        "inputs",
         "name",
         "outcome",
         "place",
@@ -101,8 +97,8 @@ class Call:
         self._watchers: tuple[Watcher, ...] = ()
         self.again: Any = None  # how to send it again, while that may be wanted and is allowed
         self.attempt = 0
-        self.birth = 0  # see ``births``
         self.family: Any = None  # see ``futures.repeats``
+        self.inputs: tuple[str, ...] = ()  # their keys' text, which keeps no value
 
     def watch(self, watcher: Watcher) -> None:
         """Have it called once, when this is no longer pending, which may be at once."""

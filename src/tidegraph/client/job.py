@@ -11,7 +11,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import finishing, notices
-from tidegraph.client.call_state import Held, births, error_behind
+from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.endings import explain, is_want_of_library, together
 from tidegraph.client.progress import Bar, Progress, open_bar
@@ -105,7 +105,6 @@ class Job:
         self._connection = connection
         self._remote = remote
         self._plan = plan
-        self._birth = next(births)
         self._kinds: frozenset[Any] = frozenset()  # if it is persisted: see ``kept_classes``
         self._compiled = compiled  # None if another process submitted the graph
         # The persisted graphs and the futures that it reads, whose errors are its own.

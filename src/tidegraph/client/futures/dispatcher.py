@@ -28,7 +28,7 @@ from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from msgspec.structs import replace
 
 from tidegraph.client import environment, kept_classes, notices, submission
-from tidegraph.client.call_state import Call, Held, births
+from tidegraph.client.call_state import Call, Held
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures import repeats
 from tidegraph.client.futures.batch import Batch
@@ -191,9 +191,8 @@ class Dispatcher:
             unsent = [Unsent(key, call, terms, self._silences) for key, call in calls]
             keys = [item.key for item in unsent]
             futures = list(map(Future, keys))
-        birth = next(births)
-        for key in keys:
-            key.call.birth = birth
+        for item in unsent:
+            item.key.call.inputs = tuple(map(str.__str__, item.frozen.inputs))
         if not isinstance(names, str) and len(names) != len(drawn):
             raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
         if any(key.owner is not self for item in unsent for key in item.frozen.inputs):

@@ -171,7 +171,7 @@ class Future(TaskRef):
                 self.key.leaving += (self,)
                 return
         spent = Call(self.key.call.name)
-        spent.birth = self.key.call.birth
+        spent.inputs = self.key.call.inputs
         spent.fail(FutureCancelled(f"future {spent.name!r} was released"))
         self.key = Key(self.key, spent, self.key.owner, self.client)
 

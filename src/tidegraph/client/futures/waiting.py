@@ -104,21 +104,22 @@ def _leaves(
                 yield from _leaves(item, is_given=False, spares_inputs=spares_inputs)
 
 
-def _outputs_among(values: Iterable[Any], keys: Iterable[Any]) -> Iterator[Future | Job | Chunk]:
-    """Of ``{input: output}`` or ``{output: input}``. An input is older than its reader."""
+def _outputs_among(values: Iterable[Any], keys: Iterable[Any]) -> list[Future | Job | Chunk]:
+    """Of ``{input: output}`` or ``{output: input}``."""
 
-    def by_entry(side: Iterable[Any]) -> dict[int, list[Future | Job | Chunk]]:
-        items = ((n, x) for n, x in enumerate(side) if type(x) not in ATOMS)
-        found = ((n, list(_leaves(x, is_given=False, spares_inputs=True))) for n, x in items)
-        return {n: leaves for n, leaves in found if leaves}
+    def found(side: Iterable[Any]) -> list[Future | Job | Chunk]:
+        return list(_leaves(iter(side), is_given=False, spares_inputs=True))
 
-    def newest(leaves: list[Future | Job | Chunk]) -> int:
-        return max(x.key.call.birth if isinstance(x, Future) else _job_of(x)._birth for x in leaves)
-
-    in_values, in_keys = by_entry(values), by_entry(keys)
-    paired = in_keys.keys() & in_values.keys()
-    are_inputs = paired and all(newest(in_values[n]) < newest(in_keys[n]) for n in paired)
-    return itertools.chain(*(in_keys if are_inputs or not in_values else in_values).values())
+    in_values, in_keys = found(values), found(keys)
+    read = {text for x in in_keys if isinstance(x, Future) for text in x.key.call.inputs}
+    if any(isinstance(x, Job) for x in in_keys):  # whose inputs had finished before it began
+        futures = (x for x in in_values if isinstance(x, Future))
+        read |= {str.__str__(x.key) for x in futures if x.key.call.status == "finished"}
+    outputs = [x for x in in_values if not (isinstance(x, Future) and str.__str__(x.key) in read)]
+    sources = {source for x in in_keys if isinstance(x, Job) for source in x._sources}
+    outputs = [x for x in outputs if not (isinstance(x, Chunk) and _job_of(x) in sources)]
+    are_runs = not in_values or len(outputs) < len(in_values)
+    return [x for x in in_keys if are_runs or isinstance(x, Job)] + outputs
 
 
 def _contents(holder: Any, is_given: bool) -> list[Iterable[Any]]:
