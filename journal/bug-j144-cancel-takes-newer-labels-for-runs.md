@@ -8,6 +8,6 @@
 
 **Cause.** J136's fix, `_outputs_among` in `client/futures/waiting.py`, takes the newer side for the runs, whether or not it reads the other. af1c33f2 does not have it.
 
-**Fix.** None was tried. It is open.
+**Fix.** Calls remember their inputs, so age plays no part: see [J136](bug-j136-cancelling-a-mapping-frees-inputs.md).
 
 **Test.** `tests/bugs/writers/cancel_takes_newer_labels_for_runs.py`.

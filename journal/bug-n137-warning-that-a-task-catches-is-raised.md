@@ -12,6 +12,6 @@
 
 **Fix.** If some filter makes a warning an error, the filters are a setting (`recipes/warning_filters.py`). Categories go by name, so that an executor imports nothing for them. They come after the executor's own filters: a script's `error` must not fail a task for a library's deprecation on import, which it had passed before it set that.
 
-**Cost.** A task still cannot catch a warning that Python ignores by default, such as a `DeprecationWarning`, as with any unlisted setting.
+**Still open** for a warning that Python ignores by default, such as a `DeprecationWarning`. `tests/bugs/test_ignored_warnings.py` is expected to fail.
 
 **Test.** `tests/bugs/analyst/warning_that_a_task_catches_is_raised.py`.

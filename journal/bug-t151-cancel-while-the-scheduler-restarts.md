@@ -14,7 +14,7 @@ Raising would have failed scripts that cancel in a `finally`. Killing the run in
 
 **Still open** for a longer outage, and for a script that exits without closing, since every exit would otherwise hang in an outage.
 
-**Dropped data.** The scheduler stopped its tasks only once the client had gone, so nobody waited for them. Closing now cancels those itself, unless a later detached job reads any kept data (`test_no_clean_up_of_dropped_data_comes_later`).
+**Dropped data.** The scheduler stopped its tasks only once the client had gone, so nobody waited for them. Closing now cancels those itself, unless a detached job reads them (`test_no_clean_up_of_dropped_data_comes_later`).
 
 **Cost.** `cancel` and the first Ctrl-C take as long as an outage, up to `outage_timeout`, unless `side_effects=False`. So does an executor's `map` that times out. An independent tester found that it also waited for a local cluster that had been closed, which it no longer does. Closing over running tasks takes up to 7 s.
 

@@ -30,15 +30,16 @@ def test_a_task_of_dropped_data_does_not_write_over_the_scripts_file(rig):
     expect(out.read_text() == "the script's own", "it was written over")
 
 
-@open_bug("T151: closing waits out only a short outage")
+@open_bug("T151: exiting waits for no scheduler that is away")
 def test_no_clean_up_follows_a_client_that_closed_in_an_outage(rig):
-    expect(survives_closing(rig, lambda: None), "the script's file is gone")
+    survives = survives_closing(rig, lambda client: client._close())  # its hook for the exit
+    expect(survives, "the script's file is gone")
 
 
 def test_no_clean_up_follows_a_client_that_closed_in_a_short_outage(rig):
     timer = threading.Timer(3, lambda: rig.scheduler.thaw())
     try:
-        assert survives_closing(rig, timer.start)
+        assert survives_closing(rig, lambda _: timer.start())
     finally:
         timer.cancel()
 
@@ -57,7 +58,7 @@ def survives_closing(rig, once_frozen):
         client.submit(convert)
         eventually(out.exists, PATIENCE)
         rig.scheduler.freeze()
-        once_frozen()
+        once_frozen(client)
     out.write_text("the script's own")
     rig.scheduler.thaw()
     eventually(lambda: not rig.client.status().cluster.graphs, PATIENCE)

@@ -79,9 +79,8 @@ async def abandon(session: Session, is_patient: bool) -> None:
 
 
 async def _stop_dropped(session: Session) -> list[RemoteGraph]:
-    """The scheduler would do so only once we had gone. A detached job may need the older ones."""
-    unread = {x for x in session.let_go if x > session.last_detached_reader}
-    graphs = sorted(unread, reverse=True)  # readers before their sources
+    """The scheduler would do so only once we had gone. What a detached job reads is not failing."""
+    graphs = sorted(set(session.let_go), reverse=True)  # readers before their sources
     answers = await asyncio.gather(*(session.ask(AskProgress, x) for x in graphs))
     left = [x for x, answer in zip(graphs, answers, strict=True) if answer.result]
     for graph in left:

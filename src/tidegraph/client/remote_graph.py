@@ -142,8 +142,6 @@ class RemoteGraph:
             session.spawn(self._start_after(alike))
         if self.detached:
             session.spawn(self._watch())
-        if self.detached and self.work.sources:
-            session.last_detached_reader = self.graph
         if isinstance(opening[0], Submit) and opening[0].needs:
             session.spawn(self._watch_needs())
 

@@ -55,7 +55,6 @@ class Session:
         self.persists: deque[Any] = deque(maxlen=_MOST_PERSISTS)  # see ``forerunners``
         self.jobs = itertools.count(1)
         self.beside_failure = 0  # graphs up to this one were open when a task's error was last met
-        self.last_detached_reader = 0  # so earlier graphs may be needed after we have gone
         self.is_closing = False  # so its graphs are to stay paused
         self.worker_versions: deque[dict[str, str]] = deque()  # not yet compared with ours
         self.ended: ClusterError | None = None
