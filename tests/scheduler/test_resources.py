@@ -186,6 +186,20 @@ def test_a_graph_begins_again_if_either_kind_of_its_workers_gains_a_library(leav
     assert bool(play.core.counters["graphs begun again"]) == bool(added)
 
 
+def test_an_inherited_graph_goes_on_where_namespace_packages_are_listed_in_full():
+    """N154."""
+    play = Play(0)
+    play.join(EQUIPPED, environment={"google": "2"})
+    g = play.core.graphs[play.submit(1)]
+    for _ in range(5):
+        play.finish_one()
+    g.queues.is_inherited, g.queues.versions_for = True, {}
+    del play.ledgers[1]
+    play.step(io.WorkerExited(1))
+    play.join(EQUIPPED, environment={"google": "2", "google/protobuf": "5"})
+    finish(play, g)
+
+
 @pytest.mark.parametrize("large", [None, {}, EQUIPPED], ids=["nobody", "unequipped", "equipped"])
 def test_a_task_that_is_too_big_for_every_worker_that_could_run_it_is_an_error(large):
     play = Play(0)

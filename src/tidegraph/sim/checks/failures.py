@@ -139,7 +139,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
             )
         case Ending.UNREADABLE if task not in plan.imports:
-            return task in job.granted and world.conditions.scheduler.storage and lossy
+            return task in job.granted and lossy and scheduler.witness.has_unread_packs(job)
         case Ending.UNREADABLE:
             return scheduler.witness.has_unread_packs(world.jobs[plan.imports[task][0].name])
         case Ending.SOURCE_LOST if failure.cause:

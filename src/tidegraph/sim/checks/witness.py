@@ -478,6 +478,7 @@ class Witness:
             if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
                 is_asked = job.closed or job.cancelled
                 is_asked |= job.leaving and not job.has_failed  # it has expired
+                is_asked |= _goes_with_a_reader(self.histories[graph])
                 check(is_asked, "a run that may have effects is stopped unasked:", name)
                 check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
 
@@ -885,6 +886,16 @@ class Witness:
                 suspect |= self.has_unread_packs(history.job)  # a trial's values go with it
                 excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)
+
+
+def _goes_with_a_reader(history: History) -> bool:
+    """Whether it is dropped data, behind an unfinished reader that is being cancelled."""
+    return history.job.retired and any(
+        ((x.job.closed or x.job.cancelled) and x.job.leaving and not x.announced)
+        or _goes_with_a_reader(x)
+        for x in history.importers
+        if not x.job.removed
+    )
 
 
 def _current_tasks(report: control.TaskReport, runs: dict[int, int]) -> Iterator[int]:

@@ -54,6 +54,8 @@ def _lists(g: Graph) -> dict[int, dict[str, str]]:
 def _leave(s: Cluster, g: Graph, index: int, versions: dict[str, str]) -> None:
     """The tasks with this need are to go on with these libraries. The graph is idle."""
     is_free = _may_gain_libraries(g)
+    if g.queues.is_inherited:  # that release listed only one library of each namespace package
+        is_free |= _lists(g).get(index) == {k: v for k, v in versions.items() if "/" not in k}
     changed = [
         other
         for other, old in _lists(g).items()
