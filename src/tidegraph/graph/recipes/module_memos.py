@@ -85,7 +85,8 @@ class Memos:
                 containers |= {name_in(k) for k, x in pairs if isinstance(x, ast.Dict | ast.List)}
                 is_scratch = names & _RANDOM_IDS and _SCRATCH.search(ast.unparse(node))
                 if is_scratch or names & {"getpid", *self.from_pid}:
-                    own = _bound_from({"getpid", *_RANDOM_IDS, *self.from_pid}, targets, node.value)
+                    ids = _RANDOM_IDS if is_scratch else ()
+                    own = _bound_from({"getpid", *ids, *self.from_pid}, targets, node.value)
                     self.from_pid.update(x for x in own if not _is_for_results(x, node, tree))
         self.flagged.update(_own_defaults(tree, _OWN_NAMES | self.from_pid))
         imported = {
