@@ -10,6 +10,8 @@
 
 **In af1c33f2.** It fails there too.
 
-**Fix.** None was tried. It is open.
+**Fix.** If the import fails in a statement that only tests paths, makes folders and complains, it goes on from the next (`executor/import_resumes.py`). That mends `--guard`.
+
+**Still open.** Any other statement may have had more to do, so leaving it out could give a wrong answer in place of an error. And the overwrite empties the table in the client, before any executor imports the module.
 
 **Test.** `tests/bugs/analyst/import_trips_over_the_scripts_own_work.py`, and with `--guard`.

@@ -13,3 +13,5 @@ That was not enough, for new interpreters either. The executor ended before its 
 **Cost.** A child that ignores SIGINT and has a file open for writing takes 3 of the run's 5 s.
 
 **Test.** `tests/bugs/writers/cancel_destroys_a_forked_childs_archive.py`, and `test_a_child_closes_its_archive_and_sends_nothing`, whose ten cases all failed before.
+
+**What the first fix broke,** as an independent tester saw by reading it. A fork in a long call of C code no longer died, so a parent that waited for it never closed its own archive. Forks are now killed after 1 s, or 3 s if they are writing a file of their own. And a fork with its own handler of SIGINT completed its upload. A fork is now judged as a program is, by the descriptors that it did not inherit. The test is `test_a_fork_spoils_neither_its_parents_archive_nor_an_object`.

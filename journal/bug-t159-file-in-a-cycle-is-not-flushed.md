@@ -8,6 +8,8 @@
 
 **Fix.** That reference renews itself when it is cleared while its object lives (`executor/lasting.py`). A strong one would delay every closing until a collection, and a subclass would change the file's type.
 
-**Cost.** A callback as each written file is freed. It reads CPython's count of references.
+A run that returns with a recorded file still open also collects garbage, since an executor never exits as a script does.
+
+**Cost.** That collection. A callback as each written file is freed. It reads CPython's count of references.
 
 **Test.** `test_a_file_that_is_let_go_in_a_cycle_is_saved_as_serially`.

@@ -10,6 +10,8 @@
 
 **In af1c33f2.** It is wrong there too, and the tasks' other files are scattered as well.
 
-**Fix.** None was tried. It is open.
+**Fix.** When the repeated import would make a path from a global that differs from the script's, and the script's like path exists, it uses that, and the global becomes the script's at once (`executor/import_names.py`). An empty folder that it made before any global had the name is removed. A lone `ln` over an existing link is left out.
+
+**Still open.** A function that both names the folder and opens files there does so before any global has the name. The script shows that with `--function`.
 
 **Test.** `tests/bugs/analyst/tasks_write_to_another_runs_folder.py`, and with `--latest`.

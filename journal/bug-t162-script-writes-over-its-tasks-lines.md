@@ -10,6 +10,8 @@
 
 **In af1c33f2.** It is worse there: the script's earlier lines go too.
 
-**Fix.** None was tried. It is open.
+**Fix.** Once a module of the analyst's is imported, the script's logging files and that module's own text files get `O_APPEND` too (`recipes/shared_logs.py`). A `seek` takes it off again, so a file that is rewritten in place works as before.
+
+**Cost.** None that we know of.
 
 **Test.** `tests/bugs/analyst/script_writes_over_its_tasks_lines.py`.

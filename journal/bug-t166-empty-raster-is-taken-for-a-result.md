@@ -6,6 +6,9 @@
 
 **Cause.** `half_files.is_left` takes an empty file of a `POSSIBLE` guess for "a mere sign", and `file_uses` has no hook on `rasterio.open`. With a tiled raster written by windows, which has bytes by then, the next run raises as it should.
 
-**Fix.** None was tried. It is open.
+**Fix.** An empty file is no mere sign if the run that missed it has opened it for writing. `rasterio.open` and `sqlite3.connect` say so at once. Any other writer is [sighted](bug-t116-unseen-writers.md) within about 0.1 s, and what that misses is part of T116.
+Counting every empty file would refuse a task that had only looked for another's mark.
+
+**Cost.** A run that has missed a path has a thread that looks at its open files, with at most 1% of a core.
 
 **Test.** `tests/bugs/writers/empty_raster_is_taken_for_a_result.py`.

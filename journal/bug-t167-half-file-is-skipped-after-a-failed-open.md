@@ -6,6 +6,8 @@
 
 **Cause.** `system_uses` reports `Use.MISS` for `stat` and `access`. `_Open` in `file_uses.py` reports none when a read finds no file, so no guess is made.
 
-**Fix.** None was tried. It is open.
+**Fix.** A read that finds no file is a miss too, if the task's own code made it, directly or through NumPy, pandas, xarray, h5py or netCDF4.
+
+**Cost.** A message for each, with no wait, as for `exists`.
 
 **Test.** `tests/bugs/writers/half_database_is_skipped_after_a_failed_open.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** `spared_files` treats `sqlite3.connect` as mode `a`, so the repeated import gets the real database. `_REMOVES` knows `rm` and `mv`, but not `cp`.
 
-**Fix.** None was tried. It is open.
+**Fix.** During the repeated import, an authorizer skips every change to what the database already had, and a temporary trigger skips deletions (`executor/spared_tables.py`). A draft would not do, since tasks write through a connection that stays open. A lone `cp` or `ln` whose targets exist is left out. Other programs are part of V85.
+
+**Cost.** The import reads the tables as the script has them now, and not as it would have left them. As with files, that holds on a worker's own disk too. Its connection is of a subclass, which lets it create an index that exists.
 
 **Test.** `tests/bugs/analyst/pure_task_drops_the_scripts_table.py`.

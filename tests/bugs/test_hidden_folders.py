@@ -129,7 +129,7 @@ def test_a_program_that_runs_again_after_a_finished_write_sees_no_fence(rig):
         ("cp -a out copy", True),
         ("ls out | wc -l; find out -name '*.nc' | wc -l; ls -A | wc -l; ls -la out", False),
         ("tar cf a.tar --exclude '.tide*' out; tar cf b.tar -C out c; tar xf b.tar -C out", False),
-        ("mkdir more && cp -r more out", False),
+        ("mkdir more && cp -r more out 2>&1", False),
     ],
 )
 def test_no_usual_program_counts_or_copies_a_fence(client, tmp_path, command, is_refused):

@@ -143,6 +143,52 @@ def test_skipping_by_a_listing_what_c_code_wrote_is_an_error(client, tmp_path, c
     expect(error is not None or values(text, path) == [1, 1], "it was skipped")
 
 
+def fill_folder(out, midway):
+    out.mkdir(exist_ok=True)
+    unless_there(text, out / "a", bool)
+    midway()
+
+
+def only_if_missing(out, crash, force=False):
+    if not out.exists() or force:
+        fill_folder(out, crash)
+
+
+def by_a_helper(out, crash):
+    for folder in [out]:
+        if (lambda x: x.is_dir())(folder):
+            continue
+        fill_folder(folder, crash)
+
+
+def in_any_case(out, crash):
+    if not out.exists():
+        out.mkdir()
+    fill_folder(out, crash)
+
+
+def and_goes_on(out, crash):
+    if not out.exists():
+        fill_folder(out, bool)
+    crash()
+
+
+@pytest.mark.parametrize("task", [only_if_missing, by_a_helper, in_any_case, and_goes_on])
+def test_a_folder_is_unfinished_while_a_rerun_would_skip_the_work(client, tmp_path, crash, task):
+    error = client.submit(task, tmp_path / "out", crash).exception(PATIENCE)
+    assert error is None if task in (in_any_case, and_goes_on) else "out may be half" in str(error)
+
+
+@open_bug("T165: no branch is on the test's line")
+def test_nor_is_it_whole_if_the_test_was_kept_in_a_variable(client, tmp_path, crash):
+    def task(out):
+        is_done = out.exists()
+        if not is_done:
+            fill_folder(out, crash)
+
+    expect(client.submit(task, tmp_path / "out").exception(PATIENCE), "it was skipped")
+
+
 def test_a_file_that_a_lost_run_was_waiting_for_is_not_its_own(client, tmp_path, crash):
     def wait():
         for _ in range(10):

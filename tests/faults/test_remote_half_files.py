@@ -1,6 +1,5 @@
 """A stopped run completes no upload, and what is half written in a bucket is never a result."""
 
-import gc
 import multiprocessing
 import subprocess
 import sys
@@ -117,7 +116,7 @@ def test_a_program_that_has_local_work_to_save_unwinds(client, tmp_path, mode):
                 os.mkdir("{tmp_path}/midway")
                 time.sleep(600)
         finally:
-            os.mkdir("{tmp_path}/unwound")
+            open("{tmp_path}/unwound", "x").close()
     """
     cancel_midway(client, tmp_path, update)
     assert (tmp_path / "unwound").exists()
@@ -266,7 +265,7 @@ def test_a_file_that_is_let_go_in_a_cycle_is_saved_as_serially(client, tmp_path,
             self.file.close()
 
     url, path = f"{(bucket := Bucket(server)).url}/day", tmp_path / "day"
-    client.submit(lambda: (Log().file.write(b"whole"), gc.collect())).result(PATIENCE)
+    client.submit(lambda: Log().file.write(b"whole")).result(PATIENCE)
     assert (bucket.contents().get("day") if is_remote else path.read_bytes()) == b"whole"
 
 
@@ -312,3 +311,25 @@ def test_a_child_closes_its_archive_and_sends_nothing(client, tmp_path, server, 
     assert bucket.contents() == {"day": b"old"}
     with zipfile.ZipFile(tmp_path / "a.zip") as archive:
         assert archive.namelist() == ["old", "new"]
+
+
+@pytest.mark.parametrize("child", ["deaf", "with a handler"])
+def test_a_fork_spoils_neither_its_parents_archive_nor_an_object(client, tmp_path, server, child):
+    def add():
+        forks = multiprocessing.get_context("fork")
+        with zipfile.ZipFile(path, "a") as archive:
+            archive.writestr("new", bytes(100_000))
+            (process := forks.Process(target=run_code, args=[code])).start()
+            try:
+                for_ever()
+            finally:
+                process.join()
+
+    (bucket := Bucket(server)).files().pipe(url := f"{bucket.url}/day", b"old")
+    zipfile.ZipFile(path := tmp_path / "a.zip", "w").close()
+    code = f"import os; os.mkdir('{tmp_path}/midway'); sum(range(10**12))"
+    if child != "deaf":
+        code = "import signal, sys; signal.signal(signal.SIGINT, lambda *_: sys.exit())"
+        code += EXPORT.format(given=(url, server, str(tmp_path)), opening=OPENINGS["fsspec"])
+    cancel_midway(client, tmp_path, add)
+    assert zipfile.is_zipfile(path) and bucket.contents() == {"day": b"old"}

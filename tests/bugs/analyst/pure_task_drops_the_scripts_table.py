@@ -18,6 +18,8 @@ def ask(query):
 if AFRESH:
     ask("drop table if exists results")
 ask("create table if not exists results(value)")
+if AFRESH:
+    ask("create index by_value on results(value)")
 def add():
     ask("insert into results values (42)")
 def read():

@@ -3,10 +3,11 @@
 The module makes this run's folder, named after the time, and opens a table and a memmap in it. Each
 executor's import makes another folder, and keeps its files open there. So the script finds zeros
 and an empty table. With --latest, a link to the newest run, made by ``ln -sfn``, ends at an empty
-folder. The control's folder has a fixed name.
+folder. With --function, one function does it all. The control's folder has a fixed name.
 """
 
 import sys
+import textwrap
 
 from kit import CONTROL, main
 from lab import Lab, unless_refused
@@ -37,7 +38,12 @@ else:
 
 def story(project):
     name = '"tonight"' if CONTROL else "datetime.datetime.now().isoformat()"
-    project.write("helper.py", HELPER.replace("NAME", name))
+    helper = HELPER.replace("NAME", name)
+    if "--function" in sys.argv:
+        top = helper[helper.index("OUT =") : helper.index("def check")]
+        body = textwrap.indent(f"{top}return OUT, MEANS, REJECTED\n", "    ")
+        helper = helper.replace(top, f"def begin():\n{body}OUT, MEANS, REJECTED = begin()\n")
+    project.write("helper.py", helper)
     return project.run(SCRIPT, *sys.argv[1:])
 
 

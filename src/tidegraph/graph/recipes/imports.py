@@ -20,7 +20,7 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
-from tidegraph.graph.recipes import surroundings
+from tidegraph.graph.recipes import shared_logs, surroundings
 from tidegraph.graph.recipes.likenesses import likeness_of
 from tidegraph.graph.recipes.module_values import Global, Watch, attributes_of, describe
 
@@ -111,6 +111,8 @@ class Import:
         return found
 
     def end_turn(self, module: ModuleType, turn: int) -> None:
+        if self.imported is None:
+            shared_logs.share(module)
         now = self.look(module)
         if self.imported is None:
             self.imported = as_imported(now)

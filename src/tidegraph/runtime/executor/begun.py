@@ -1,7 +1,6 @@
 """The files that the running task has begun. See ``protocol.begun``."""
 
 import contextlib
-import functools
 import gc
 import os
 import threading
@@ -18,6 +17,7 @@ from tidegraph.runtime.executor import (
     lost_drafts,
     open_files,
     remote_files,
+    sightings,
     store_uses,
     system_uses,
 )
@@ -34,6 +34,7 @@ _CONCERN_ITS_OWN: Final = (
     Use.MOVE_ON,
     Use.FAIL,
     Use.FOLDER,
+    Use.HOLD,
     Use.WRAP,
     Use.REMOVE,
     Use.ARRIVE,
@@ -62,6 +63,7 @@ class BegunFiles:
         self._watched: frozenset[str] = frozenset()
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
+        self._sightings = Sightings(self._look_around)
         self._reset()
 
     @property
@@ -136,6 +138,10 @@ class BegunFiles:
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
         with self._at_work():
+            has_unclosed = self._own.has_unclosed()
+        if has_unclosed:  # it may be garbage, which a serial run would close as it exits
+            gc.collect()
+        with self._at_work():
             self.left.conclude(self._own.was_temporary)
             self._end(Event.DIED if self.is_stopped else Event.RETURNED)
 
@@ -162,6 +168,8 @@ class BegunFiles:
 
     def _write(self, path: str, use: Use) -> Finish | None:
         own, guesses = self._own, self._guesses
+        if use not in PASSIVE and not (self.is_stopped or own.has_failed):
+            guesses.review_folders()
         match use:
             case _ if use in PASSIVE:
                 guesses.found(path)
@@ -178,13 +186,18 @@ class BegunFiles:
                 own.program_failed()
                 guesses.program_failed()
             case Use.FOLDER:
-                guesses.withdraw(path)
+                guesses.makes_folder(path)
+            case Use.HOLD:
+                guesses.held(path)
             case Use.SCRATCH:
                 guesses.added_to(path)
             case Use.MISS | Use.PASS | Use.REDIRECT | Use.RAW:
                 if path.startswith("/") and not own.covers(path):
                     guesses.note(path, use)
+                    if use is Use.MISS and path in guesses.files:
+                        self._sightings.watch()
             case _:
+                guesses.fills_folders_of(path)
                 finish = own.begin(path, use)
                 guesses.withdraw(path) if own.covers(f"{path}/") else guesses.added_to(path)
                 return finish
@@ -208,12 +221,21 @@ class BegunFiles:
 
         return closed
 
-    def _sighted(self, own: OwnFiles, path: str) -> None:
+    def _look_around(self) -> None:
+        """For the thread of ``Sightings``."""
+        own, outputs = self._own, sightings.outputs()
         with self._lock:
-            if own is self._own and not own.covers(path) and path not in own.created:
-                if not (self.is_stopped or own.has_failed):
-                    self._guesses.move_on()
-                self._guesses.sighted(path)
+            if own is not self._own:
+                return
+            goes_on = not (self.is_stopped or own.has_failed)
+            for path in outputs:
+                self._guesses.held(path)
+                if self._sightings.is_new(path) and not (own.covers(path) or path in own.created):
+                    if goes_on:
+                        self._guesses.move_on()
+                    self._guesses.sighted(path)
+            if goes_on:
+                self._guesses.review_folders(is_aside=True)
 
     def _wrote_chunk(
         self, address: str, key: Any, was_missing: bool, cells: set[Cell] | None
@@ -249,7 +271,6 @@ class BegunFiles:
         elif self._own.files() or self._guesses.files:
             ending = Event.DIED if event is Event.DIED else Event.RETURNED
             self._teller.tell(ending, waits=bool(self._own.files()))
-        self._sightings.is_over = True
         self._reset()
 
     def _leave(self, files: list[BegunFile]) -> None:
@@ -272,5 +293,5 @@ class BegunFiles:
         self.run = None
         self._deferred.clear()
         self._own, self._guesses = OwnFiles(self._teller), Guesses(self._teller)
-        self._sightings = Sightings(functools.partial(self._sighted, self._own))
+        self._sightings.forget()
         self.left = LeftFiles(self._teller, self._watched)

@@ -54,34 +54,37 @@ def cut_own(error: type[BaseException]) -> None:
 def cutting_programs(executor: int) -> Iterator[None]:
     """Around the signal to an executor, so that neither it nor they go on from the other's end.
 
-    If one is killed, all are, or a shell would go on to its next command. But forks cut their own
-    uploads, and a kill would be sure to destroy a local file that is being updated in place.
+    If one is killed, all are, or a shell would go on to its next command. But a fork is judged
+    by itself, and a kill would be sure to destroy a local file that is being updated in place.
     """
 
-    def unhooked() -> set[int]:
-        return {pid for pid in programs.of(executor) if not programs.is_fork(pid, executor)}
+    def concerned() -> set[int]:
+        return {
+            x for x in programs.of(executor) if not programs.is_fork(x, executor) or _may_upload(x)
+        }
 
     frozen, spared = set[int](), set[int]()
     try:
-        if any(map(_may_upload, unhooked())):
-            while others := unhooked() - frozen:
+        if any(map(_may_upload, concerned())):
+            while others := concerned() - frozen:
                 programs.send(others, signal.SIGSTOP)
                 frozen |= others
             spared = set(filter(programs.updates_a_file, frozen))
             for pid in filter(_may_upload, spared):
-                _disconnect(pid)
-                (timer := threading.Timer(_RETRY_SECONDS, _wake, (pid, executor))).daemon = True
-                timer.start()
+                _disconnect(pid, executor)
         yield
     finally:
         programs.send(spared, signal.SIGCONT)
         programs.send(frozen - spared, signal.SIGKILL)
 
 
-def _disconnect(pid: int) -> None:
-    """It keeps its open files, and can open nothing more. Its sockets take a debugger's rights."""
+def _disconnect(pid: int, executor: int) -> None:
+    """That takes a debugger's rights. One that would connect again may open nothing more."""
     with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-        resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, 3))
+        if _has_storage_loop(pid):
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, 3))
+            (timer := threading.Timer(_RETRY_SECONDS, _wake, (pid, executor))).daemon = True
+            timer.start()
         held.callback(os.close, process := kernel.pidfd_open(pid))
         for descriptor in filter(_is_connection, programs.descriptors_of(pid)):
             copy = kernel.call("syscall", _PIDFD_GETFD, process, int(descriptor.name), 0)
@@ -98,11 +101,13 @@ def _wake(pid: int, executor: int) -> None:
 
 
 def _may_upload(pid: int) -> bool:
-    """It is connected, or has the event loop with which s3fs or Arrow would connect."""
+    return any(map(_is_connection, programs.descriptors_of(pid))) or _has_storage_loop(pid)
+
+
+def _has_storage_loop(pid: int) -> bool:
+    """The event loop with which s3fs or Arrow would connect."""
     for descriptor in programs.descriptors_of(pid):
         with contextlib.suppress(OSError):
-            if _is_connection(descriptor):
-                return True
             if os.readlink(descriptor) == "anon_inode:[eventpoll]":
                 if b"/aiohttp/" in Path(f"/proc/{pid}/maps").read_bytes():
                     return True
@@ -137,7 +142,9 @@ def _has_arrow_stream() -> bool:
     layers = arrow.NativeFile, arrow.BufferedOutputStream, arrow.CompressedOutputStream
     streams = (x for x in _in_use() if any(type(x) is layer for layer in layers))
     counts = Counter(type(x) for x in streams if not x.closed and x.writable())
-    return max(counts.values(), default=0) > sum(map(_is_written_by_c, os.listdir("/proc/self/fd")))
+    return bool(counts) and max(counts.values()) > sum(
+        map(_is_written_by_c, os.listdir("/proc/self/fd"))
+    )
 
 
 def _is_written_by_c(name: str) -> bool:

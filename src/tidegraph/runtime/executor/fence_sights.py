@@ -22,7 +22,9 @@ _COPIERS: Final = {  # and the arguments with which each takes a whole tree
     "tar": r"^ (-?\w*c|--create)",
     "zip": r" -\w*r",
 }
-_CHOOSES: Final = re.compile(r" (--(ex|in)clude|--fil|-(x|X|i|T|i?name|i?path|i?regex|prune)\b)")
+_CHOOSES: Final = re.compile(
+    r" (--(ex|in)clude|--fil|--dir|-(x|X|i|T|i?name|i?path|i?regex|prune)\b)"
+)
 _SHELLS: Final = "sh", "bash", "dash"
 
 
@@ -47,7 +49,9 @@ def refuse(command: Any, folder: Any) -> None:
 def _taken_by(text: str, folder: str) -> Iterator[tuple[str, bool]]:
     """Each folder of which it takes every name, and whether those within too."""
     (
-        lexer := shlex.shlex(text.replace("\n", ";"), posix=True, punctuation_chars=True)
+        lexer := shlex.shlex(
+            re.sub(r" \d>", " >", text).replace("\n", ";"), posix=True, punctuation_chars=True
+        )
     ).commenters = ""
     lexer.whitespace_split = True
     runs = [list(x) for _, x in itertools.groupby(lexer, lambda word: not word.strip("();<>|&"))]
@@ -57,7 +61,7 @@ def _taken_by(text: str, folder: str) -> Iterator[tuple[str, bool]]:
         is_deep = name != "ls" and "-maxdepth" not in words
         if name in _SHELLS and words[:1] == ["-c"]:
             yield from _taken_by("".join(words[1:2]), folder)
-        elif name == "cd":
+        elif name in ("cd", "pushd"):
             folder = os.path.join(folder, *paths[:1] or ["~"])
         if _CHOOSES.search(given):
             continue

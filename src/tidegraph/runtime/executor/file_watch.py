@@ -32,6 +32,7 @@ class Use(enum.Enum):
     FOLDER = enum.auto()  # make a plain one
     REMOVE = enum.auto()  # or move it away
     ARRIVE = enum.auto()  # it has just moved another file to it
+    HOLD = enum.auto()  # open it in C, which may write nothing until it closes it
     RAW = enum.auto()  # create or empty it with ``os.open``
     PASS = enum.auto()  # to a program
     REDIRECT = enum.auto()  # a program's output to it

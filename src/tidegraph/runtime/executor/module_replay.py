@@ -37,7 +37,8 @@ from tidegraph.graph.recipes.module_values import (
     name_of,
     unwrapped,
 )
-from tidegraph.runtime.executor import module_orders, shipped, spared_files
+from tidegraph.runtime.executor import import_resumes, module_orders, shipped, spared_files
+from tidegraph.runtime.executor.import_names import Names
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
 from tidegraph.values import decode
 
@@ -133,14 +134,22 @@ class Replay:
             return self._made(state, name, packed.ordered[name][1])
 
         states = {name: self._packed(name) for name in self._states}
+        is_same = zlib.crc32(text) == state.source and not self._edited()
+        settled = _assigned_once(source) & packed.described.keys() - packed.changed - packed.scratch
+        names = Names(
+            vars(module),
+            settled if is_same else set(),
+            lambda name: self._made(state, name, packed.described[name]),
+        )
         with self._in_turn(packed.turn):
             with (
                 _within(packed.cwd) as is_there,
                 surroundings.applied(**packed.surroundings),
-                spared_files.sparing(is_there),
+                spared_files.sparing(is_there, names),
                 module_orders.following(loader, module, source, states, places, scripts),
             ):
-                loader.exec_module(module)
+                is_plain = is_same and "get_code" not in vars(loader)
+                import_resumes.execute(loader, module, source.tree if is_plain else None)
             self._matcher.memos.read(source.tree)
             self._copies[module] = _Copy(
                 state.number, zlib.crc32(text), source, unfilled_in(module)
@@ -286,6 +295,11 @@ class Replay:
             for source, x in behind
             if source.module in edited
         )
+
+
+def _assigned_once(source: Source) -> set[str]:
+    plain = {x for x in source.tree.body if isinstance(x, ast.Assign | ast.AnnAssign)}
+    return {name for name, own in source.statements.items() if len(own) == 1 and own[0] in plain}
 
 
 def _refused_in(module: ModuleType) -> set[str]:

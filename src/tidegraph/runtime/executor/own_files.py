@@ -54,6 +54,10 @@ class OwnFiles:
     def files(self) -> list[BegunFile]:
         return [begun.file for begun in self._open.values()]
 
+    def has_unclosed(self) -> bool:
+        unclosed = [path for path, begun in self._open.items() if not begun.is_closed]
+        return any(not path.startswith("/") or open_files.is_open(path) for path in unclosed)
+
     def covers(self, path: str) -> bool:
         return any(around(path, self._open))
 

@@ -17,7 +17,6 @@ def of(executor: int) -> set[int]:
 
 
 def is_fork(pid: int, executor: int) -> bool:
-    """If so, it has the executor's hooks."""
     with contextlib.suppress(OSError):
         return len({Path(f"/proc/{x}/cmdline").read_bytes() for x in (pid, executor)}) == 1
     return False
@@ -54,9 +53,19 @@ def outputs_of(pid: int) -> Iterator[str]:
 
 
 def descriptors_of(pid: int) -> list[Path]:
+    """Apart from those that a fork only shares with its executor."""
     with contextlib.suppress(OSError):  # it has ended, or runs as another user
-        return [x for x in Path(f"/proc/{pid}/fd").iterdir() if int(x.name) > 2]
+        found = [x for x in Path(f"/proc/{pid}/fd").iterdir() if int(x.name) > 2]
+        if pid == (executor := os.getpgid(pid)) or not is_fork(pid, executor):
+            return found
+        return [x for x in found if _link(x) != _link(Path(f"/proc/{executor}/fd", x.name))]
     return []
+
+
+def _link(descriptor: Path) -> str:
+    with contextlib.suppress(OSError):
+        return os.readlink(descriptor)
+    return ""
 
 
 def send(pids: set[int], number: int) -> None:

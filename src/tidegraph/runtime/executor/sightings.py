@@ -1,7 +1,8 @@
-"""Catch sight of the files that C code and programs are making in folders which a run has listed.
+"""Catch sight of the files that C code and programs are making, where a run has looked for them.
 
-A task that skips what a listing shows never names its output to us. But the system knows what the
-run's processes have open, so a thread looks now and then. What it finds become ``guesses``.
+A task that skips what a listing shows never names its output to us, and an empty file may be
+anybody's sign. But the system knows what the run's processes have open, so a thread looks now and
+then. What it finds goes to ``guesses``.
 """
 
 import _thread
@@ -9,7 +10,7 @@ import contextlib
 import fnmatch
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Final
 
 from tidegraph.runtime.executor import file_watch, open_files, programs
@@ -21,38 +22,52 @@ _MOST_SHARE: Final = 0.01  # of the time, that is spent looking
 
 
 class Sightings:
-    """Of one run."""
+    def __init__(self, look: Callable[[], None]) -> None:
+        self._look, self._thread = look, _thread.allocate_lock()
+        self.forget()
 
-    def __init__(self, tell: Callable[[str], None]) -> None:
-        self.is_over = False
-        self._tell = tell
+    def forget(self) -> None:
+        """The run has ended."""
+        self._is_wanted = False
         self._listed: dict[str, tuple[set[str], set[str]]] = {}  # the names met, and the patterns
+
+    def watch(self) -> None:
+        self._is_wanted = True
+        if self._thread.acquire(blocking=False):
+            _thread.start_new_thread(self._watch, ())  # a task may join every one that it can see
 
     def lists(self, folder: str, pattern: str) -> None:
         if folder not in self._listed and len(self._listed) < _MOST_FOLDERS:
             with contextlib.suppress(OSError):  # the task will hear of it
                 self._listed[folder] = set(os.listdir(folder)), set()
-                if len(self._listed) == 1:  # a task may join every thread that it can see
-                    _thread.start_new_thread(self._watch, ())
         if folder in self._listed:
             self._listed[folder][1].add(pattern)
+            self.watch()
+
+    def is_new(self, path: str) -> bool:
+        """Whether a listing of the run's would now have it too. It says so only once."""
+        folder, name = os.path.split(path)
+        met, patterns = self._listed.get(folder, (set(), set()))
+        if name in met or not any(fnmatch.fnmatch(name, x) for x in patterns):
+            return False
+        met.add(name)
+        return not (name.startswith(".") or file_watch.is_scratch(path, Use.RAW))
 
     def _watch(self) -> None:
         file_watch.thread.is_ours = True
-        time.sleep(_PAUSE_SECONDS)
-        while not self.is_over:
-            began = time.thread_time()
-            for path in self._new_files():
-                self._tell(path)
-            time.sleep(max(_PAUSE_SECONDS, (time.thread_time() - began) / _MOST_SHARE))
+        try:
+            time.sleep(_PAUSE_SECONDS)
+            while self._is_wanted:
+                began = time.thread_time()
+                self._look()
+                time.sleep(max(_PAUSE_SECONDS, (time.thread_time() - began) / _MOST_SHARE))
+        finally:
+            self._thread.release()
+        if self._is_wanted:  # by the next run, just now
+            self.watch()
 
-    def _new_files(self) -> Iterator[str]:
-        own = os.getpid()
-        for pid in [own, *(programs.of(own) if open_files.has_children() else ())]:
-            for path in programs.outputs_of(pid):
-                folder, name = os.path.split(path)
-                met, patterns = self._listed.get(folder, (set(), set()))
-                if name not in met and any(fnmatch.fnmatch(name, x) for x in list(patterns)):
-                    met.add(name)
-                    if not (name.startswith(".") or file_watch.is_scratch(path, Use.RAW)):
-                        yield path
+
+def outputs() -> list[str]:
+    own = os.getpid()
+    processes = own, *(programs.of(own) if open_files.has_children() else ())
+    return [path for pid in processes for path in programs.outputs_of(pid)]

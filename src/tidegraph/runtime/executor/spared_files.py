@@ -3,7 +3,8 @@
 It may make what is missing, as on a worker's own disk. What it writes over an existing file goes to
 a draft, which it can read back, and what it removes stays. A file that it leaves open, such as a
 log, is then joined to the end of the real one, for tasks to add to. A command that removes or
-moves files is left out, where the script's import has run it.
+moves files, or copies or links over one, is left out,
+where the script's import has run it.
 """
 
 import builtins
@@ -14,6 +15,7 @@ import io
 import logging
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -25,6 +27,7 @@ from collections.abc import Iterator
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.runtime.executor.import_names import Names
 
 _REMOVES: Final = re.compile(r"(^|[\s;&|/'])(rm|rmdir|mv|truncate|-delete)($|[\s'])")
 _REDIRECT: Final = re.compile(r"(?<=>) *([\w./-]+)")
@@ -40,6 +43,8 @@ class _Drafts:
         self.drafts: dict[str, str] = {}  # by the real path
         self.opened: list[tuple[weakref.ref[Any], str]] = []
         self.has_removed = False
+        self.names: list[Names] = []  # of the modules that it has led to
+        self.tables: Any = None  # ``SparedTables``, once it has opened a database
         self._folder = ""
 
     def spares(self, path: str) -> bool:
@@ -52,11 +57,43 @@ class _Drafts:
                 temporary_names.add(os.path.basename(path))
         return os.path.isfile(path) or os.path.isdir(path)
 
+    def scripts(self, path: Any) -> Any:
+        """The same, unless it is new, and the script's import had another name for it."""
+        real = _real(path)
+        if real and (f"{real}/".startswith(tuple(self.made)) or not os.path.lexists(real)):
+            for names in self.names:
+                if other := names.scripts_path(
+                    os.fsdecode(path), {*temporary_names, str(os.getpid())}
+                ):
+                    return other
+        return path
+
+    def in_scripts_folder(self, path: Any) -> Any:
+        """A lone file with a name of its own may be scratch, which processes must not share."""
+        folder, name = os.path.split(os.fsdecode(path)) if _real(path) else ("", "")
+        return path if (other := self.scripts(folder)) is folder else os.path.join(other, name)
+
     def leaves_out(self, command: Any) -> bool:
         is_own = any(os.path.basename(made[:-1]) in str(command) for made in self.made)
-        is_left_out = self.is_beside_script and not is_own and bool(_REMOVES.search(str(command)))
+        removes = not is_own and bool(_REMOVES.search(str(command)))
+        is_left_out = self.is_beside_script and (removes or self._copies_over(command))
         self.has_removed |= is_left_out
         return is_left_out
+
+    def _copies_over(self, command: Any) -> bool:
+        """Whether it is a lone ``cp`` or ``ln``, all of whose targets were there already."""
+        with contextlib.suppress(TypeError, ValueError):
+            words = shlex.split(command) if type(command) is str else map(os.fsdecode, command)
+            program, *sources, last = (x for x in words if not x.startswith("-"))
+            if os.path.basename(program) in ("cp", "ln") and not re.search(
+                r"[;&|\n]", str(command)
+            ):
+                is_into = os.path.isdir(last) and not (
+                    program[-2:] == "ln" and os.path.islink(last)
+                )
+                targets = [f"{last}/{os.path.basename(x)}" for x in sources] if is_into else [last]
+                return all(os.path.islink(x) or self.spares(_real(x)) for x in targets)
+        return False
 
     def redirected(self, command: Any) -> Any:
         def target(match: re.Match[str]) -> str:
@@ -72,6 +109,12 @@ class _Drafts:
         return self.drafts.setdefault(path, name)
 
     def finish(self) -> None:
+        if self.tables:
+            self.tables.finish()
+        for made in sorted(self.made, reverse=True):  # before a global had its name
+            if self.scripts(made) != made:
+                with contextlib.suppress(OSError):
+                    os.rmdir(made)
         for held, path in self.opened:
             if (file := held()) is not None and not file.closed:
                 file.flush()
@@ -102,9 +145,10 @@ def suspended(drafts: _Drafts | None = None) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def sparing(is_beside_script: bool) -> Iterator[None]:
+def sparing(is_beside_script: bool, names: Names) -> Iterator[None]:
     """For this thread, and those that work in its context, as Zarr's do."""
-    if _current.get() is not None:
+    if (outer := _current.get()) is not None:
+        outer.names.append(names)
         yield
         return
     handlers = set(vars(logging)["_handlerList"])
@@ -112,6 +156,7 @@ def sparing(is_beside_script: bool) -> Iterator[None]:
         if not _under_way:
             _patch()
         _under_way.append(drafts := _Drafts(is_beside_script))
+    drafts.names.append(names)
     try:
         with suspended(drafts):
             yield
@@ -153,6 +198,7 @@ def _real(path: Any, folder: int | None = None) -> str:
 
 
 def _open(drafts: _Drafts, call: Any, file: Any, mode: str = "r", *args: Any, **named: Any) -> Any:
+    file = drafts.in_scripts_folder(file)
     path, caller = _real(file), str(sys._getframe(3).f_globals.get("__name__"))
     if caller in ("logging", "tempfile"):  # whose files ``file_uses`` keeps no record of
         call = call.__wrapped__
@@ -196,8 +242,9 @@ def _make(drafts: _Drafts, call: Any, *args: Any, **named: Any) -> None:
 
 
 def _make_folder(drafts: _Drafts, call: Any, path: Any, *args: Any, **named: Any) -> None:
-    drafts.spares(_real(path, named.get("dir_fd")))
-    _make(drafts, call, path, *args, **named)
+    if drafts.scripts(path) is path:
+        drafts.spares(_real(path, named.get("dir_fd")))
+        _make(drafts, call, path, *args, **named)
 
 
 def _move(drafts: _Drafts, call: Any, src: Any, dst: Any, **named: Any) -> None:
@@ -224,9 +271,26 @@ def _in_place_of(path: Any, mode: Any) -> Any:
     if (drafts := _current.get()) is None or drafts not in _under_way:
         return path
     with suspended():
+        path = drafts.in_scripts_folder(path)
         if mode in ("w", "wb", "ws") and drafts.spares(_real(path)):
             return drafts.draft_of(_real(path))
         return drafts.drafts.get(_real(path), path)
+
+
+def _connect(call: Any, database: Any, *args: Any, **named: Any) -> Any:
+    database = _in_place_of(database, "a")
+    if (drafts := _current.get()) is None or drafts not in _under_way:
+        return call(database, *args, **named)
+    with suspended():
+        from tidegraph.runtime.executor.spared_tables import SparedTables  # which imports sqlite3
+
+        if not drafts.spares(_real(database)):
+            return call(database, *args, **named)
+        drafts.tables = drafts.tables or SparedTables()
+        if not args[4:]:
+            named.setdefault("factory", drafts.tables.factory())
+        drafts.tables.spare(_real(database), connection := call(database, *args, **named))
+        return connection
 
 
 def _opener(parameter: str, usual_mode: str) -> Hook:
@@ -243,11 +307,7 @@ def _opener(parameter: str, usual_mode: str) -> Hook:
 _IN_LIBRARIES: Final = Hooks(
     {
         "netCDF4": {"Dataset.__init__": _opener("filename", "r")},  # ``file_uses``' subclass
-        "sqlite3": {
-            "connect": lambda call, database, *args, **named: call(
-                _in_place_of(database, "a"), *args, **named
-            )
-        },
+        "sqlite3": {"connect": _connect},
         "h5py": {"File.__init__": _opener("name", "r")},
         "tables": {"File.__init__": _opener("filename", "r")},
         "pandas": {"DataFrame.to_parquet": _opener("path", "w")},

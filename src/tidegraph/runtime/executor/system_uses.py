@@ -107,9 +107,13 @@ def _look(path: Any) -> None:
 
 def _miss(path: Any, passing: BaseException | None) -> None:
     if not file_watch.thread.is_ours and file_watch.is_own(_caller()):
-        if passing is None:
-            report_address("", Use.MOVE_ON)
-        report(path, Use.MISS)
+        report_miss(path, passing)
+
+
+def report_miss(path: Any, passing: BaseException | None) -> None:
+    if passing is None:
+        report_address("", Use.MOVE_ON)
+    report(path, Use.MISS)
 
 
 def _stat(original: Any, path: Any, **named: Any) -> Any:
