@@ -10,8 +10,8 @@
 
 **In af1c33f2.** It is wrong there too, and the tasks' other files are scattered as well.
 
-**Fix.** When the repeated import would make a path from a global that differs from the script's, and the script's like path exists, it uses that, and the global becomes the script's at once (`executor/import_names.py`). An empty folder that it made before any global had the name is removed. A lone `ln` over an existing link is left out.
+**Fix.** A lone `ln` over an existing link is left out, which mends `--latest`. The rest is open.
 
-**Still open.** A function that both names the folder and opens files there does so before any global has the name. The script shows that with `--function`.
+**What failed.** When the repeated import would make a path from a global that differed from the script's, we gave it the script's path at once. That passed this script, and was undone. An independent tester showed that scratch files which are named by a pid or a UUID were then shared by all executors, with wrong answers. And every task failed if the import also made a link, a Zarr array or a file of mode `x` in the script's folder.
 
 **Test.** `tests/bugs/analyst/tasks_write_to_another_runs_folder.py`, and with `--latest`.

@@ -6,8 +6,7 @@
 
 **Cause.** `system_uses` reports `Use.MISS` for `stat` and `access`. `_Open` in `file_uses.py` reports none when a read finds no file, so no guess is made.
 
-**Fix.** A read that finds no file is a miss too, if the task's own code made it, directly or through NumPy, pandas, xarray, h5py or netCDF4.
-
-**Cost.** A message for each, with no wait, as for `exists`.
+**Fix.** If the task's own read finds no file, directly or through NumPy, pandas, xarray, h5py or netCDF4, that path becomes a guess once the run is [sighted](bug-t116-unseen-writers.md) writing it. What that misses is part of T116.
+Guessing at once, as for `exists`, came first. An independent tester showed that it refused an optional input which the script had written meanwhile.
 
 **Test.** `tests/bugs/writers/half_database_is_skipped_after_a_failed_open.py`.

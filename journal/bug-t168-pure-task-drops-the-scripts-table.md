@@ -6,8 +6,8 @@
 
 **Cause.** `spared_files` treats `sqlite3.connect` as mode `a`, so the repeated import gets the real database. `_REMOVES` knows `rm` and `mv`, but not `cp`.
 
-**Fix.** During the repeated import, an authorizer skips every change to what the database already had, and a temporary trigger skips deletions (`executor/spared_tables.py`). A draft would not do, since tasks write through a connection that stays open. A lone `cp` or `ln` whose targets exist is left out. Other programs are part of V85.
+**Fix.** A lone `cp` or `ln` whose targets exist is left out. SQLite and other programs are open.
 
-**Cost.** The import reads the tables as the script has them now, and not as it would have left them. As with files, that holds on a worker's own disk too. Its connection is of a subclass, which lets it create an index that exists.
+**What failed.** A draft would not do, since tasks write through a connection that stays open. So we had an authorizer and temporary triggers skip the import's changes to existing tables. That passed this script, and was undone. An independent tester showed that it broke `to_sql(if_exists="replace")`, `RETURNING` and swaps by renaming, and left a table on a worker's own disk stale, with no error.
 
 **Test.** `tests/bugs/analyst/pure_task_drops_the_scripts_table.py`.

@@ -155,10 +155,10 @@ def only_if_missing(out, crash, force=False):
 
 
 def by_a_helper(out, crash):
-    for folder in [out]:
+    for folder in [out.with_name("first"), out]:
         if (lambda x: x.is_dir())(folder):
             continue
-        fill_folder(folder, crash)
+        fill_folder(folder, crash if folder == out else bool)
 
 
 def in_any_case(out, crash):
@@ -176,7 +176,11 @@ def and_goes_on(out, crash):
 @pytest.mark.parametrize("task", [only_if_missing, by_a_helper, in_any_case, and_goes_on])
 def test_a_folder_is_unfinished_while_a_rerun_would_skip_the_work(client, tmp_path, crash, task):
     error = client.submit(task, tmp_path / "out", crash).exception(PATIENCE)
-    assert error is None if task in (in_any_case, and_goes_on) else "out may be half" in str(error)
+    assert (
+        error is None
+        if task in (in_any_case, and_goes_on)
+        else f": {tmp_path}/out may be half" in str(error)
+    )
 
 
 @open_bug("T165: no branch is on the test's line")

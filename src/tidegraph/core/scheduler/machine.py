@@ -134,6 +134,8 @@ class SchedulerCore(Cluster):
             lifecycle.on_client_joined(self, stimulus)
         elif isinstance(stimulus, io.UserChanged):
             lifecycle.on_user_changed(self, stimulus)
+        elif isinstance(stimulus, io.BequestsUnread):
+            self.bequests_unread_at = self.now
         elif isinstance(stimulus, io.Durable):
             for g in filter(None, map(self.graphs.get, stimulus.graphs)):
                 g.unsynced -= 1

@@ -117,6 +117,9 @@ class BegunFiles:
             if not self.is_in_batch:
                 return None
             with self._at_work():
+                if use is Use.TRY:
+                    self._sightings.tries(path)
+                    return None
                 if use is Use.SURVEY:
                     self._sightings.lists(*os.path.split(path))
                     return None

@@ -10,6 +10,7 @@ import contextlib
 import fcntl
 import gc
 import os
+import re
 import resource
 import signal
 import socket
@@ -37,7 +38,7 @@ _files: Final = weakref.WeakValueDictionary[int, Any]()
 
 def cut_own(error: type[BaseException]) -> None:
     """Any use of such a file then raises that, or its caller would take the object for saved."""
-    if _has_arrow_stream():  # which cannot be aborted, and is completed even by being let go
+    if _has_arrow_stream() or _has_remote_raster():  # completed even by being let go
         os.kill(os.getpid(), signal.SIGKILL)
     for held in _files.valuerefs():
         file = held()
@@ -145,6 +146,14 @@ def _has_arrow_stream() -> bool:
     return bool(counts) and max(counts.values()) > sum(
         map(_is_written_by_c, os.listdir("/proc/self/fd"))
     )
+
+
+def _has_remote_raster() -> bool:
+    if (io := sys.modules.get("rasterio.io")) is None:
+        return False
+    kinds = [getattr(io, name, None) for name in ("DatasetWriter", "BufferedDatasetWriter")]
+    names = (str(x.name) for x in _in_use() if any(type(x) is k for k in kinds) and not x.closed)
+    return any(re.search(r"(?<!file)://|/vsi(s3|gs|az|adls|oss|swift|webhdfs)", x) for x in names)
 
 
 def _is_written_by_c(name: str) -> bool:

@@ -68,9 +68,9 @@ class _Open:
             if mode in ("r", "rb") and not file_watch.minds_reads():
                 return self.__wrapped__(file, mode, *args, **named)
             return self._watched(file, mode, *args, **named)
-        except FileNotFoundError as error:
+        except FileNotFoundError:
             if "r" in mode and _is_a_test():
-                system_uses.report_miss(file, error.__context__)
+                report(file, Use.TRY)
             raise
 
     def _watched(self, file: Any, mode: Any, *args: Any, **named: Any) -> Any:
@@ -141,7 +141,7 @@ def _opened_by(
     if use is Use.UPDATE and is_path and not os.path.exists(path):
         return path, Use.FILL  # its task may count on what it has added so far
     if use is Use.READ and is_path and _is_a_test() and not os.path.exists(path):
-        system_uses.report_miss(path, sys.exception())
+        report(path, Use.TRY)
     return path, use
 
 

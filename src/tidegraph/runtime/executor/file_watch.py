@@ -29,6 +29,7 @@ class Use(enum.Enum):
     DRAFT = enum.auto()  # ``tempfile`` has just made it
     WRAP = enum.auto()  # make a file object of its descriptor
     MISS = enum.auto()  # find that it is not there
+    TRY = enum.auto()  # find so by opening it, as it might an optional input
     FOLDER = enum.auto()  # make a plain one
     REMOVE = enum.auto()  # or move it away
     ARRIVE = enum.auto()  # it has just moved another file to it

@@ -72,9 +72,11 @@ class Guesses:
         if self._missed[path] < _POLLS:
             self._guess(path, Start.POSSIBLE)
             frames = islice(own_frames(), _CALLERS)
-            self._tests.setdefault(path, []).extend(
-                Site(id(x), x.f_code, x.f_lasti) for x in frames
-            )
+            sites = [Site(id(x), x.f_code, x.f_lasti) for x in frames]
+            for folder in [x for x in self._folders if not guards.is_within(self._tests[x])]:
+                if not set(sites).isdisjoint(self._tests[folder]):  # a loop has come round
+                    self.withdraw(folder)
+            self._tests.setdefault(path, []).extend(sites)
         elif path not in self._passed:
             self.withdraw(path)
 

@@ -37,8 +37,7 @@ from tidegraph.graph.recipes.module_values import (
     name_of,
     unwrapped,
 )
-from tidegraph.runtime.executor import import_resumes, module_orders, shipped, spared_files
-from tidegraph.runtime.executor.import_names import Names
+from tidegraph.runtime.executor import getters, import_resumes, module_orders, shipped, spared_files
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
 from tidegraph.values import decode
 
@@ -103,6 +102,9 @@ class Replay:
                     known.again = known.names & (packed.with_classes | _refused_in(module))
         self._in_force = graph, states, modules
 
+    def counterpart(self, identity: int) -> Any:
+        return self._matcher.counterpart(identity)
+
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
@@ -135,17 +137,11 @@ class Replay:
 
         states = {name: self._packed(name) for name in self._states}
         is_same = zlib.crc32(text) == state.source and not self._edited()
-        settled = _assigned_once(source) & packed.described.keys() - packed.changed - packed.scratch
-        names = Names(
-            vars(module),
-            settled if is_same else set(),
-            lambda name: self._made(state, name, packed.described[name]),
-        )
         with self._in_turn(packed.turn):
             with (
                 _within(packed.cwd) as is_there,
                 surroundings.applied(**packed.surroundings),
-                spared_files.sparing(is_there, names),
+                spared_files.sparing(is_there),
                 module_orders.following(loader, module, source, states, places, scripts),
             ):
                 is_plain = is_same and "get_code" not in vars(loader)
@@ -235,6 +231,9 @@ class Replay:
     ) -> None:
         packed, fetch = self._packed(state.name), functools.partial(self._fetch, state)
         self._matcher.edited = self._edited()
+        for set_up in self._matcher.memos.set_ups.get(known.source.tree, ()):
+            if set_up.name in packed.changed:
+                getters.await_set_up(vars(module), set_up)
         if self._follows_edit(known):
             packed = packed._replace(described=packed.described.copy())
             for name in packed.imported.keys() & vars(module).keys() & set(names):
@@ -295,11 +294,6 @@ class Replay:
             for source, x in behind
             if source.module in edited
         )
-
-
-def _assigned_once(source: Source) -> set[str]:
-    plain = {x for x in source.tree.body if isinstance(x, ast.Assign | ast.AnnAssign)}
-    return {name for name, own in source.statements.items() if len(own) == 1 and own[0] in plain}
 
 
 def _refused_in(module: ModuleType) -> set[str]:

@@ -29,12 +29,17 @@ class Sightings:
     def forget(self) -> None:
         """The run has ended."""
         self._is_wanted = False
+        self._tried: set[str] = set()
         self._listed: dict[str, tuple[set[str], set[str]]] = {}  # the names met, and the patterns
 
     def watch(self) -> None:
         self._is_wanted = True
         if self._thread.acquire(blocking=False):
             _thread.start_new_thread(self._watch, ())  # a task may join every one that it can see
+
+    def tries(self, path: str) -> None:
+        self._tried.add(path)
+        self.watch()
 
     def lists(self, folder: str, pattern: str) -> None:
         if folder not in self._listed and len(self._listed) < _MOST_FOLDERS:
@@ -45,7 +50,10 @@ class Sightings:
             self.watch()
 
     def is_new(self, path: str) -> bool:
-        """Whether a listing of the run's would now have it too. It says so only once."""
+        """Whether the run has tried it, or a listing would now have it. It says so only once."""
+        if path in self._tried:
+            self._tried.remove(path)
+            return True
         folder, name = os.path.split(path)
         met, patterns = self._listed.get(folder, (set(), set()))
         if name in met or not any(fnmatch.fnmatch(name, x) for x in patterns):

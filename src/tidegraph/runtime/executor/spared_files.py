@@ -27,7 +27,6 @@ from collections.abc import Iterator
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor.import_names import Names
 
 _REMOVES: Final = re.compile(r"(^|[\s;&|/'])(rm|rmdir|mv|truncate|-delete)($|[\s'])")
 _REDIRECT: Final = re.compile(r"(?<=>) *([\w./-]+)")
@@ -43,8 +42,6 @@ class _Drafts:
         self.drafts: dict[str, str] = {}  # by the real path
         self.opened: list[tuple[weakref.ref[Any], str]] = []
         self.has_removed = False
-        self.names: list[Names] = []  # of the modules that it has led to
-        self.tables: Any = None  # ``SparedTables``, once it has opened a database
         self._folder = ""
 
     def spares(self, path: str) -> bool:
@@ -56,22 +53,6 @@ class _Drafts:
             if any(x.f_globals is vars(tempfile) for x, _ in traceback.walk_stack(sys._getframe())):
                 temporary_names.add(os.path.basename(path))
         return os.path.isfile(path) or os.path.isdir(path)
-
-    def scripts(self, path: Any) -> Any:
-        """The same, unless it is new, and the script's import had another name for it."""
-        real = _real(path)
-        if real and (f"{real}/".startswith(tuple(self.made)) or not os.path.lexists(real)):
-            for names in self.names:
-                if other := names.scripts_path(
-                    os.fsdecode(path), {*temporary_names, str(os.getpid())}
-                ):
-                    return other
-        return path
-
-    def in_scripts_folder(self, path: Any) -> Any:
-        """A lone file with a name of its own may be scratch, which processes must not share."""
-        folder, name = os.path.split(os.fsdecode(path)) if _real(path) else ("", "")
-        return path if (other := self.scripts(folder)) is folder else os.path.join(other, name)
 
     def leaves_out(self, command: Any) -> bool:
         is_own = any(os.path.basename(made[:-1]) in str(command) for made in self.made)
@@ -109,12 +90,6 @@ class _Drafts:
         return self.drafts.setdefault(path, name)
 
     def finish(self) -> None:
-        if self.tables:
-            self.tables.finish()
-        for made in sorted(self.made, reverse=True):  # before a global had its name
-            if self.scripts(made) != made:
-                with contextlib.suppress(OSError):
-                    os.rmdir(made)
         for held, path in self.opened:
             if (file := held()) is not None and not file.closed:
                 file.flush()
@@ -145,10 +120,9 @@ def suspended(drafts: _Drafts | None = None) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def sparing(is_beside_script: bool, names: Names) -> Iterator[None]:
+def sparing(is_beside_script: bool) -> Iterator[None]:
     """For this thread, and those that work in its context, as Zarr's do."""
-    if (outer := _current.get()) is not None:
-        outer.names.append(names)
+    if _current.get() is not None:
         yield
         return
     handlers = set(vars(logging)["_handlerList"])
@@ -156,7 +130,6 @@ def sparing(is_beside_script: bool, names: Names) -> Iterator[None]:
         if not _under_way:
             _patch()
         _under_way.append(drafts := _Drafts(is_beside_script))
-    drafts.names.append(names)
     try:
         with suspended(drafts):
             yield
@@ -198,7 +171,6 @@ def _real(path: Any, folder: int | None = None) -> str:
 
 
 def _open(drafts: _Drafts, call: Any, file: Any, mode: str = "r", *args: Any, **named: Any) -> Any:
-    file = drafts.in_scripts_folder(file)
     path, caller = _real(file), str(sys._getframe(3).f_globals.get("__name__"))
     if caller in ("logging", "tempfile"):  # whose files ``file_uses`` keeps no record of
         call = call.__wrapped__
@@ -242,9 +214,8 @@ def _make(drafts: _Drafts, call: Any, *args: Any, **named: Any) -> None:
 
 
 def _make_folder(drafts: _Drafts, call: Any, path: Any, *args: Any, **named: Any) -> None:
-    if drafts.scripts(path) is path:
-        drafts.spares(_real(path, named.get("dir_fd")))
-        _make(drafts, call, path, *args, **named)
+    drafts.spares(_real(path, named.get("dir_fd")))
+    _make(drafts, call, path, *args, **named)
 
 
 def _move(drafts: _Drafts, call: Any, src: Any, dst: Any, **named: Any) -> None:
@@ -271,26 +242,9 @@ def _in_place_of(path: Any, mode: Any) -> Any:
     if (drafts := _current.get()) is None or drafts not in _under_way:
         return path
     with suspended():
-        path = drafts.in_scripts_folder(path)
         if mode in ("w", "wb", "ws") and drafts.spares(_real(path)):
             return drafts.draft_of(_real(path))
         return drafts.drafts.get(_real(path), path)
-
-
-def _connect(call: Any, database: Any, *args: Any, **named: Any) -> Any:
-    database = _in_place_of(database, "a")
-    if (drafts := _current.get()) is None or drafts not in _under_way:
-        return call(database, *args, **named)
-    with suspended():
-        from tidegraph.runtime.executor.spared_tables import SparedTables  # which imports sqlite3
-
-        if not drafts.spares(_real(database)):
-            return call(database, *args, **named)
-        drafts.tables = drafts.tables or SparedTables()
-        if not args[4:]:
-            named.setdefault("factory", drafts.tables.factory())
-        drafts.tables.spare(_real(database), connection := call(database, *args, **named))
-        return connection
 
 
 def _opener(parameter: str, usual_mode: str) -> Hook:
@@ -307,7 +261,11 @@ def _opener(parameter: str, usual_mode: str) -> Hook:
 _IN_LIBRARIES: Final = Hooks(
     {
         "netCDF4": {"Dataset.__init__": _opener("filename", "r")},  # ``file_uses``' subclass
-        "sqlite3": {"connect": _connect},
+        "sqlite3": {
+            "connect": lambda call, database, *args, **named: call(
+                _in_place_of(database, "a"), *args, **named
+            )
+        },
         "h5py": {"File.__init__": _opener("name", "r")},
         "tables": {"File.__init__": _opener("filename", "r")},
         "pandas": {"DataFrame.to_parquet": _opener("path", "w")},

@@ -107,13 +107,9 @@ def _look(path: Any) -> None:
 
 def _miss(path: Any, passing: BaseException | None) -> None:
     if not file_watch.thread.is_ours and file_watch.is_own(_caller()):
-        report_miss(path, passing)
-
-
-def report_miss(path: Any, passing: BaseException | None) -> None:
-    if passing is None:
-        report_address("", Use.MOVE_ON)
-    report(path, Use.MISS)
+        if passing is None:
+            report_address("", Use.MOVE_ON)
+        report(path, Use.MISS)
 
 
 def _stat(original: Any, path: Any, **named: Any) -> Any:

@@ -28,6 +28,7 @@ from tidegraph.protocol.control import Ping, Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     Bequeathed,
+    BequestsUnread,
     CancelRequested,
     DeleteFiles,
     DeletePacks,
@@ -452,6 +453,8 @@ class Driver:
             return
         try:
             stimuli, self._notes, actions = self.inbox.take()
+            if stimuli and self._bequests and self._bequests.may_lack_some:
+                stimuli.insert(0, BequestsUnread())
             for bequest in self._bequests.take() if self._bequests else ():
                 name = bequest.name
                 if not self.state.is_outdated_by(bequest.mark):  # or its names may be reused
@@ -460,7 +463,7 @@ class Driver:
             now = self._now()
             if stimuli or self._notes or now >= self._wake_at:
                 self._step(now, stimuli)
-                self._sharing.stepped(now, self._now())
+                self._sharing.stepped(now, self._now(), expects_more=self.outbox.expects_more())
         except Exception as error:
             # Half a step may have happened. Carrying on could give a wrong answer.
             logger.critical("the scheduler's core failed; its event log can reproduce this")
