@@ -10,6 +10,8 @@
 
 **In af1c33f2.** It is wrong there too, and the tasks' other files are scattered as well.
 
-**Fix.** None was tried. It is open.
+**Fix.** A lone `ln` over an existing link is left out, which mends `--latest`. The rest is open.
+
+**What failed.** When the repeated import would make a path from a global that differed from the script's, we gave it the script's path at once. That passed this script, and was undone. An independent tester showed that scratch files which are named by a pid or a UUID were then shared by all executors, with wrong answers. And every task failed if the import also made a link, a Zarr array or a file of mode `x` in the script's folder.
 
 **Test.** `tests/bugs/analyst/tasks_write_to_another_runs_folder.py`, and with `--latest`.

@@ -29,9 +29,11 @@ class Use(enum.Enum):
     DRAFT = enum.auto()  # ``tempfile`` has just made it
     WRAP = enum.auto()  # make a file object of its descriptor
     MISS = enum.auto()  # find that it is not there
+    TRY = enum.auto()  # find so by opening it, as it might an optional input
     FOLDER = enum.auto()  # make a plain one
     REMOVE = enum.auto()  # or move it away
     ARRIVE = enum.auto()  # it has just moved another file to it
+    HOLD = enum.auto()  # open it in C, which may write nothing until it closes it
     RAW = enum.auto()  # create or empty it with ``os.open``
     PASS = enum.auto()  # to a program
     REDIRECT = enum.auto()  # a program's output to it

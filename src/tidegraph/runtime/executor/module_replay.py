@@ -37,7 +37,7 @@ from tidegraph.graph.recipes.module_values import (
     name_of,
     unwrapped,
 )
-from tidegraph.runtime.executor import getters, module_orders, shipped, spared_files
+from tidegraph.runtime.executor import getters, import_resumes, module_orders, shipped, spared_files
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
 from tidegraph.values import decode
 
@@ -136,6 +136,7 @@ class Replay:
             return self._made(state, name, packed.ordered[name][1])
 
         states = {name: self._packed(name) for name in self._states}
+        is_same = zlib.crc32(text) == state.source and not self._edited()
         with self._in_turn(packed.turn):
             with (
                 _within(packed.cwd) as is_there,
@@ -143,7 +144,8 @@ class Replay:
                 spared_files.sparing(is_there),
                 module_orders.following(loader, module, source, states, places, scripts),
             ):
-                loader.exec_module(module)
+                is_plain = is_same and "get_code" not in vars(loader)
+                import_resumes.execute(loader, module, source.tree if is_plain else None)
             self._matcher.memos.read(source.tree)
             self._copies[module] = _Copy(
                 state.number, zlib.crc32(text), source, unfilled_in(module)
