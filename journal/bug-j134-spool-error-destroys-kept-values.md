@@ -11,3 +11,5 @@
 **Cost.** Nothing of that graph runs again, even if the disk recovers.
 
 **Test.** `tests/bugs/operating/spool_error_destroys_kept_values.py`, also with `--futures`.
+
+**A lead.** The kept graph also keeps its spool. An independent tester once saw another client's call refused for that, on a spool disk of 40 MB. A variant did not repeat it.

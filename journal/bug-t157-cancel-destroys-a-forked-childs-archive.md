@@ -17,3 +17,5 @@ That was not enough, for new interpreters either. The executor ended before its 
 **What the first fix broke,** as an independent tester saw by reading it. A fork in a long call of C code no longer died, so a parent that waited for it never closed its own archive. Forks are now killed after 1 s, or 3 s if they are writing a file of their own. And a fork with its own handler of SIGINT completed its upload. A fork is now judged as a program is, by the descriptors that it did not inherit. The test is `test_a_fork_spoils_neither_its_parents_archive_nor_an_object`.
 
 A fork that unwound also completed rasterio's upload. A process with a remote raster open for writing is now killed, as for Arrow's streams. Only the tester's own script has shown that.
+
+**Still open.** An independent tester found that a `ProcessPoolExecutor`'s slower worker is still ended before it has closed its file. No fix has been tried. See `cancel_destroys_a_slower_pool_workers_archive.py`.

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It has it too, except with `pop`. But all five were right just before V110's fix.
 
-**Fix.** It is open.
+**Fixed in part.** A getter is not repeated if it calls a library for anything but a set-up. Effects through a local variable or another function, and on `os.environ`, are still repeated, as in af1c33f2. Undoing V110's fix would bring back set-ups that tasks skip, which is the plainer use and which af1c33f2 had right.
 
 **Test.** `tests/bugs/analyst/repeated_getter_drops_a_table.py`.

@@ -8,6 +8,6 @@
 
 **Cause.** GDAL uploads as the interrupt closes its file, and `cut_uploads.py` knows only fsspec's and Arrow's. A fork has done so since T157's fix let it unwind. af1c33f2 has neither.
 
-**Fix.** None was tried. It is open.
+**Fix.** A cancelled run's uploads through rasterio are cut off before it unwinds, in a fork too.
 
 **Test.** `tests/bugs/writers/cancelled_raster_replaces_its_object.py`.

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** Cases that the executor had before matching, and the script lacks, are registered again.
 
 **Test.** `tests/bugs/analyst/tasks_own_registration_is_dropped.py`.

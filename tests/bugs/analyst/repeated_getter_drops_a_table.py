@@ -1,7 +1,10 @@
 """Rows are lost, since each executor repeats a getter that the script has already run.
 
 It makes a table afresh, and sets logging up. In the control it leaves logging alone.
+With --local it drops the table through a local variable.
 """
+
+import sys
 
 from kit import CONTROL, main
 from lab import Lab
@@ -32,6 +35,8 @@ print(sorted(sqlite3.connect("results.db").execute("select x from t")))
 
 def story(project):
     text = HELPER.replace("logging.basicConfig()", "pass") if CONTROL else HELPER
+    if "--local" in sys.argv:
+        text = text.replace("sqlite3.connect(_path, 30).", "db = sqlite3.connect(_path, 30); db.")
     project.write("helper.py", text)
     return project.run(SCRIPT)
 

@@ -113,8 +113,8 @@ class Memos:
                     given = set() if imported & {"ctypes", "CDLL", "cdll", "cffi", "FFI"} else given
                     if not _only_loads(nodes, functions, containers, given):
                         self.flagged |= _own_to_process(nodes, tested, stored)
-                        if _configures_something(nodes, tested, imported):
-                            self._note_getter(tree, function, test, nodes, stored)
+                        if any(effects := _configuring(nodes, tested, imported)):
+                            self._note_getter(tree, function, test, nodes, stored, all(effects))
             if any(_asked_about(x) & {"cache", "lru_cache"} for x in function.decorator_list):
                 self._note_cached(tree, function, functions)
             self._groups.update(frozenset([x]) for x in _buffers(function))
@@ -145,9 +145,11 @@ class Memos:
         test: ast.AST,
         nodes: list[ast.AST],
         stored: frozenset[str],
+        may_be_repeated: bool,
     ) -> None:
         """Where its start cannot be run alone, as in a method, a note or a logger is left to it."""
-        start = _start_of(getter, test) if getter in ast.iter_child_nodes(tree) else None
+        may_be_repeated &= getter in ast.iter_child_nodes(tree)
+        start = _start_of(getter, test) if may_be_repeated else None
         for node in (x for x in nodes if type(x) is ast.Assign):
             for target in node.targets:
                 if (name := name_in(target)) not in (stored & _asked_about(test)) - self.flagged:
@@ -382,14 +384,15 @@ def _is_class(called: ast.AST) -> bool:
     return type(called) is ast.Name and called.id[0].isupper()
 
 
-def _configures_something(nodes: list[ast.AST], tested: frozenset[str], imported: set[str]) -> bool:
-    """A logger or a library, in a way that no value would bring along."""
+def _configuring(nodes: list[ast.AST], tested: frozenset[str], imported: set[str]) -> list[bool]:
+    """For each effect, whether it sets a logger or library up, which no value would bring along."""
     effects = [x.value.func for x in nodes if type(x) is ast.Expr and type(x.value) is ast.Call]
     effects += (
         x for x in nodes if isinstance(x, ast.Attribute | ast.Subscript) if type(x.ctx) is ast.Store
     )
     libraries = imported - {root_of(x) for x in effects if name_in(x) in tested}
-    return any(_configures(x, libraries) for x in effects)
+    found = ((_configures(x, libraries), libraries & _asked_about(x)) for x in effects)
+    return [configures for configures, is_outside in found if configures or is_outside]
 
 
 def _is_a_note(target: ast.expr, value: ast.expr) -> bool:

@@ -273,8 +273,11 @@ class Matcher:
             return _ABSENT if is_wrapped else found  # by the script, under the same name
         if whole[2:]:
             self._counterparts[whole[2]] = value
+        cases = dict(inner.registry) if module_values.is_generic(inner) else {}
         self._match_attributes(inner, inner, held, place)
-        if module_values.is_generic(inner):
+        if cases:
+            for kind in cases.keys() - inner.registry.keys():  # from a task's own import
+                inner.register(kind, cases[kind])
             inner._clear_cache()
         if module_values.is_getter(value):
             getters.amend(value, kept and self._later(kept, place + KEPT))
