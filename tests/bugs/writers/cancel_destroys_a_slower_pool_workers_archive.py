@@ -28,13 +28,13 @@ def run(paths, delays):
 
 
 def check(folder):
-    paths = [Path(folder, f"{name}.zip") for name in "ab"]
+    paths = [Path(folder, f"{name}.zip") for name in "abcd"]
     for path in paths:
         with zipfile.ZipFile(path, "w") as archive:
             archive.writestr("yesterday", b"old")
     with Cluster(folder, 1) as cluster, cluster.client() as client:
-        future = client.submit(run, paths, [0, 0 if CONTROL else 1])
-        until(lambda: all(path.with_suffix("").exists() for path in paths))
+        future = client.submit(run, paths, [0 if CONTROL else 1, 0, 0, 0])
+        until(lambda: all(path.with_suffix("").exists() for path in paths[:2]))
         future.cancel()
         is_whole = wait_until(lambda: all(map(zipfile.is_zipfile, paths)), 6)
         return not is_whole and "an archive is unreadable"
