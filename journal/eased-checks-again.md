@@ -16,3 +16,5 @@
 H12's script needs twelve cores, and was not run again.
 
 The memory tests, `test_causes.py` and `test_fault_spell.py` each ask for four cores of their own. All passed once while they shared four, beside a bug's script. One run shows too little to take those marks off.
+
+`test_other_jobs_have_the_slots` then failed once more in CI, blaming overhead. By reading, a look at pongs from before the other jobs began shows idle slots, and that time went to overhead. Now any slot that the job wanted counts as contested while others have runs assigned. That this was the cause is not proven.
