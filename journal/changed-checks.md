@@ -1675,3 +1675,4 @@ Four independent testers judged these by reading.
 These came later, and **have no verdict:** the witness lets dropped data's runs stop with their cancelled reader (T170, seeds 2299 and 3737); T151's expected failure goes through the exit hook; and the cases of T56, T161, T168, T171 and N135 are split into fixed and open parts.
 
 The drivers' witness lets `Drain` pass a sync, for H102, which is looser. The outside checker's three loose excuses are [tightened](outside-checker.md#with-tighter-excuses-for-the-states-disk). Neither change has a verdict yet.
+Nor has J61's script, which now tries its removal again if the scheduler writes into the folder meanwhile.
