@@ -13,3 +13,5 @@
 **Cost.** A saturated core has as little as a quarter of the time while bulk data moves.
 
 **Later.** The script had crept up to 43 s, and once took over 76 s in CI. So the wait is now three times the step's length, which gave 22 s. Also allowing longer gaps between pieces gave 27 s, and was not kept. Each is one run.
+
+It failed in CI once more, on a machine that was losing a sixth of its time. A worker asks for two pieces at once, so one that is slow to ask again looked finished, and got a round trip or two for each step. Now the core waits a whole step's time for the next piece of a blob that has over 8 MB left. Switching that on and off within one run gave 18 pieces a step against 4, or 24 a second against 13. The upload is also limited by the client's share of its processor, which we cannot help.

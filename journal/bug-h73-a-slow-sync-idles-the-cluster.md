@@ -22,3 +22,5 @@ To lend such a slot was weighed. A granted run might then wait behind a long tas
 **Cost.** One more step for each graph. The scheduler's log has one more kind of stimulus, and its settings one more field. Logs from before replay as they did.
 
 **Test.** `tests/faults/test_slow_state_disk.py`. It replaces an expected failure which wanted a graph to be announced while its sync was held. The simulator's disk is instant, so it could not see this.
+
+**Writes that hang.** The log is written on the event loop, so that a killed process loses no step. On a frozen file system the scheduler then answers nobody, and a client gives up after 4 s. The outside checker showed that once its excuse was tightened, for a hang of 4.7 s and for repeated ones of at most 1.5 s. `test_a_submission_outlasts_a_write_that_hangs_for_under_six_seconds` is expected to fail. No fix has been tried: writing on the thread would make every kill a power cut.

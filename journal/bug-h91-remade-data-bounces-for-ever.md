@@ -8,6 +8,6 @@
 
 **Fix.** After ten returns, the graphs that wait for such data fail for want of room. The data is kept, and its remaking rests for a lease before each further try, so that others can use the workers.
 
-A detached job whose unsaved results are being made again still keeps its collector waiting until there is room.
+A detached job whose unsaved results are being made again is kept too. Its collector is told that there is no room, and may try again with `Client.job` (`tests/bugs/liveness/collector_waits_for_room_for_ever.py`).
 
 **Test.** `tests/bugs/liveness/remaking_persisted_data_bounces_for_ever.py`.

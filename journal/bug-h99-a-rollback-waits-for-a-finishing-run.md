@@ -6,6 +6,6 @@
 
 **Cause.** `stopping.hold_back` ignores a worker's list of the runs that go on if it comes while the rollback is still being walked. The whole graph then waits, as before H78's fix.
 
-**Fix.** None has been tried. The list should be kept until the walk ends.
+**Fix.** The list is kept, and applied when the walk ends.
 
-**Test.** `tests/sim/test_old_seeds.py`, expected to fail.
+**Test.** `tests/sim/test_old_seeds.py`.

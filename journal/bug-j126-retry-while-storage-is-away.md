@@ -6,6 +6,6 @@
 
 **Cause.** `storage.give_up` keeps the pack only for persisted graphs and futures. Here it should suspend the job again.
 
-**Fix.** None has been tried.
+**Fix.** Giving up an `at_most_once` result that may turn up suspends its job, and the result is still to be restored. That holds for one in a pack, and for one of a retried job whose holders are away. Each retry waits two leases anew for a pack.
 
-**Test.** `tests/bugs/operating/storage_away_destroys_a_failed_jobs_result.py`, expected to fail.
+**Test.** `tests/bugs/operating/storage_away_destroys_a_failed_jobs_result.py`, and `tests/sim/test_trials.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** A missing value of unknown code is made again only for a reader, and `storage._has_reader` does not count a publication. `publishing._may_publish` looks only at flags, so a dataset is announced while its chunks are `RESTORING` with no copy or pack.
 
-**Fix.** A publication asks for its missing chunks as a reader does, and takes its name only once they are back. It fails if one is lost.
+**Fix.** A publication asks for its missing chunks as a reader does. It takes its name only while each chunk is in a pack or on a worker that answers, and fails if one is lost, or there is no room to make it again.
 
-**Test.** `tests/bugs/core/publishing_confirms_data_that_has_gone.py`.
+The first fix waited only for chunks that were called missing. It passed those whose holders were silent, and those that were being made again.
+
+**Test.** `tests/bugs/core/publishing_confirms_data_that_has_gone.py`, and `tests/sim/test_losing_singly.py`.

@@ -40,4 +40,6 @@ In the three runs that counted them, all 6,002 failed tries came in a jam, so th
 
 With 200 workers on six cores the scheduler, which shared them, stopped answering. With 100 on links of 10 Mbit/s, and without the fix, the rechunk had not ended after 200 s.
 
-`test_no_link_is_called_slow_while_all_carry_as_little` is expected to fail. `speeds._laggards` blames the end with more partners, and never compares its rate with the others'. No fix has been tried.
+`speeds._laggards` blamed the end with more partners, and never compared its rate with the others'. In a jam a link is now slow only if it carries under a quarter of the median: see `test_in_a_jam_a_link_is_slow_only_beside_the_others`.
+
+With that, one run of each kind gave 2 isolations in 35 s on sound links, and 7 in 37 s on cold ones. Seven of those nine were called slow, so **it is still open**. The script was written anew, so these compare only roughly with the table. The likely cause is that a jam needs 32 machines to be blamed at once, which that test's expected failure shows.

@@ -55,6 +55,7 @@ An error from the storage is no answer, or the keeper would find nothing to hide
 
 For the last, making a guest's graphs take turns at its queue was tried first, and changed nothing.
 
-**Still open.** In the three seeds that are left the graph moves steadily, but gets 0.6 to 0.8 of its share. Shares hold only to within a machine, and those clusters have two to four.
+**Still open.** In the three seeds that are left the graph moves steadily, but gets 0.6 to 0.8 of its share. In two, another user's long task has a whole slot where her share is less, and nobody's only slot is taken. In the third, the user's own graphs of longer tasks are forgiven their debts every 10 s.
+Lending a slot beside every such task would meet the bound in the simulator, whose processors are free. On a real machine it would double the processes and give nobody more time, so it was not built.
 
 **Cost.** With many starved users, a worker may have more extra slots than its own, and they slow its other runs.

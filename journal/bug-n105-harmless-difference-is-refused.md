@@ -22,6 +22,8 @@
 
 **Objects that are made anew.** Since [V85](bug-v85-values-that-still-differ.md)'s fix, an unpicklable object that the script had made again was refused, unless it led to the same file or database. It is now also compared with the import's if it is a boto3 client or resource, a Jinja template or environment, a pint registry, a Rich console or a C library (`recipes/likenesses.py`). Other kinds are **still refused**. Comparing all their attributes would not do, since using an object fills its caches, and comparing some would pass another account's client silently. `test_an_object_that_is_made_anew_is_refused_only_if_it_differs` shows both sides.
 
+**What only the script has set up.** A `LoggerAdapter` is now sent. A progress bar stays `None` where the import left that, as in af1c33f2. A pool is still refused, since a module may skip work without one. A deep copy of a refused value is refused only when it is used. `test_what_only_the_script_has_set_up_is_not_refused_needlessly` shows these.
+
 **Slow submissions.** Each one encoded a large model again, to see whether it had changed. These are for 500 calls with an 18 MB forest that the script had put in a module, on three cores of a shared machine, one or two runs each:
 
 | Change, each with those above it | Seconds |

@@ -10,6 +10,8 @@
 
 Nor is a subscript, or `get_partition`, of the variable of a loop over `range(npartitions)` in the same function (`call_sites.is_counting`).
 
+On Python 3.13 that missed comprehensions, which may take their iterator twice. `tests/client/test_call_sites.py` now has these loops, and passes on 3.11 and 3.13.
+
 **Still open** where the index comes from elsewhere, as in a helper, or from Python 3.12 in a generator expression, whose range forgets its start. That cannot be told from the choice of one partition. `to_delayed()` and `divisions=` avoid it.
 
 **Tests.** `test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused` and `test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused`. `test_a_loop_may_have_a_helper_take_each_partition_of_a_sorted_frame` is expected to fail.

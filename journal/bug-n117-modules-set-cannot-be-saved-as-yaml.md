@@ -10,7 +10,9 @@
 
 Such a set is now a plain one too (`set_tables.arranged`). We had thought that none could be given another order. But a search goes on past removed members, so each member can sit anywhere along its own search's path. Teaching YAML the subclass would have left `type(x) is set` wrong.
 
-**Still open** above 250 members, since the table grows with their square.
+Above 250 members it is still a subclass, since the table grows with their square, and so is [a task's copy](bug-v106-copy-of-a-modules-set-has-another-order.md). Executors now teach PyYAML and ruamel.yaml that subclass, which also serves sets that are arguments.
+
+**Still open** for other code that goes by the exact class of those.
 
 **Test.** `tests/bugs/analyst/a_modules_set_cannot_be_saved_as_yaml.py`, and `test_a_set_that_a_list_was_made_from_is_plain`, which is expected to fail with 300.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Since J122, `_Worker._leave_within` puts off the drain for half the grace while it has any remains, and the scheduler hears nothing of the signal. Since V103, remains can stay wanted for as long as their owner does not read them.
 
-**Fix.** None yet.
+**Fix.** [J131's](bug-j131-drain-command-drops-what-a-worker-brings-back.md). An incarnation that joins after the signal drains from its first step.
 
 **Test.** `tests/bugs/operating/worker_takes_new_work_after_sigterm.py`.

@@ -12,4 +12,9 @@
 
 **Open.** A header that is closed, and lost before its first row is appended, looks just like a finished file (`--header`, and `test_skipping_a_closed_header_is_an_error`). We built a search of the task's bytecode for a later call that appends to that path. It passed, but missed any path that is worked out afresh, and reading a frame's variables caused [V80](bug-v80-closing-clears-locals.md), so it was withdrawn. Holding every closed file until its run returns would refuse each rerun that skips the files it had finished.
 
-A writer of whose path the task gives no sign is still missed. `test_skipping_by_a_listing_what_c_code_wrote_is_an_error` is an expected failure.
+No rule can do better there. Up to its loss, such a run does just what one does whose file is finished, and both reruns only test the path. One must succeed, and the other not.
+
+**After a listing.** Once a task's own code has listed a folder, a thread looks ten times a second at what the run's processes have open for writing (`executor/sightings.py`). A new file there that the listing would match becomes a guess. Unlike `inotify`, that says who wrote it. `test_a_listing_does_not_excuse_what_was_long_open` shows it.
+It costs a second listing of a run's first 32 folders, and at most 1% of a core. Logs that are appended to and hidden files are left out.
+
+A run that is lost before the first look, or whose C code holds the interpreter's lock throughout, is still missed: `test_skipping_by_a_listing_what_c_code_wrote_is_an_error` is an expected failure. So is a task that goes by a database.

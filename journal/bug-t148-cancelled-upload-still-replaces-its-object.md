@@ -18,6 +18,9 @@ We weighed cutting the run off the network instead. That would also stop a clean
 
 **Cost.** Those programs, and a task with such a stream, do not clean up, as in af1c33f2.
 
-**Still open.** A program that connects only as it closes its file, as with fsspec's WebHDFS, looks like one that writes locally. And one that uploads while a local file is open for updating is spared. Killing every program would leave files that they update in place unreadable.
+**A program that also updates a local file** was spared, with all the others, and so completed its upload. Now the others are killed. That one has its connections shut down through `pidfd_getfd`, and if it has such an event loop, its limit of descriptors lowered, so that it can close its files but not connect.
+s3fs would retry for longer than the run has left, so if the program is asleep 1.5 s later it gets another SIGINT. The cost is that its clean-up can open no file. `test_a_child_closes_its_archive_and_sends_nothing` shows it.
+
+**Still open.** A program that connects only as it closes its file, as with fsspec's WebHDFS, looks like one that writes locally. And `pidfd_getfd` takes the right to `ptrace`, without which a connection that is already made stays usable.
 
 **Test.** `tests/bugs/writers/cancelled_upload_still_replaces_its_object.py`, and `tests/faults/test_remote_half_files.py`, which has the expected failure.

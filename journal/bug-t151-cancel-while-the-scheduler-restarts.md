@@ -10,7 +10,11 @@
 
 Raising would have failed scripts that cancel in a `finally`. Killing the run in place of unwinding it would still let it write, after `cancel` had returned, until the scheduler came back.
 
-**Still open** for a client that closes while the scheduler or the worker is away, since every exit would otherwise hang in an outage. Closing does not wait for the clean-ups of dropped data either, which the scheduler stops only once the client has gone.
+`close`, and the end of a `with` block, wait up to 22 s for a scheduler or a worker that is away. That covers a restart and the default lease (`test_no_clean_up_follows_a_client_that_closed_in_a_short_outage`).
+
+**Still open** for a longer outage, and for a script that exits without closing, since every exit would otherwise hang in an outage.
+
+**Dropped data.** The scheduler stopped its tasks only once the client had gone, so nobody waited for them. Closing now cancels those itself, unless a detached job reads them (`test_no_clean_up_of_dropped_data_comes_later`).
 
 **Cost.** `cancel` and the first Ctrl-C take as long as an outage, up to `outage_timeout`, unless `side_effects=False`. So does an executor's `map` that times out. An independent tester found that it also waited for a local cluster that had been closed, which it no longer does. Closing over running tasks takes up to 7 s.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A cache is judged by the file system behind it. Such a write now costs what any other record does.
 
-**Still open.** `fsspec.open_files` has a cache make its files without `open`, so they have no record. No fix has been tried. `test_a_retry_does_not_skip_half_of_what_open_files_sent` is expected to fail.
+**`open_files`** has a cache make its files without `open`, and send them before it closes them. They now follow [T158's rule](bug-t158-dropped-files-half-object-is-read.md): `test_a_retry_does_not_skip_half_of_what_open_files_sent`. Reading by that way met no record either, and does now.
 
 **Test.** `tests/bugs/writers/retry_skips_half_an_upload_through_a_cache.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** fsspec's finalizer closes the file, which completes the upload. `store_uses._opens` marks an object as spoilt only if it is closed while an exception is handled, and by then none is.
 
-**Fix.** None was tried. It is open.
+**Fix.** An upload is whole only if its task closes it with no exception passing (`executor/uploads.py`). Any other ending is reported before anything is sent, and the object counts as half written until its run returns.
 
-**Test.** `tests/bugs/writers/dropped_files_half_object_is_read.py`.
+**Cost.** `fs.open(url, "wb").write(data)` ends in the same way, so that object is refused if its run is then lost, cancelled or retried. Python hides an exception from the finalisers that it sets off.
+
+**Test.** `tests/bugs/writers/dropped_files_half_object_is_read.py`, and `test_a_dropped_upload_is_half_written_until_its_run_returns`.

@@ -55,3 +55,6 @@ Refusing such copies would refuse every cache on a disk without extended attribu
 It costs a request at each executor's first use, and refuses a file that was written again unchanged. A folder without attributes, or a read-only one, is still trusted: no client could have marked it as the one that a serial run reads.
 
 **By its size.** Such a copy is also refused if it is whole, was not unpacked, and has another size than its file. That needs no further request. A backdated file of the same size is still expected to fail.
+
+**By its contents.** Where a date can be set back or is not given, a whole copy with no note, or an empty one, is now compared with its file, and gets a note if it is the same. That costs one more fetch for each folder, or for each executor if the storage gives no version. The backdated case passes.
+An unpacked copy, a cache of blocks and a read from Zarr's event loop are not compared: `test_nor_is_one_that_was_unpacked_from_a_backdated_file` is expected to fail.

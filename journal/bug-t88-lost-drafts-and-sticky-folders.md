@@ -30,6 +30,11 @@ Sticky folders within two levels of the root, such as `/tmp`, are left as they w
 
 **Cost.** `tar` of such a folder can then fail with "file changed as we read it". If its client is killed with its children, other accounts wait 30 s for each write of the same names, until the owner next writes them.
 
+## An error in place of a wrong count
+
+Where the fence has to stay, a command that is sure to take it now raises before it starts (`executor/fence_sights.py`): `cp`, `rsync`, `tar` or `zip` of a tree that has it, with no filter, and `ls -A` or a bare `find` piped to `wc`. Its system calls cannot tell these from right programs, but its words can.
+That refuses such a command beside a write too, which used to see the fence. Scripts, other pipelines and compiled code still escape. The test is `test_no_usual_program_counts_or_copies_a_fence`.
+
 ## Tests
 
 `tests/bugs/test_hidden_folders.py` kills and freezes three kinds of writer. It also has F19 and F20, for which the earlier fix was withdrawn, both with a permit and without. The sticky folder's are `test_a_program_between_two_writes_to_one_folder_sees_no_fence` and `test_a_client_shows_that_it_lives_where_other_accounts_cannot_ask`.

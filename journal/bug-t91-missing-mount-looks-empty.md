@@ -14,3 +14,5 @@
 
 **With no witness.** An executor now also reads `/etc/fstab` (`executor/due_mounts.py`). A run fails if it uses an empty folder where that lists shared storage which is not mounted, even on a lone worker: `test_a_lone_worker_knows_what_it_was_to_mount`.
 The worker is not set aside for that, since the others may be no better. Mounts that are made in other ways, as in containers, still need a witness. The client cannot be one: a laptop has folders of the same names that tasks rightly lack.
+
+systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_systemd_was_to`. With neither, nor a witness, no fix is possible: the worker's folder and mounts are then just those of a machine where that folder is rightly empty.

@@ -6,6 +6,6 @@
 
 **Cause.** `repair._park_for_imports` calls `note_heard` when any unreported graph of the owner fails, whether or not anybody is given its error.
 
-**Fix.** A persisted graph's failure no longer counts as heard. A job's or a call's still does, even if its user never looks at it.
+**Fix.** A persisted graph's failure no longer counts as heard. A job's or a call's was [V117](bug-v117-unread-job-lets-an-old-value-return.md).
 
 **Test.** `tests/bugs/core/unread_failure_lets_an_old_value_return.py`.

@@ -6,6 +6,20 @@
 
 **Cause.** `Matcher._set` gives the set the script's order, and the list is the script's too. But a copy of the set is filled afresh, by the executor's hashes.
 
-**Fix.** None was tried. It is open.
+**Fix.** An executor notes each order that it takes from the script in place of its own. A set with the same members that a task makes gets that order too (`executor/lent_orders.py`). `set.copy` is wrapped from the first such order on, and the module's expressions that make a set from such a global are compiled with one more call. With `PYTHONHASHSEED=0` no order of text differs, so none is noted.
 
-**Test.** `tests/bugs/analyst/copy_of_a_modules_set_has_another_order.py`.
+Three more faults of the same rule were found and fixed with it. A set in a class or an object was lent no order, nor was a nested one of NumPy's strings or paths. And a set that lent nothing was built again, which changed the order even of numbers.
+
+| Option | Why not |
+|---|---|
+| Give executors the script's hash secret | It is the only whole cure. But Python draws its 24 bytes before any code of ours runs, so it needs `ptrace` or a preloaded C library, and a fresh Python for each executor. Sets that hash by address would still need the lending. Not built |
+| Change the secret in a forked executor | Every dictionary has the old hashes, also those that only C code holds. Not built |
+| Lend nothing, as af1c33f2 did | The script's own `COLUMNS` then mislabels what tasks return ([V87](bug-v87-two-orders-of-a-set.md)) |
+| Always use the subclass | `set(NAMES)` reads the table and not the subclass, and [N117](bug-n117-modules-set-cannot-be-saved-as-yaml.md) would return for small sets |
+| Wrap every set that a module makes | numba cannot compile the added call |
+
+**Still open** for `set(...)` in the script's own functions, which arrive as bytecode, or in a library, and where the module kept no container of the members themselves.
+
+**Test.** `tests/bugs/analyst/copy_of_a_modules_set_has_another_order.py`, `test_a_set_that_a_task_makes_again_pairs_with_the_modules_list` and `test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it`. `test_a_set_that_the_scripts_function_makes_pairs_with_a_modules_list` is expected to fail.
+
+**Cost.** Such a copy is sorted as it is made. Up to 64 members it gets a table of its own, since `pprint` and `joblib.hash` could tell the subclass that larger ones have. Modules that name such a global are compiled again in each executor.

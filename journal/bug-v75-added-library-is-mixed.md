@@ -6,9 +6,14 @@
 
 **Cause.** Only libraries that both workers had were compared.
 
-**Fixed in part.** A graph keeps to one list of libraries. It is still open for a graph that asks for resources, or has been retried. Equal lists would confine a graph with one GPU task to the GPU workers, and refuse a retry after a missing library was installed.
-The next attempt should check at the import: tell executors the names that only some of a graph's workers have, and let the first attempt to import one decide for the graph.
+**Fix.** A graph's ordinary tasks keep to one list of libraries, and so do the tasks of each need for resources. A graph prefers workers that meet all its needs, and a need has a list of its own only if they do not.
 
-**Test.** `tests/bugs/operating/rolling_upgrade_mixes_an_added_library.py`, which is expected to fail with `--resources`.
+Ordinary tasks were first kept on the larger, plain set of workers. An independent tester showed that they then could not unpickle a GPU task's value. They also found a graph failed while its only GPU worker restarted, and a failed one destroyed before its retry. All three are mended.
 
-**Cost.** Adding a library to some workers now parts them from the rest, as changing a version does.
+A retried graph keeps to its list too, unless its error spoke of a missing library. The client decides that by the error's text, since xarray, for one, raises `ValueError`. Its user has then chosen to go on with the library, as in a serial session.
+
+At first both kinds of graph were left free to mix any lists with no conflict of versions. Checking at each import was considered, but a retry does not know beforehand which names will differ.
+
+**Test.** `tests/bugs/operating/rolling_upgrade_mixes_an_added_library.py`, `tests/scheduler/test_resources.py` and `tests/faults/test_environments.py`.
+
+**Cost.** Adding a library to some workers parts them from the rest, as changing a version does. If the workers with a GPU have more libraries, a graph with one GPU task runs wholly on them.

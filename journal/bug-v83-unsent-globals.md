@@ -8,8 +8,10 @@
 
 **Fix.** The roll call of a script's globals now names those aliases (`values/scripts.py`). It also says where a module has the same object, for a class, a function, an enumeration's member, a sentinel, or an object beside its class. A helper then finds the real one. So it does for any global of the analyst's modules that executors are sure to have as the script does (`module_states.place_of`).
 
-**Still open** for `is` with any other object, such as an item of a module's list, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
+Something changeable or a sentinel within such a global goes by the script's identity for it, which the executor knows from matching. A path such as `LIST[0]` would find another object once a task had changed the list.
 
-**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for that item.
+**Still open** for `is` with any other object, such as a text or a tuple in a module's list, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
+
+**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for such a tuple.
 
 **Cost.** A few look-ups for each global at each submission.

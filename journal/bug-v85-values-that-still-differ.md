@@ -16,6 +16,8 @@
 
 A large sparse matrix now has a digest, of its entries as SciPy will sort them, so that reading it is no change. The script's change to an array or a pandas table outlasts an edit of the same, as its change to a number does. Pydantic's models are [V95](bug-v95-edit-drops-a-change-to-a-model.md).
 
+An SQLite database in memory counts its changes. Once the script has made one, its contents are sent and put into the executor's connection (`test_the_scripts_change_to_a_modules_database_is_seen`).
+
 **Still open** for a change within an object that cannot be pickled or is large and of an unknown kind, to another library's object that an edit changes too, or to what is loaded while a library is set up, and for an import's effects through a shell script, its own C code or mode `r+`. Nothing shows those, and refusing every such object would refuse most modules that have a database or a pool. A queue's items could be sent, but a module's own thread would then handle each again in every executor.
 
 **Test.** In `tests/client/test_module_values.py`, from `test_what_the_script_assigns_outlasts_an_edit_without_a_reload` on, with IPython's own `%autoreload`. A changed queue is expected to fail.

@@ -22,7 +22,7 @@
 | Wait for as long as the holder is awake | The holder may be waiting for a lock of the analyst's that the waiter has |
 | Mark the file with its writer, in an extended attribute | NFS 3 has none, a program may replace the file, and outputs would keep the mark |
 
-**Still open** between machines or containers that share the folder, where only the first check applies, for a task that holds a file lock or read the file first, and for a file that only C code writes or whose program does not name it. Turns across machines would need the scheduler, which executors cannot ask.
+**Still open** between machines or containers that share the folder, where only the first check applies, for a task that holds a file lock or read the file first, and for a file that only C code writes or whose program does not name it. Two ways across machines were weighed, and not built. A lock on the shared disk would hold up each rerun of a dead machine's tasks until NFS gave that lock up. The scheduler's claims for random draws tell who was first, but not who is still running, so they would refuse tasks that merely follow each other.
 
 **Test.** `test_a_scratch_file_with_a_random_name_is_each_processs_own`, `test_tasks_take_turns_at_a_scratch_file_or_raise`, and `test_a_task_raises_if_another_process_wrote_over_its_scratch_file`, whose case with a program as the writer is expected to fail.
 

@@ -10,8 +10,10 @@
 
 A module that the script has imported also gets the script's `__file__`, if tasks can read that file and its folder. So a lone module finds what lies beside it. On a confined worker without user namespaces the archive stays in memory, because other users' tasks could read or change anything in the temporary folder.
 
-**Still open** for a lone module whose original tasks cannot read, and for a package and numba's cache without user namespaces. Shipping a lone module's whole folder could mean a home folder, and raising at every look would refuse a module that tests for an optional file.
+Each graph now also carries up to 500 names from the folders that its modules were shipped from. A task that tests for one of those beside the shipped copy, or lists it, raises (`shipped.refuse_look`). A file that the script lacks too is just absent, so optional ones still work. Shipping a lone module's whole folder could mean a home folder. Putting the names in the archive would have each new output import the modules again.
 
-**Test.** `tests/bugs/analyst/shipped_package_finds_no_files_beside_it.py`, and `test_a_shipped_module_finds_a_file_beside_it_or_raises`, which is expected to fail once the original has moved.
+**Still open** for other folders, such as the one above, for looks by programs or C code, and without user namespaces.
 
-**Cost.** One more mount for each confined executor, and the unpacked size of what is shipped.
+**Test.** `tests/bugs/analyst/shipped_package_finds_no_files_beside_it.py`, `test_a_shipped_module_finds_a_file_beside_it_or_raises` and `test_a_shipped_module_is_refused_only_what_lies_beside_its_original`. `test_a_shipped_module_finds_a_file_above_it_or_raises` is expected to fail.
+
+**Cost.** One more mount for each confined executor, and the unpacked size of what is shipped. Each submission with `modules=` lists those folders, and its tasks' looks at files are watched.

@@ -1655,5 +1655,24 @@ One more judged these by reading.
 | N106's loop must pass | A partial fix | Stricter |
 | The reasons in [eased checks](eased-checks-again.md) | | Not refuted for K3 and C5. **Still weaker:** the insured test allows three repeats, harmless stragglers have no bound of 25 s, and the threshold is 50% |
 
-V89's script now begins again if its kills lost no path, once it has seen that all are right. That happened once in CI. It has no verdict yet.
-Nor has `test_turn_sharing.py`, which pinned the share of time that H12's further fix changes.
+V89's script now begins again if its kills lost no path, once it has seen that all are right. That happened once in CI. An independent tester judged it as strict, and `test_turn_sharing.py` too, which pinned the share of time that H12's further fix changes.
+
+Four independent testers judged these by reading.
+
+| Change | Why | Verdict |
+|---|---|---|
+| The insured test and the 60% of `test_units.py` have their first forms, and harmless stragglers their 25 s | The system was changed to meet them | Stricter |
+| K14's test; two mutants follow the code | Fixes | Stricter, or as strict |
+| The simulator judges a lack of mounts when the task fails, a cap at each tick, and lets a dropped task be cancelled | Seeds 26324, 19301 and 18735 | The old ones were wrong, and the new ones are narrow |
+| A worker that is full now counts as having been | Seed -30336 | Right |
+| `check_lack_of_room` | H103 | Better timed, but **a little looser:** a full cluster also gives a respite from the cap |
+| A failing graph may release values, as a suspended one may | H103 | Outdated, but **looser:** it asks about neither room nor what can be replaced |
+| A graph's own task may be `UNREADABLE` | J126 | Too loose, and narrowed as the tester asked |
+| The drivers' witness lets `Drain` pass a sync | H102 | Accepted |
+| The three loose excuses of `tests/outside`, and its dates of deaths | Above | Stricter. Any earlier detached job still counts as at stake |
+| The tests of T155, T159, V83, V88, N117, Icechunk's sync, and a program's unwinding | Fixes | Stricter, or as strict |
+
+These came later, and **have no verdict:** the witness lets dropped data's runs stop with their cancelled reader (T170, seeds 2299 and 3737); T151's expected failure goes through the exit hook; and the cases of T56, T161, T168, T171 and N135 are split into fixed and open parts.
+
+The drivers' witness lets `Drain` pass a sync, for H102, which is looser. The outside checker's three loose excuses are [tightened](outside-checker.md#with-tighter-excuses-for-the-states-disk). Neither change has a verdict yet.
+Nor has J61's script, which now tries its removal again if the scheduler writes into the folder meanwhile.

@@ -153,3 +153,9 @@ With J109's fix, the same cuts of the scheduler gave up none of 88 workers.
 None of 394 answers was wrong. Both breaches are the harness's, and are not mended: it dates a death too late if it first hears of it after a restart. The scheduler's log has them after a lease of silence.
 
 Seed 117's excuses were for datasets whose holders were killed at most 3.1 s apart. For some, a draining worker had just let go of the second copy, with 28 s of its grace left, since only one other worker was there.
+
+## With tighter excuses for the state's disk
+
+A refusal now needs a hang of over 6 s, or a full disk after something was detached or confirmed. A scheduler that ends must blame the disk in one of the two documented ways. An attached graph may fail for the disk only across a restart. Deaths are dated by the clock of the scheduler's life in which they came.
+
+Seed 104, with only slow and hung disks, then had 5 breaches: [H73's refusals](bug-h73-a-slow-sync-idles-the-cluster.md). Seed 102, with long spells of a full disk, had 17, none under those three excuses and none a wrong answer: 8 refused detached jobs or publications, 2 graphs lost in a restart, and 7 failed jobs that were not kept for a retry. The manual allows the first two kinds, but the checker has no excuse for any of them.

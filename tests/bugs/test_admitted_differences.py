@@ -1,5 +1,6 @@
 """Answers that differ from a serial run's, which the documents had admitted as limits."""
 
+import gzip
 import os
 import subprocess
 import sys
@@ -51,9 +52,7 @@ def test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame(rig):
     [
         (False, b"new"),
         (True, b"newer"),
-        pytest.param(
-            True, b"new", marks=open_bug("T56: another's copy has only its date and size")
-        ),
+        (True, b"new"),
     ],
 )
 def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_backdated, new):
@@ -76,17 +75,31 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_b
         expect(reading.result() == new, "the task read the old copy")
 
 
+@open_bug("T56: a copy that was unpacked has only its date")
+def test_nor_is_one_that_was_unpacked_from_a_backdated_file(rig):
+    (path := rig.folder / "a").write_bytes(gzip.compress(b"old"))
+    settings = {"cache_storage": str(rig.folder / "workers-disk"), "compression": "gzip"}
+    read = f"__import__('fsspec').open('simplecache::{path}', simplecache={settings}).open().read()"
+    subprocess.run([sys.executable, "-c", read], check=True)
+    path.write_bytes(gzip.compress(b"new"))
+    os.utime(path, (1, 1))
+    rig.start(1)
+    reading = rig.client.submit(eval, read, {})
+    if not isinstance(reading.exception(PATIENCE), GraphError):
+        expect(reading.result() == b"new", "the task read the old copy")
+
+
 @pytest.mark.parametrize(
     "kind",
     [
-        *("int", "Mode.FAST", "AUTO", "USUAL", "LIST"),
-        pytest.param("LIST[0]", marks=open_bug("V83: nothing can intercept `is` on a stand-in")),
+        *("int", "Mode.FAST", "AUTO", "USUAL", "LIST", "LIST[0]", "MARKS[0]"),
+        pytest.param("LIST[1]", marks=open_bug("V83: nothing can intercept `is` on a stand-in")),
     ],
 )
 def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig, kind):
     helper = (
         "import enum, sys\nclass Mode(enum.Enum): FAST = 1\nclass Grid: pass\n"
-        "AUTO, USUAL, LIST, int = object(), Grid(), [[]], int\n"
+        "AUTO, USUAL, LIST, int = object(), Grid(), [[], (1, 2)], int\nMARKS = [object()]\n"
         f"def is_exact(): return sys._getframe(1).f_globals['KIND'] is {kind}"
     )
     (rig.folder / "helper.py").write_text(helper)

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import dask
 import dask.array as da
@@ -118,6 +118,31 @@ def test_a_program_sees_no_draft_of_a_lost_worker(rig, kind, harm, is_chained):
 @open_bug("T88: the fence stays once a write has been made")
 def test_a_program_that_runs_again_after_a_finished_write_sees_no_fence(rig):
     expect(recount(rig, "csv", "kill", spared=1) == 0, "it is listed")
+
+
+@pytest.mark.parametrize(
+    ("command", "is_refused"),
+    [
+        ("ls -A out | wc -l", True),
+        ("cd out && find . -mindepth 1 | wc -l", True),
+        ("tar czf a.tgz -C out .", True),
+        ("cp -a out copy", True),
+        ("ls out | wc -l; find out -name '*.nc' | wc -l; ls -A | wc -l; ls -la out", False),
+        ("tar cf a.tar --exclude '.tide*' out; tar cf b.tar -C out c; tar xf b.tar -C out", False),
+        ("mkdir more && cp -r more out 2>&1", False),
+    ],
+)
+def test_no_usual_program_counts_or_copies_a_fence(client, tmp_path, command, is_refused):
+    def run(_):
+        return np.array([subprocess.call(command, shell=True, cwd=tmp_path)])
+
+    array = zarr.create_array(out := tmp_path / "out", shape=2, chunks=1, dtype=int)
+    folders.crowded(out)
+    first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
+    with pytest.raises(Exception, match="would count or copy") if is_refused else nullcontext():
+        da.store(
+            da.from_delayed(dask.delayed(run)(first), (1,), int), array, regions=(slice(1, 2),)
+        )
 
 
 def test_programs_beside_live_writers_take_none_of_their_drafts(client, tmp_path):

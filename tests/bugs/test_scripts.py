@@ -77,6 +77,7 @@ NEEDS = [
             "confined_task_finds_",
         ),
     ),
+    ("Zarr 2", lambda: succeeds(sys.executable, "-c", "import zarr.hierarchy"), ("zarr_2_",)),
     ("mkfs.xfs", lambda: succeeds("mkfs.xfs", "-V"), ("power_cut_in_an_append_",)),
     ("root and Slurm", lambda: not os.geteuid() and shutil.which("sbatch"), ("slurm_output_",)),
     (

@@ -1,5 +1,6 @@
 """What can still meet the unfinished work of a run that nobody wants."""
 
+import threading
 import time
 
 import dask
@@ -29,8 +30,21 @@ def test_a_task_of_dropped_data_does_not_write_over_the_scripts_file(rig):
     expect(out.read_text() == "the script's own", "it was written over")
 
 
-@open_bug("T151: closing waits for no scheduler that is away")
+@open_bug("T151: exiting waits for no scheduler that is away")
 def test_no_clean_up_follows_a_client_that_closed_in_an_outage(rig):
+    survives = survives_closing(rig, lambda client: client._close())  # its hook for the exit
+    expect(survives, "the script's file is gone")
+
+
+def test_no_clean_up_follows_a_client_that_closed_in_a_short_outage(rig):
+    timer = threading.Timer(3, lambda: rig.scheduler.thaw())
+    try:
+        assert survives_closing(rig, lambda _: timer.start())
+    finally:
+        timer.cancel()
+
+
+def survives_closing(rig, once_frozen):
     def convert():
         try:
             out.touch()
@@ -44,7 +58,9 @@ def test_no_clean_up_follows_a_client_that_closed_in_an_outage(rig):
         client.submit(convert)
         eventually(out.exists, PATIENCE)
         rig.scheduler.freeze()
+        once_frozen(client)
     out.write_text("the script's own")
     rig.scheduler.thaw()
     eventually(lambda: not rig.client.status().cluster.graphs, PATIENCE)
-    expect(rig.client.submit(lambda: out.exists()).result(PATIENCE), "the script's file is gone")
+    rig.client.submit(lambda: None).result(PATIENCE)  # which follows any clean-up
+    return out.exists()

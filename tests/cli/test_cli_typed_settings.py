@@ -91,6 +91,9 @@ def test_resources_add_up(run):
         ("worker --hide /a", "confine = false", "--hide"),
         ("scheduler --no-state --state-mirror /a", "", "--state-mirror"),
         ("up", '[worker]\nhide = "/a"', "hide under [worker]"),
+        ("up", 'data = "/a"\n[worker]\ndata = "/a/b"', "data under [worker]"),
+        ("up", '[scheduler]\ncheckpoint-dir = "/a"', "checkpoint-dir under [scheduler]"),
+        ("up", '[scheduler]\nstate-mirror = "/a"', "state-mirror under [scheduler]"),
     ],
 )
 def test_what_would_be_misread_is_refused_by_name(run, line, text, blamed):

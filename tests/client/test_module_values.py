@@ -1,10 +1,12 @@
 """A task sees the analyst's own module as the script has it, and importing it harms no file."""
 
 import contextlib
+import functools
 import importlib
 import io
 import os
 import pathlib
+import sqlite3
 import subprocess
 import sys
 import textwrap
@@ -12,6 +14,7 @@ import threading
 
 import numpy as np
 import pytest
+import xarray as xr
 
 from tests.bugs.marks import BugShows, expect, open_bug
 from tidegraph import Client, GraphError, LocalCluster
@@ -61,6 +64,15 @@ HOLDERS = {
     "frozen": "@dataclasses.dataclass(frozen=True, slots=True)\nclass C: x: int\n"
     "X = C(read())\ndef get(): return X.x",
     "named tuple": "C = collections.namedtuple('C', 'x')\nX = C(read())\ndef get(): return X.x",
+    "field": "@dataclasses.dataclass\nclass C:\n"
+    " y: list = dataclasses.field(default_factory=list)\n"
+    " x: int = read()\ndef get(): return C().x + len(C().y)",
+    "tuple's field": "import typing\nclass C(typing.NamedTuple): x: int = read()\n"
+    "def get(): return C().x",
+    "model's field": "from pydantic import BaseModel\nclass C(BaseModel): x: int = read()\n"
+    "class D(BaseModel): c: C\ndef get(): return D(c={}).c.x",
+    "constructor": "class C:\n def __init__(self, *, x=read()): self.x = x\n"
+    "def get(): return C().x",
     "namespace": "X = argparse.Namespace(x=read())\ndef get(): return X.x",
     "parser": "X = configparser.ConfigParser()\nX['a'] = {'x': read()}\n"
     "def get(): return X['a'].getint('x')",
@@ -684,7 +696,258 @@ def test_a_set_that_a_list_was_made_from_is_plain(run, load, size):
         NAMES = list(SET)
     """)
     assert run(lambda: [str(x) for x in helper.SET if x in helper.SET]) == helper.NAMES
-    expect(run(lambda: type(helper.SET) is set), "YAML would refuse it")
+    expect(run(lambda: type(helper.SET) is set), "it is of a subclass")
+
+
+NAMED = "NAMES = set(RAW)\nCOLUMNS = list(NAMES)\n"
+PAIRED = {
+    "copy": NAMED + "def again(): return NAMES.copy()",
+    "set": NAMED + "def again(): return set(NAMES)",
+    "frozenset": NAMED + "def again(): return frozenset(NAMES)",
+    "star": NAMED + "def again(): return {*NAMES}",
+    "union": NAMED + "def again(more=frozenset()): return NAMES | more",
+    "alike": "COLUMNS = list(set(RAW))\ndef again(): return set(RAW)",
+    "function": "def again(): return {x for x in RAW}\nCOLUMNS = numpy.array(list(again()))",
+    "class": "class C:\n NAMES = set(RAW)\nCOLUMNS = list(C.NAMES)\ndef again(): return C.NAMES",
+    "object": "class C:\n def __init__(self): self.a = set(RAW); self.b = list(self.a)\n"
+    " def __iter__(self): return iter(self.b)\nCOLUMNS = C()\ndef again(): return set(COLUMNS.a)",
+    "nested": "D = {'a': set(numpy.array(RAW))}\nCOLUMNS = [*D['a']]\ndef again(): return D['a']",
+    "import": "import of_set\nfrom of_set import COLUMNS\ndef again(): return set(of_set.NAMES)",
+}
+
+
+@pytest.mark.slow
+def test_a_set_that_a_task_makes_again_pairs_with_the_modules_list(lone, load):
+    for kind, text in PAIRED.items():
+        begin = f"import numpy\nRAW = ['{kind}%d' % i for i in range(12)]\n"
+        pathlib.Path(f"of_{kind}.py").write_text(begin + text)
+    script = f"""
+        helpers = [__import__("of_" + kind) for kind in {list(PAIRED)}]
+        def unpaired(): return [h.__name__ for h in helpers if list(h.again()) != list(h.COLUMNS)]
+        assert unpaired() == (found := client.submit(unpaired).result()) == [], found
+        h = helpers[0]
+        assert client.submit(lambda: list(h.NAMES.copy())).result() == h.COLUMNS
+    """
+    run_script(lone, script)
+
+
+@pytest.mark.slow
+@open_bug("V106: only a module's code is compiled again")
+def test_a_set_that_the_scripts_function_makes_pairs_with_a_modules_list(lone, load):
+    pathlib.Path("h.py").write_text("RAW = 'abcdefghijkl'\n" + NAMED)
+    script = """
+        import h, pathlib
+        def pairs(): return list(set(h.NAMES)) == h.COLUMNS
+        assert pairs()
+        pathlib.Path("out").write_text(str(client.submit(pairs).result()))
+    """
+    run_script(lone, script)
+    expect(pathlib.Path("out").read_text() == "True", "it had another order")
+
+
+def test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it(run, load):
+    helper = load("""
+        SETS = [{x * k % 997 for x in range(60)} for k in range(1, 30)]
+        def get(): return list(map(list, SETS))
+    """)
+    assert run(helper.get) == helper.get()
+
+
+@pytest.mark.slow
+def test_a_module_that_is_lent_an_order_may_use_yaml_numba_and_closures(lone, load):
+    load("""
+        import numba, numpy as np, yaml
+        NAMES = set(map(str, range(300)))
+        CODES = np.array(list(map(int, NAMES)))
+        @numba.njit
+        def count(x): return len(set(CODES)) + len(set(np.abs(x))) + (CODES.copy() - 1).sum()
+        def get(): return yaml.safe_dump([NAMES, set(NAMES)]), count(np.arange(-2, 3))
+        def later(): return lambda: len(set(NAMES))
+    """)
+    script = """
+        import helper
+        assert client.submit(helper.get).result() == helper.get()
+        assert client.submit(helper.later).result()() == 300
+    """
+    run_script(lone, script)
+
+
+@pytest.mark.parametrize("cache", ["cache", "lru_cache"])
+def test_a_cached_getter_runs_in_the_task_and_has_the_scripts_changes(run, load, cache):
+    helper = load(f"""
+        import functools, sys, tempfile
+        @functools.{cache}
+        def options():
+            sys.set_up_by = {cache!r}
+            return dict(k=1)
+        @functools.{cache}
+        def workspace(): return [tempfile.mkdtemp(dir=".")]
+        def get(): return options()["k"], sys.set_up_by
+        def afresh(): return options.cache_clear() or options()["k"]
+    """)
+    assert run(lambda: helper.__name__) == "helper"
+    for helper.options()["k"] in (2, 3):
+        assert run(helper.get) == helper.get()
+    helper.options.cache_clear()
+    helper.options()["k"] = 4
+    assert run(helper.get) == helper.get()
+    assert run(helper.afresh) == 1
+    assert helper.workspace() != run(helper.workspace)
+    del sys.set_up_by
+
+
+OPENED = {
+    "sqlite": ("sqlite3.connect(NAME + '.db')", "X.execute('pragma user_version').fetchone()[0]"),
+    "memmap": ("numpy.load(NAME + '.npy', 'r')", "X[0]"),
+    "netCDF4": ("netCDF4.Dataset(NAME + '.nc')", "X['k'][0]"),
+    "chunked": ("xarray.open_dataset(NAME + '.nc', chunks={})", "X.k.values[0]"),
+}
+
+
+@pytest.mark.parametrize("kind", OPENED)
+def test_what_an_import_opens_must_be_the_scripts_file(run, load, kind):
+    source = f"""
+        import netCDF4, numpy, pathlib, sqlite3, xarray
+        NAME = pathlib.Path("name").read_text()
+        X = {OPENED[kind][0]}
+        def get(): return int({OPENED[kind][1]})
+    """
+    for k in (2, 1):
+        np.save(str(k), [k])
+        xr.Dataset({"k": ("x", [k])}).to_netcdf(f"{k}.nc")
+        with contextlib.closing(sqlite3.connect(f"{k}.db")) as database:
+            database.execute(f"pragma user_version = {k}")
+    pathlib.Path("name").write_text("1")
+    helper, other = load(source), load(source, "other")
+    assert run(helper.get) == 1
+    pathlib.Path("name").write_text("2")
+    with pytest.raises(GraphError, match="another file"):
+        run(other.get)
+
+
+def test_an_open_dataset_may_be_read_and_a_change_to_it_is_sent_or_refused(run, load):
+    xr.Dataset({"big": ("x", np.ones(5 * 10**6)), "k": ("y", [1])}).to_netcdf("a.nc")
+    helper = load("""
+        import xarray
+        X = xarray.open_dataset("a.nc")
+        def get(): return int(X.big[0] + X.k[0])
+    """)
+    helper.X.k.values[0] = 2
+    assert run(helper.get) == 3
+    importlib.reload(helper).X.load()
+    assert run(helper.get) == 2
+    helper.X["big"] = helper.X.big + 1
+    with pytest.raises(GraphError, match=r"helper\.X"):
+        run(helper.get)
+
+
+def test_a_generic_function_has_the_cases_that_the_script_has(run, load):
+    helper = load("""
+        import functools
+        @functools.singledispatch
+        def convert(x): return x
+        @convert.register
+        def _(x: str): return "text"
+        @convert.register
+        def _(x: bytes): return "bytes"
+        class C:
+            @functools.singledispatchmethod
+            def convert(self, x): return x
+        def get(): return [*map(convert, ("", b"", 1, 1.5)), C().convert(1)]
+    """)
+    assert run(helper.get) == helper.get()
+    helper.convert.register(int, lambda x: x + 273)
+    helper.C.convert.register(int, lambda _, x: -x)
+    assert run(helper.get) == ["text", "bytes", 274, 1.5, -1]
+
+
+def test_what_only_the_script_has_set_up_is_not_refused_needlessly(run, load):
+    helper = load("""
+        import copy, logging, threading, rich.progress
+        LOG, BAR, CONFIG = None, None, {"k": 1}
+        def prepare():
+            global LOG, BAR
+            LOG = logging.LoggerAdapter(logging.getLogger("a"), {"run": 7})
+            BAR, CONFIG["lock"] = rich.progress.Progress(), threading.Lock()
+        def get():
+            if BAR:
+                BAR.refresh()
+            return LOG.extra["run"], copy.deepcopy(CONFIG)["k"]
+    """)
+    helper.prepare()
+    assert run(helper.get) == (7, 1)
+
+
+def test_a_getter_that_sets_a_library_up_has_the_scripts_changes_too(run, load):
+    helper = load("""
+        import logging
+        _tuning = None
+        def tuning():
+            global _tuning
+            if _tuning is None:
+                _tuning = {"k": 1}
+                logging.getLogger("tuned").setLevel(7)
+            return _tuning
+        _logs = {}
+        def log(name):
+            if name not in _logs:
+                _logs[name] = logging.getLogger("tuned." + name)
+                _logs[name].addHandler(logging.NullHandler())
+            return len(_logs[name].handlers)
+        def get(): return tuning()["k"], logging.getLogger("tuned").level
+    """)
+    helper.log("a")
+    for helper.tuning()["k"] in (2, 3):
+        assert run(lambda: helper._tuning) == helper.tuning()
+        assert run(helper.get) == helper.get()
+        assert run(lambda: [helper.log(x) for x in "abab"]) == [1] * 4
+
+
+@pytest.mark.parametrize("place", [":memory:", "a.db"])
+def test_the_scripts_change_to_a_modules_database_is_seen(run, load, place):
+    helper = load(f"""
+        import sqlite3
+        STORE = sqlite3.connect({place!r})
+        STORE.create_function("twice", 1, lambda x: 2 * x)
+        STORE.execute("create table if not exists t (x)")
+        def get(): return STORE.execute("select sum(twice(x)) from t").fetchall()
+    """)
+    for k in (1, 2):
+        with helper.STORE:
+            helper.STORE.execute("insert into t values (?)", [k])
+        assert run(helper.get) == helper.get()
+
+
+def test_what_is_each_processs_own_stays_so_in_defaults_caches_and_outputs(run, load):
+    helper = load("""
+        import dataclasses, functools, os, sqlite3, sys
+        ADDED, PASSED = f"results_{os.getpid()}.csv", f"output_{os.getpid()}.txt"
+        ROWS = sqlite3.connect("a.db").execute("select 7")
+        @dataclasses.dataclass
+        class Run: folder: str = f"work_{os.getpid()}"
+        @functools.cache
+        def state(): return {"ready": False}
+        def model(parse): return open(ADDED, "a"), parse(PASSED)
+        def get():
+            now = state()
+            if not now["ready"]:
+                sys.set_up_in = str(os.getpid())
+                now["ready"] = True
+            own = ADDED, PASSED, Run().folder, vars(sys).pop("set_up_in")
+            return [str(os.getpid()) in x for x in own], ROWS.fetchall()
+    """)
+    assert helper.get() == run(helper.get) == ([True] * 4, [(7,)])
+
+
+@open_bug("N148: a dataset is sent or refused as a whole")
+def test_a_task_may_read_an_open_dataset_to_which_much_has_been_added(run, load):
+    xr.Dataset({"k": ("y", [1])}).to_netcdf("a.nc")
+    helper = load("import xarray\nX = xarray.open_dataset('a.nc')\ndef get(): return int(X.k[0])")
+    helper.X["big"] = "x", np.ones(5 * 10**6)
+    try:
+        assert run(helper.get) == 1
+    except GraphError as error:
+        raise BugShows from error
 
 
 KEYS = "aws_access_key_id='a', aws_secret_access_key='b', endpoint_url='http://127.0.0.1:9'"
@@ -793,13 +1056,37 @@ def test_what_a_lone_shipped_module_writes_beside_it_is_kept_or_refused(run, loa
         run(helper.save, modules=["moved/helper.py"])
 
 
-@pytest.mark.parametrize(
-    "place", [".", pytest.param("moved", marks=open_bug("V88: workers cannot see the original"))]
-)
+def test_a_shipped_module_is_refused_only_what_lies_beside_its_original(run, load):
+    helper = load("""
+        import importlib.metadata, pathlib, pkgutil
+        def find(pattern):
+            importlib.metadata.version("numpy"), list(pkgutil.iter_modules())
+            return list(pathlib.Path(__file__).parent.glob(pattern))
+    """)
+    os.renames("helper.py", "moved/helper.py")
+    pathlib.Path("moved/a.csv").touch()
+    for pattern in ("*.toml", "optional"):
+        assert run(functools.partial(helper.find, pattern), modules=["moved/helper.py"]) == []
+    with pytest.raises(GraphError, match=r"a\.csv lies beside"):
+        run(lambda: helper.find("*.csv"), modules=["moved/helper.py"])
+
+
+@open_bug("V88: only the names in its own folder are known")
+def test_a_shipped_module_finds_a_file_above_it_or_raises(run, load):
+    helper = load(
+        "from pathlib import Path\ndef get(): return (Path(__file__).parents[1] / 'a').exists()"
+    )
+    os.renames("helper.py", "moved/helper.py")
+    pathlib.Path("a").touch()
+    with contextlib.suppress(GraphError):
+        expect(run(helper.get, modules=["moved/helper.py"]), "it seemed to be absent")
+
+
+@pytest.mark.parametrize("place", [".", "moved"])
 def test_a_shipped_module_finds_a_file_beside_it_or_raises(run, load, place):
     helper = load(f"import os\ndef get(): return os.path.exists(__file__ + '.csv')  # {place}")
-    pathlib.Path("helper.py.csv").touch()
     os.renames("helper.py", f"{place}/helper.py")
+    pathlib.Path(place, "helper.py.csv").touch()
     with contextlib.suppress(GraphError):
         expect(run(helper.get, modules=[f"{place}/helper.py"]), "it seemed to be absent")
 

@@ -5,6 +5,7 @@ import gc
 import glob
 import logging
 import os
+import pickle
 import threading
 import time
 import traceback
@@ -588,6 +589,26 @@ def test_a_retry_waits_for_a_write_that_it_names_indirectly(client, tmp_path, wa
     ones = da.ones(4).map_blocks(held_up, meta=np.empty(0))
     client.submit(ones.to_zarr(str(path), compute=False))
     threading.Timer(1.5, (tmp_path / "go").touch).start()
+    failed.retry()
+    assert failed.result() == 4
+
+
+def test_a_retry_finds_a_linked_path_among_many_arguments(client, tmp_path):
+    def total(_, where):
+        (tmp_path / "mended").read_text()
+        return zarr.open_array(where)[:].sum()
+
+    def held_up(block):
+        eventually((tmp_path / "go").exists, 120)
+        return block
+
+    (link := tmp_path / "latest").symlink_to(path := tmp_path / "nightly" / "model.zarr")
+    failed = client.submit(total, [pickle.dumps(str(n), 5) for n in range(6000)], link)
+    failure_of(failed.result)
+    (tmp_path / "mended").touch()
+    ones = da.ones(4).map_blocks(held_up, meta=np.empty(0))
+    client.submit(ones.to_zarr(str(path), compute=False))
+    threading.Timer(3, (tmp_path / "go").touch).start()
     failed.retry()
     assert failed.result() == 4
 

@@ -270,6 +270,23 @@ def test_no_graph_waits_for_dropped_data_with_which_it_shares_only_words(client,
     assert again.result() == 1
 
 
+def test_no_task_waits_for_dropped_data_over_a_librarys_missing_settings(client, tmp_path):
+    def configure():
+        look = f"import os; os.path.exists({str(tmp_path / 'lib.toml')!r})"
+        code = compile(f"def load(): {look}", "/env/site-packages/lib.py", "exec")
+        exec(code, library := {"__name__": "lib"})
+        return library["load"]()
+
+    data = client.persist(dask.delayed(lambda: (configure(), label(tmp_path, "a")))(), wait=False)
+    await_file(tmp_path / "began")
+    del data
+    try:
+        assert client.submit(lambda: 1).result(25) == 1
+        assert not client.submit(lambda: (tmp_path / "lib.toml").exists()).result(25)
+    finally:
+        (tmp_path / "gate").touch()
+
+
 def test_cancelling_does_not_wait_for_a_local_cluster_that_has_closed(tmp_path):
     with LocalCluster(workers=1, lease=60) as cluster, Client(cluster, default=False) as own:
         future = own.submit(label, tmp_path, "a")

@@ -14,6 +14,7 @@ WAITING = {
     "plain": set(),
     "at_most_once": {Cancel, Halt, Release},
     "failed": {Cancel, Halt, Release},
+    "closed": {Cancel, Halt, Release},
     "reported": {Release},
     "calls": {Release},
 }
@@ -26,7 +27,7 @@ def test_only_what_a_restart_could_make_good_passes_a_sync(kind):
     graph = cluster.submit("ada", {"x": (function, -1)}, ["x"]).id
     cluster.core.step(0.0, cluster.stimuli)
     g = cluster.core.graphs[graph]
-    g.reported = kind == "reported"
+    g.reported, g.closed = kind == "reported", kind == "closed"
     g.submit = msgspec.structs.replace(g.submit, separate=kind == "calls")
     if kind == "failed":
         cluster.core.fail(g, Ending.CANCELLED)

@@ -26,7 +26,7 @@ _OUTCOMES = {
     wio.Loaded: wio.Load,
 }
 
-_SAVING = control.Ping | control.Peers | control.Replicate | control.Save  # for a drain
+_SAVING = control.Ping | control.Peers | control.Replicate | control.Save | control.Drain
 _FINAL = control.Grant | control.DropGraph | control.Unwanted
 _DESTROYING = control.Release | control.Cancel | control.Halt
 
@@ -260,7 +260,7 @@ def _stands_for(sent, order):
 
 def _may_pass(order, earlier):
     """Whether a worker would make the same of the two, whichever came first."""
-    if isinstance(order, control.Ping | control.Peers):
+    if isinstance(order, control.Ping | control.Peers | control.Drain):  # the last, as SIGTERM may
         return type(earlier) is not type(order)
     if isinstance(earlier, control.Release):
         return set(earlier.assignments).isdisjoint(getattr(order, "assignments", ()))

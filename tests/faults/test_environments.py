@@ -93,6 +93,30 @@ def library(name, version):
     return {f"{name}.py": code, f"py_{name}-{version}.dist-info/RECORD": f"{name}.py,,\n"}
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_a_retry_takes_an_added_library_only_if_it_failed_for_want_of_one(rig, tmp_path, is_needed):
+    """V75."""
+
+    def last(_):
+        return __import__("science").version(None) if is_needed else int(path.read_text())
+
+    rig.start(1)
+    path, new = tmp_path / "mended", surroundings(tmp_path / "new", library("science", 1))
+    job = rig.client.submit({"first": (rig.diary.note,), "x": (last, "first")}, "x")
+    with pytest.raises(TaskError):
+        job.result(PATIENCE)
+    path.write_text("1")
+    rig.add_worker(within=new)
+    os.kill(rig.workers[0].pid, signal.SIGTERM)
+    rig.workers[0].process.wait(PATIENCE)
+    if is_needed:
+        assert job.retry().result(PATIENCE) == 1
+    else:
+        with pytest.raises(ClusterError, match="other libraries"):
+            job.retry().result(PATIENCE)
+
+
 ANALYST = """
 import os, sys, time, dask, onlymine, tidegraph
 def lazily(n):

@@ -295,6 +295,19 @@ def test_a_lone_worker_knows_what_it_was_to_mount(rig):
     assert not any(call.result(PATIENCE) for call in others)
 
 
+@pytest.mark.slow
+def test_and_what_systemd_was_to(rig):
+    (data := rig.folder / "data").mkdir()
+    (units := rig.folder / "systemd/system/remote-fs.target.wants").mkdir(parents=True)
+    (units / "data.mount").write_text(f"[Mount]\nWhat=server:/\nWhere={data}\nType=nfs\n")
+    if not os.path.exists("/etc/systemd"):
+        pytest.skip("there is no /etc/systemd to cover")
+    rig.start()
+    rig.add_worker(within=mounting(f"--bind {rig.folder}/systemd /etc/systemd"))
+    call = rig.client.submit(os.path.isdir, data / "days")
+    assert "lacks the mount" in str(call.exception(PATIENCE))
+
+
 def machine(kernel, **mounts):
     named = {"": "sda /", **mounts}
     return {f"/{x}": disk and f"{kernel} {disk}" for x, disk in named.items()}

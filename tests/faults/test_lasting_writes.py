@@ -132,8 +132,8 @@ def test_an_icechunk_branch_or_tag_is_synced(client, out, monkeypatch, how):
     if pending := getattr(repository, how)(name, snapshot):
         asyncio.run(pending)
     synced = [state for line in log.read_text().splitlines() for state in json.loads(line)]
-    [file] = out.glob(f"refs/*.{name}/ref.json")
-    for place in (file, file.parent, file.parent.parent):
+    [file] = [*out.glob(f"refs/*.{name}/ref.json"), *out.glob("repo")]  # Icechunk 1's, or 2's
+    for place in {file, file.parent, file.parent.parent} - {out.parent}:
         assert all(state in synced for state in state_of(place))
 
 

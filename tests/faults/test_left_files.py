@@ -6,6 +6,7 @@ import json
 import os
 import pickle
 import resource
+import runpy
 import subprocess
 import tempfile
 import time
@@ -90,6 +91,13 @@ def test_skipping_what_was_written_out_of_sight_is_an_error(client, tmp_path, cr
     assert values(text, path) == [1]
 
 
+def test_so_it_is_in_an_installed_script_that_runpy_runs(client, tmp_path, crash):
+    (script := tmp_path / "site-packages" / "convert.py").parent.mkdir()
+    script.write_text("path.exists() or write(path, midway)")
+    given = {"path": tmp_path / "day", "write": by_c, "midway": crash}
+    fails(client, given["path"], lambda: bool(runpy.run_path(str(script), given)))
+
+
 @pytest.mark.parametrize("write", UNSEEN)
 def test_writing_it_again_is_not(client, tmp_path, crash, write):
     client.submit(write, path := tmp_path / "day", crash).result(PATIENCE)
@@ -107,11 +115,82 @@ def test_skipping_a_closed_header_is_an_error(client, tmp_path, crash):
     expect(future.exception(PATIENCE) or values(text, path) == [1, 1], "it was skipped")
 
 
-@open_bug("T116: nothing says which path C code writes")
+def by_script(path, midway):
+    with subprocess.Popen(["sh"], stdin=subprocess.PIPE, text=True) as shell:
+        print(f"exec 3>{path}; echo 1 >&3", file=shell.stdin, flush=True)
+        midway()
+        print("echo 1 >&3", file=shell.stdin)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [by_c, by_script])
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_listing_does_not_excuse_what_was_long_open(client, tmp_path, crash, write, skips):
+    def convert():
+        done = set(tmp_path.glob("*.bin"))
+        for name, midway in (("first.bin", bool), ("day.bin", crash)):
+            if not (skips and tmp_path / name in done):
+                write(tmp_path / name, lambda then=midway: done or (time.sleep(2), then()))
+
+    error = client.submit(convert).exception(PATIENCE)
+    assert f": {tmp_path}/day.bin may be half written" in str(error) if skips else error is None
+
+
+@open_bug("T116: it is lost before its file has been sighted")
 def test_skipping_by_a_listing_what_c_code_wrote_is_an_error(client, tmp_path, crash):
     path = tmp_path / "day"
     error = client.submit(lambda: os.listdir(tmp_path) or by_c(path, crash)).exception(PATIENCE)
     expect(error is not None or values(text, path) == [1, 1], "it was skipped")
+
+
+def fill_folder(out, midway):
+    out.mkdir(exist_ok=True)
+    unless_there(text, out / "a", bool)
+    midway()
+
+
+def only_if_missing(out, crash, force=False):
+    if not out.exists() or force:
+        fill_folder(out, crash)
+
+
+def by_a_helper(out, crash):
+    for folder in [out.with_name("first"), out]:
+        if (lambda x: x.is_dir())(folder):
+            continue
+        fill_folder(folder, crash if folder == out else bool)
+
+
+def in_any_case(out, crash):
+    if not out.exists():
+        out.mkdir()
+    fill_folder(out, crash)
+
+
+def and_goes_on(out, crash):
+    if not out.exists():
+        fill_folder(out, bool)
+    crash()
+
+
+@pytest.mark.parametrize("task", [only_if_missing, by_a_helper, in_any_case, and_goes_on])
+def test_a_folder_is_unfinished_while_a_rerun_would_skip_the_work(client, tmp_path, crash, task):
+    error = client.submit(task, tmp_path / "out", crash).exception(PATIENCE)
+    assert (
+        error is None
+        if task in (in_any_case, and_goes_on)
+        else f": {tmp_path}/out may be half" in str(error)
+    )
+
+
+@open_bug("T165: no branch is on the test's line")
+def test_nor_is_it_whole_if_the_test_was_kept_in_a_variable(client, tmp_path, crash):
+    def task(out):
+        is_done = out.exists()
+        if not is_done:
+            fill_folder(out, crash)
+
+    expect(client.submit(task, tmp_path / "out").exception(PATIENCE), "it was skipped")
 
 
 def test_a_file_that_a_lost_run_was_waiting_for_is_not_its_own(client, tmp_path, crash):
@@ -309,6 +388,23 @@ def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, then):
     path = tmp_path / "day"
     error = client.submit(write).exception(PATIENCE)
     assert "day may be half written" in str(error) if then == "patches" else error is None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("rest", [slice(0, 5), slice(1, 5), slice(2, 5), slice(3, 5)], ids=str)
+def test_nor_does_part_of_a_shard(client, tmp_path, crash, size, rest):
+    def write():
+        import zarr
+
+        if not path.exists():
+            zarr.create_array(path, shape=size, chunks=(1,), shards=(3,), dtype="f8")[0] = 1
+            crash()
+        zarr.open_array(path)[rest] = [1, 1, 0, 1, 1][:size][rest]
+
+    path = tmp_path / "day"
+    error = client.submit(write).exception(PATIENCE)
+    assert "day may be half written" in str(error) if rest.start > 1 else error is None
 
 
 @pytest.fixture(scope="module")

@@ -1,9 +1,11 @@
 """A stopped run completes no upload, and what is half written in a bucket is never a result."""
 
+import multiprocessing
 import subprocess
 import sys
 import time
 import zipfile
+from concurrent.futures import ProcessPoolExecutor
 
 import dask
 import dask.array as da
@@ -114,7 +116,7 @@ def test_a_program_that_has_local_work_to_save_unwinds(client, tmp_path, mode):
                 os.mkdir("{tmp_path}/midway")
                 time.sleep(600)
         finally:
-            os.mkdir("{tmp_path}/unwound")
+            open("{tmp_path}/unwound", "x").close()
     """
     cancel_midway(client, tmp_path, update)
     assert (tmp_path / "unwound").exists()
@@ -164,6 +166,22 @@ def test_a_half_array_is_refused_until_it_is_mended(cluster, client, tmp_path, s
     assert client.submit(total, url, server).result(PATIENCE) == 2
 
 
+def test_so_is_one_with_half_a_shard(client, tmp_path, server):
+    def write():
+        named = {"shape": 5, "chunks": (1,), "shards": (3,), "dtype": "f8"}
+        zarr.create_array(url, storage_options=server, **named)[0] = 1
+        (tmp_path / "midway").mkdir()
+        for_ever()
+
+    url = f"{Bucket(server).url}/day"
+    cancel_midway(client, tmp_path, write)
+    fails(client, "day", total, url, server)
+    (array := zarr.open_array(url, storage_options=server))[3:] = 1
+    fails(client, "day", total, url, server)
+    array[1:3] = 1
+    assert client.submit(total, url, server).result(PATIENCE) == 5
+
+
 def test_so_is_an_object_that_an_exception_closed(client, tmp_path, server):
     def export():
         try:
@@ -205,7 +223,6 @@ def test_and_so_is_what_it_fills_in_place(client, tmp_path, server):
     expect(not client.submit(total, url, server).exception(PATIENCE), "it was refused")
 
 
-@open_bug("T155: a cache makes those files without open")
 def test_a_retry_does_not_skip_half_of_what_open_files_sent(client, server):
     def export():
         import fsspec
@@ -216,4 +233,103 @@ def test_a_retry_does_not_skip_half_of_what_open_files_sent(client, server):
                 raise OSError("a bad file")
 
     url = f"{Bucket(server).url}/day"
-    expect(client.submit(export, retries=1).exception(PATIENCE) is not None, "it was skipped")
+    assert "may be half written" in str(client.submit(export, retries=1).exception(PATIENCE))
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_dropped_upload_is_half_written_until_its_run_returns(client, tmp_path, server, mode):
+    def export():
+        files = __import__("fsspec").filesystem("s3", **server)
+        files.open(url, mode).write(b"half" if "b" in mode else "half")
+
+    def read_many():
+        with __import__("fsspec").open_files([f"simplecache::{url}"], s3=server) as [file]:
+            return file.read()
+
+    url = f"{Bucket(server).url}/day"
+    cancel_midway(client, tmp_path, lambda: (export(), (tmp_path / "midway").mkdir(), for_ever()))
+    fails(client, "day", read, url, server)
+    fails(client, "day", read_many)
+    client.submit(export).result(PATIENCE)
+    assert client.submit(read, url, server).result(PATIENCE) == b"half"
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_a_file_that_is_let_go_in_a_cycle_is_saved_as_serially(client, tmp_path, server, is_remote):
+    class Log:
+        def __init__(self):
+            self.itself = self
+            self.file = bucket.files().open(url, "wb") if is_remote else path.open("wb")
+
+        def __del__(self):
+            self.file.close()
+
+    url, path = f"{(bucket := Bucket(server)).url}/day", tmp_path / "day"
+    client.submit(lambda: Log().file.write(b"whole")).result(PATIENCE)
+    assert (bucket.contents().get("day") if is_remote else path.read_bytes()) == b"whole"
+
+
+ADD = """
+import contextlib, fsspec, os, time, zipfile
+with zipfile.ZipFile("{folder}/a.zip", "a") as archive:
+    archive.writestr("new", bytes(100_000))
+    try:
+        with {upload}:
+            os.mkdir("{folder}/midway")
+            for _ in range(6000):
+                time.sleep(0.1)
+    finally:
+        time.sleep(0.5)
+"""
+
+
+def run_code(code):
+    exec(code, {})
+
+
+@pytest.mark.parametrize("uploads", [False, True])
+@pytest.mark.parametrize("way", ["process", "pool", "futures", "program", "shell"])
+def test_a_child_closes_its_archive_and_sends_nothing(client, tmp_path, server, way, uploads):
+    def add():
+        forks = multiprocessing.get_context("fork")
+        if way == "process":
+            (child := forks.Process(target=run_code, args=[code])).start()
+            child.join()
+        elif way in ("pool", "futures"):
+            with forks.Pool(1) if way == "pool" else ProcessPoolExecutor(1, forks) as pool:
+                list(pool.map(run_code, [code] * (1 if way == "pool" else 2)))
+        else:
+            shell = ["bash", "-c", '"$@"; "$@"', "-"] * (way == "shell")
+            subprocess.run([*shell, sys.executable, "-c", code])
+
+    (bucket := Bucket(server)).files().pipe(url := f"{bucket.url}/day", b"old")
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        archive.writestr("old", b"")
+    upload = f"fsspec.open({url!r}, 'wb', **{server})" if uploads else "contextlib.nullcontext()"
+    code = ADD.format(folder=tmp_path, upload=upload)
+    cancel_midway(client, tmp_path, add)
+    assert bucket.contents() == {"day": b"old"}
+    with zipfile.ZipFile(tmp_path / "a.zip") as archive:
+        assert archive.namelist() == ["old", "new"]
+
+
+@pytest.mark.parametrize("child", ["deaf", "with a handler"])
+def test_a_fork_spoils_neither_its_parents_archive_nor_an_object(client, tmp_path, server, child):
+    def add():
+        forks = multiprocessing.get_context("fork")
+        with zipfile.ZipFile(path, "a") as archive:
+            archive.writestr("new", bytes(100_000))
+            (process := forks.Process(target=run_code, args=[code])).start()
+            try:
+                for_ever()
+            finally:
+                process.join()
+
+    (bucket := Bucket(server)).files().pipe(url := f"{bucket.url}/day", b"old")
+    zipfile.ZipFile(path := tmp_path / "a.zip", "w").close()
+    code = f"import os; os.mkdir('{tmp_path}/midway'); sum(range(10**12))"
+    if child != "deaf":
+        code = "import signal, sys; signal.signal(signal.SIGINT, lambda *_: sys.exit())"
+        code += EXPORT.format(given=(url, server, str(tmp_path)), opening=OPENINGS["fsspec"])
+    cancel_midway(client, tmp_path, add)
+    assert zipfile.is_zipfile(path) and bucket.contents() == {"day": b"old"}

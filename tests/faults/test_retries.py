@@ -58,6 +58,7 @@ def test_a_job_and_a_future_go_on_after_a_death_and_a_restart(rig):
     rig.workers[0].kill()
     rig.restart()
     eventually(lambda: client._connection.waiting is False and len(client.nthreads()) == 2, 60)
+    assert "its own client only" in run(rig, "status").stdout
     with pytest.raises(OSError, match="bad file"):
         client.recreate_error_locally(job)
     (rig.folder / "mended").touch()
@@ -89,13 +90,11 @@ def test_a_task_is_recreated_though_the_rechunk_that_it_read_is_lost(rig, rechun
 def test_what_is_kept_is_insured_against_a_death(rig):
     rig.start(2)
     job = failed(rig.client.submit(chunks(rig.folder, 40, seconds=0.05).sum(), keep_going=True))
-    # A last sliver of work may never be worth a cut. This is less than four loads.
-    eventually(lambda: rig.client.status().cluster.failed[0].exposed_seconds < 0.2, PATIENCE)
-    exposed = rig.client.status().cluster.failed[0].exposed_seconds
+    eventually(lambda: not rig.client.status().cluster.failed[0].exposed_seconds, PATIENCE)
     rig.workers[0].kill()
     (rig.folder / "mended").touch()
     assert job.retry().result(PATIENCE) == 820_000
-    assert len((rig.folder / "loads").read_text()) <= 40 + min(exposed // 0.05, 3)
+    assert len((rig.folder / "loads").read_text()) == 40
 
 
 @pytest.mark.parametrize("change", ["", "deleted", "edited"])

@@ -10,7 +10,7 @@ import pytest
 from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
-from tidegraph import at_most_once
+from tidegraph import SchedulerUnavailable, at_most_once
 
 pytestmark = pytest.mark.slow
 
@@ -27,7 +27,12 @@ def fdatasync(file, hold=pathlib.Path(sys.argv[1]), real=os.fdatasync):
     real(file)
     if (name := os.readlink(f"/proc/self/fd/{file}")).rpartition("/")[2].startswith("log-"):
         hold.with_name("synced").write_text(f"{size} {name}")
-os.fdatasync = fdatasync
+def write(file, data, hold=pathlib.Path(sys.argv[1]).with_name("freeze"), real=os.write):
+    if hold.exists() and "/state/" in os.readlink(f"/proc/self/fd/{file}"):
+        hold.unlink()
+        time.sleep(5.5)
+    return real(file, data)
+os.fdatasync, os.write = fdatasync, write
 del sys.argv[: sys.argv.index("tidegraph")]
 runpy.run_module("tidegraph", run_name="__main__")
 """
@@ -95,6 +100,17 @@ def test_work_goes_on_while_a_workers_joining_is_synced(rig, diary):
     assert job.result(PATIENCE) == 5
     rig.await_state(rig.workers[-1], "active")
     expect(links == 5, f"{links} of 5 links ran while the sync was held")
+
+
+@open_bug("H73: the scheduler answers nobody while a write to its log waits")
+def test_a_submission_outlasts_a_write_that_hangs_for_under_six_seconds(rig):
+    start(rig)
+    (freeze := rig.folder / "freeze").touch()
+    eventually(lambda: not freeze.exists(), PATIENCE)
+    try:
+        assert rig.client.submit({"x": (abs, -7)}, "x").result(PATIENCE) == 7
+    except SchedulerUnavailable as error:
+        expect(False, str(error))
 
 
 def test_a_power_cut_after_a_long_sync_loses_no_unrepeatable_value(rig, diary):

@@ -67,6 +67,11 @@ class Operation:
             raise
         self.note("accepted")
 
+    def detaches(self, it_does: bool) -> bool:
+        if it_does:
+            self.note("detaches")
+        return it_does
+
     def insist(self, call):
         """As a user would, when told that there is no scheduler."""
         while True:

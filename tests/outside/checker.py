@@ -186,13 +186,21 @@ def _ledger(timeline: Timeline, verdict: Verdict) -> None:
         verdict.require("an append stays", not lost, f"{x['op']} lacks the rows of {lost}")
 
 
+def _blames_a_full_disk(said: str) -> bool:
+    """It may refuse to start. Once it has, it stops only if it cannot mark its state as old."""
+    if "scheduler at " in said:
+        return "nor even mark it as out of date" in said
+    return "No space left on device" in said
+
+
 def _processes(timeline: Timeline, verdict: Verdict) -> None:
     events = timeline.events
     for x in events["gone"]:
         how = f"worker {x['worker']} at {x['t'] - timeline.start:.1f} s: {x['reason']}"
         verdict.require("a worker is given up for cause", timeline.cause_of_death(x["worker"]), how)
     for x in events["exited"]:
-        is_refused = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill"])
+        is_full = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill"])
+        is_refused = is_full and _blames_a_full_disk(x.get("said", ""))
         leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"]]
         is_superseded = x["machine"] in leaders[-2:-1] and leaders[-1] != x["machine"]
         may_end = x["machine"] in ("s", "standby") and (is_refused or is_superseded)

@@ -55,12 +55,17 @@ class Machine:
         up = f"ip link set lo up; ip addr add {self.ip}/24 dev eth0; ip link set eth0 up"
         shell(up, self._enter)
 
+    def said(self) -> str:
+        """In its latest life."""
+        return self.output.read_bytes()[self._said_before :].decode(errors="replace")
+
     def start(self, *command) -> None:
         """With no command, the last one again."""
         self.command, self.lives = list(map(str, command)) or self.command, self.lives + 1
         own = {"OUTSIDE_PROCESS": f"{self.name}.{self.lives}", "PYTHONPATH": str(ROOT)}
         own |= {"TMPDIR": str(self.folder / "tmp"), "OMP_NUM_THREADS": "1"}
         with self.output.open("a") as output:
+            self._said_before = output.tell()
             self.process = subprocess.Popen(
                 [*self._enter, *self.command],
                 env=os.environ | own,
@@ -191,12 +196,15 @@ class Cluster:
     def _watch_workers(self, client: tidegraph.Client) -> None:
         """Record which machine each worker is on, and when the scheduler is seen to give it up."""
         names, joined, gone = {x.ip: x.name for x in self.workers}, set(), set()
-        before = {}
+        before, offset = {}, None
         while not self._closed.wait(0.25):
             try:
-                view = client.status().cluster
+                report = client.status()
             except tidegraph.ClusterError:
                 continue
+            # The scheduler's time stands still while it is down, so each life has its own offset.
+            view, earlier = report.cluster, offset
+            offset, started = time.time() - view.now, view.now - report.driver.uptime
             states = {x.worker: x.state for x in view.workers}
             if states != before:
                 held = {x.worker: [x.memory, x.spilled] for x in view.workers}
@@ -208,7 +216,7 @@ class Cluster:
             for x in view.deaths:
                 if x.worker not in gone:
                     gone.add(x.worker)
-                    when = time.time() - (view.now - x.time)
+                    when = x.time + (earlier if earlier and x.time <= started else offset)
                     self.note("gone", t=when, worker=x.worker, reason=x.reason)
 
     def _watch_processes(self) -> None:
@@ -216,7 +224,8 @@ class Cluster:
             for machine in *self.schedulers, *self.workers:
                 if machine.has_ended() and machine.busy.acquire(blocking=False):
                     if machine.has_ended() and not self._closed.is_set():
-                        self.note("exited", machine=machine.name, status=machine.process.returncode)
+                        status, said = machine.process.returncode, machine.said()
+                        self.note("exited", machine=machine.name, status=status, said=said)
                         machine.start()
                     machine.busy.release()
 

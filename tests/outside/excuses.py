@@ -2,11 +2,12 @@
 
 import re
 
-from tests.outside.timeline import ENDINGS, SILENCES, Operation, Timeline
+from tests.outside.timeline import ENDINGS, SILENCES, Fault, Operation, Timeline
 
 REFUSAL_SECONDS = 5.0  # for which a submission waits for a scheduler
 COPY_SECONDS = 3.0  # to replace a copy, once its loss can be known
 SILENCE_LEASES = 4 / 15  # after which a silent worker's copy is to be replaced
+STALL_LEASES = 6 / 15  # a sync that takes longer can stop all work
 
 _LOST = re.compile("gave a different value when|dataset .* is lost|the persisted data behind")
 _ONCE = "is marked at_most_once, but a fault"
@@ -27,8 +28,7 @@ def keys_to_explain(timeline: Timeline) -> set[tuple[str, str]]:
 def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
     types, text, t, source = error["types"], error["text"], error["t"], timeline.source(op)
     if "SchedulerUnavailable" in types:
-        faults = timeline.on(["s", op.machine, "disk-state"], t - REFUSAL_SECONDS, t)
-        faults += timeline.on(["disk-mirror"], t - REFUSAL_SECONDS, t, ["slow", "hang"])
+        faults = timeline.on(["s", op.machine], t - REFUSAL_SECONDS, t) + _stopping(timeline, t)
         return f"no scheduler in reach: {timeline.tell(*faults)}" if faults else None
     if "CannotRetry" in types:
         return _cannot_retry(op, t)
@@ -41,7 +41,8 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
         return _cluster_was_full(timeline, op, t)
     if "to its spool disk or its state" in text:
         faults = timeline.on(["disk-state"], op.start, t, ["fill"])
-        is_unsaved = faults and source is op and not op["confirmed"]
+        is_needed = faults and (op["detaches"] or timeline.on(["s"], faults[0].start, t, ENDINGS))
+        is_unsaved = is_needed and source is op and not op["confirmed"]
         return f"its graph could not be saved: {timeline.tell(*faults)}" if is_unsaved else None
     if "been freed" in text and op["opens"]:
         own = [x for x in timeline.events["write"] if x["register"] == op["opens"][0]["register"]]
@@ -67,6 +68,14 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
     if "crashed its process" in text and "SIGKILL" in text:
         return _executors_killed(timeline, source, error, 3)
     return None
+
+
+def _stopping(timeline: Timeline, t: float) -> list[Fault]:
+    """A long hang of the state's disks stops all work, and so does a full one beside a job."""
+    hangs = timeline.on(["disk-state", "disk-mirror"], t - REFUSAL_SECONDS, t, ["hang"])
+    fills = timeline.on(["disk-state"], t - REFUSAL_SECONDS, t, ["fill"])
+    has_job = any(x["t"] < t for x in timeline.events["detaches"] + timeline.events["confirmed"])
+    return [x for x in hangs if x.over - x.start > STALL_LEASES * timeline.lease] + fills * has_job
 
 
 def _cluster_was_full(timeline: Timeline, op: Operation, t: float) -> str | None:

@@ -200,7 +200,10 @@ def test_a_refusal_needs_a_scheduler_out_of_reach():
 
 def test_only_the_states_disks_excuse_a_refusal():
     refused = operation(20, 30) + raised(25, "SchedulerUnavailable")
-    assert broken(refused, fault("fill", "disk-state", 19, 26)) == []
+    assert broken(refused, fault("fill", "disk-state", 19, 26), at(21, "detaches")) == []
+    assert broken(refused, fault("fill", "disk-state", 19, 26)) == [ERROR]
+    assert broken(refused, fault("slow", "disk-state", 19, 26)) == [ERROR]
+    assert broken(refused, fault("hang", "disk-state", 21, 26)) == [ERROR]
     assert broken(refused, fault("hang", "disk-mirror", 19, 26)) == []
     assert broken(refused, fault("fill", "disk-mirror", 19, 26)) == [ERROR]
     assert broken(refused, fault("slow", "disk-checkpoints", 19, 26)) == [ERROR]
@@ -216,14 +219,24 @@ def test_a_lack_of_room_needs_every_worker_to_have_been_full():
 
 def test_a_full_state_disk_excuses_only_what_was_not_confirmed():
     failed = operation(20, 30) + raised(25, "ClusterError", "to its spool disk or its state")
-    assert broken(failed, fault("fill", "disk-state", 19, 22)) == []
-    assert broken(failed, fault("fill", "disk-state", 19, 22), at(21, "confirmed")) == [ERROR]
+    full = fault("fill", "disk-state", 19, 22)
+    assert broken(failed, full, at(20, "detaches")) == []
+    assert broken(failed, full, fault("kill", "s", 21, 22)) == []
+    assert broken(failed, full) == [ERROR]
+    assert broken(failed, full, at(20, "detaches"), at(21, "confirmed")) == [ERROR]
     assert broken(failed) == [ERROR]
 
 
 def test_a_scheduler_may_end_if_its_disk_is_full_or_another_has_taken_over():
     ended = at(0, "leads", None, machine="s") + at(9, "exited", None, machine="s", status=1)
-    assert broken(ended, fault("fill", "disk-state", 5, 20)) == []
+    for said, may_end in {
+        "No space left on device": True,
+        "scheduler at x. No space left on device": False,
+        "scheduler at x. nor even mark it as out of date": True,
+        "": False,
+    }.items():
+        exited = at(9, "exited", None, machine="s", status=1, said=said)
+        assert (not broken(exited, fault("fill", "disk-state", 5, 20))) == may_end
     assert broken(ended, at(8, "leads", None, machine="standby")) == []
     assert broken(ended, fault("hang", "disk-state", 5, 20)) == ["no process ends by itself"]
 

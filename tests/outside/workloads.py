@@ -328,6 +328,7 @@ def read_name(op, number=None):
 
 @workload(2)
 def detach(op):
+    op.note("detaches")
     if op.random.random() < 0.3:
         kept, wanted = _persist(op, may_go_on=True)
         copies = [dask.delayed(tasks.slowly)(x, 0.02) for x in kept]
@@ -365,7 +366,9 @@ def cancel(op):
     op.costs(step.seconds)
     if how:
         with op.submitting():
-            job = op.client.submit({step.name: (tasks.beat, step)}, step.name, detach=how == 2)
+            job = op.client.submit(
+                {step.name: (tasks.beat, step)}, step.name, detach=op.detaches(how == 2)
+            )
     else:
         job = op.client.submit(tasks.beat, step)
     op.rest(1.5)
@@ -408,7 +411,9 @@ def retry(op):
     elif how == "call":
         failed = _fails(op, lambda: client.get(graph.plain(), graph.outputs, **options), "gate")
     else:
-        failed = client.submit(graph.plain(), graph.outputs, detach=how == "detached", **options)
+        failed = client.submit(
+            graph.plain(), graph.outputs, detach=op.detaches(how == "detached"), **options
+        )
         _fails(op, failed.result, "gate", key)
     op.rest(3)
     Path(gate).touch()
@@ -448,7 +453,9 @@ def write_zarr(op):
     target = zarr.create_array(path, shape=x.shape, chunks=chunks, dtype="i8")
     source = _turn(op, x) if op.random.random() < 0.6 else x
     store = da.store(source, target, lock=False, compute=False)
-    _, edge = op.client.submit(store, x[:, :1], detach=op.random.random() < 0.3).result()
+    _, edge = op.client.submit(
+        store, x[:, :1], detach=op.detaches(op.random.random() < 0.3)
+    ).result()
     _tagged(op, got := _saved(op, path), wanted, 10)
     op.answer("draws are not mixed", _hash(got[:, :1]), _hash(edge))
 

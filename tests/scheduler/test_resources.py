@@ -32,6 +32,7 @@ class Play:
         self.core = SchedulerCore(io.SchedulerSettings(lease=1500.0, checkpoint_seconds=0.0))
         self.ledgers, self.offers, self.runs, self.needs = {}, {}, {}, {}
         self.given = defaultdict(set)  # workers, by graph
+        self.placed = []  # each assignment's graph and task, and its worker
         self.stops = []  # answers to cancellations, which are slow to come
         self.step(io.ClientJoined(1, "analyst"))
 
@@ -40,7 +41,7 @@ class Play:
         self.ledgers[worker], self.offers[worker] = Ledger(), resources
         self.step(replace(joined(worker), slots=4, resources=resources, **traits))
 
-    def submit(self, job):
+    def submit(self, job, harmless=False):
         draw, graph, tasks = self.draw, graph_id(1, job), {}
         for number in range(40):
             tasks[f"t{number}"] = (max, 0, *draw.sample(list(tasks), min(number, number % 3)))
@@ -50,7 +51,7 @@ class Play:
         pairs = array("i", [x for pair in needy.items() for x in pair]).tobytes()
         submit = replace(compiled.submit(graph), needs=NEEDS, needy=pairs)
         request = io.FromClient(1, [submit, *compiled.structure(graph)])
-        self.step(request, io.RecipesSpooled(graph, compiled.tasks))
+        self.step(request, io.RecipesSpooled(graph, compiled.tasks, harmless))
         return graph
 
     def step(self, *stimuli):
@@ -62,6 +63,7 @@ class Play:
                 self.ledgers[order.worker].note_order(message)
                 if isinstance(message, control.Assign):
                     self.given[message.graph].add(order.worker)
+                    self.placed += [((message.graph, x), order.worker) for x in message.tasks]
                     rows = enumerate(message.tasks, message.first)
                     self.runs.update({name: (message.graph, task) for name, task in rows})
                 elif isinstance(message, control.Cancel):
@@ -125,6 +127,77 @@ def test_a_need_that_nobody_can_meet_is_shown_until_somebody_can(first, librarie
     for _ in range(300):
         play.finish_one()
     assert views.progress(play.core, graph).state == "done"
+
+
+def workers_by_kind(play, graph):
+    """Those that were given its ordinary tasks, and those that were given the others."""
+    given = [(task, worker) for (x, task), worker in play.placed if x == graph]
+    return [{w for x, w in given if ((graph, x) in play.needs) == kind} for kind in (False, True)]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("seed", range(5))
+def test_each_kind_of_task_keeps_to_one_list_of_libraries(seed, is_late):
+    """V75."""
+    play = Play(seed)
+    play.join({})
+    play.join({})
+    graph = is_late and play.submit(1)
+    play.join(EQUIPPED, environment={"cupy": "13"})
+    g = play.core.graphs[graph or play.submit(1)]
+    play.now += play.core.tick_seconds
+    play.finish_one()
+    play.join({}, environment={"bottleneck": "1"})
+    play.join(EQUIPPED, environment={"cupy": "13", "bottleneck": "1"})
+    finish(play, g)
+    ordinary, needy = workers_by_kind(play, g.id)
+    assert ordinary <= ({1, 2} if is_late else {3}) and needy == {3}
+
+
+def test_a_graph_keeps_its_libraries_while_it_waits_for_its_only_equipped_worker():
+    play = Play(0)
+    play.join({})
+    play.join(EQUIPPED, environment={"cupy": "13"})
+    g = play.core.graphs[play.submit(1)]
+    play.finish_one()
+    del play.ledgers[2]
+    play.step(io.WorkerExited(2))
+    for _ in range(2):
+        play.now += play.core.tick_seconds
+        play.step()
+    play.join(EQUIPPED, environment={"cupy": "13"})
+    finish(play, g)
+
+
+@pytest.mark.parametrize("added", [{}, {"bottleneck": "1"}], ids=["same", "another library"])
+@pytest.mark.parametrize("leaver", [1, 2])
+def test_a_graph_begins_again_if_either_kind_of_its_workers_gains_a_library(leaver, added):
+    play, lists = Play(0), {1: {}, 2: {"cupy": "13"}}
+    play.join({})
+    g = play.core.graphs[play.submit(1, harmless=True)]
+    play.join(EQUIPPED, environment=lists[2])
+    play.now += play.core.tick_seconds
+    while len({task in g.needs for task, mark in enumerate(g.fingerprint) if mark}) < 2:
+        play.finish_one()
+    del play.ledgers[leaver]
+    play.step(io.WorkerExited(leaver))
+    play.join(play.offers[leaver], environment=lists[leaver] | added)
+    finish(play, g)
+    assert bool(play.core.counters["graphs begun again"]) == bool(added)
+
+
+def test_an_inherited_graph_goes_on_where_namespace_packages_are_listed_in_full():
+    """N154."""
+    play = Play(0)
+    play.join(EQUIPPED, environment={"google": "2"})
+    g = play.core.graphs[play.submit(1)]
+    for _ in range(5):
+        play.finish_one()
+    g.queues.is_inherited, g.queues.versions_for = True, {}
+    del play.ledgers[1]
+    play.step(io.WorkerExited(1))
+    play.join(EQUIPPED, environment={"google": "2", "google/protobuf": "5"})
+    finish(play, g)
 
 
 @pytest.mark.parametrize("large", [None, {}, EQUIPPED], ids=["nobody", "unequipped", "equipped"])

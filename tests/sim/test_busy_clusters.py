@@ -84,14 +84,21 @@ def test_a_stream_of_its_users_small_graphs_does_not_hold_back_a_large_one():
     assert {job.outcome for job in small[:-42]} == {"answered"}
 
 
-@open_bug("K14: a long jam is put down to some of its machines")
-def test_no_link_is_called_slow_while_all_carry_as_little():
-    """Eight wait for the first, which sends as much as any."""
-    world, workers = cluster(40)
+@pytest.mark.parametrize(
+    ("machines", "sent", "isolated"),
+    [
+        (40, 5 * 10**5, 0),
+        (40, 8 * 10**4, 1),
+        pytest.param(24, 5 * 10**5, 0, marks=open_bug("K14: fewer that trickle are no jam")),
+    ],
+)
+def test_in_a_jam_a_link_is_slow_only_beside_the_others(machines, sent, isolated):
+    """K14: eight wait for the first, which sends as much as any, or a sixth of that."""
+    world, workers = cluster(machines)
     world.run_for(3.0)
     for _ in range(15):
         for n, worker in enumerate(workers):
             trickles = {workers[0 if 0 < n < 9 else n - 1].id: 10**4}
-            worker.up.send([Flow(0.4, 5 * 10**5, 5 * 10**5, trickles)])
+            worker.up.send([Flow(0.4, 5 * 10**5 if n else sent, 5 * 10**5, trickles)])
         world.run_for(0.4)
-    expect(not world.scheduler.core.counters["workers isolated"], "healthy workers were isolated")
+    expect(world.scheduler.core.counters["workers isolated"] == isolated, "the wrong ones are")

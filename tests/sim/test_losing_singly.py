@@ -66,3 +66,17 @@ def test_the_cause_passes_through_another_persisted_graph():
     lose(world, job, 0)
     cause = read(world, client, middle, 1).failure.cause
     assert (cause.graph, cause.ending, cause.task) == (job.graph, Ending.UNSTABLE, 0)
+
+
+@pytest.mark.parametrize("random", [set(), {0}], ids=["steady", "random"])
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_a_dataset_is_confirmed_only_once_its_chunks_are_at_hand(fault, random):
+    """J132: its holder is silent, or it is being made again."""
+    world, client, job = persisted([[], [0], [1], [2], [3], [4]], random=random)
+    getattr(world.scheduler.workers[1], fault)()
+    world.add_worker(Machine("new", "new", slots=2))
+    world.run_for(4.5)
+    plan = Plan("dataset", [[]], [0.001], [8], [0], publishes={job.plan: [5]}, keep_seconds=1e3)
+    dataset = client.submit(plan)
+    world.run_for(60.0)
+    assert world.scheduler.witness.histories[dataset.graph].called_done == (not random)

@@ -2,14 +2,14 @@
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.sim.run import run_seed
 
 SEEDS = [-8544, -5532, -7460, 8396, 12417, 13254, -17380]
 SEEDS += [9192, 11024, 771000193, -18872, -881899587, 7792, 20867, -29972, 5195]
 SEEDS += [-11448, 40196, -42484, 16461, 20278, 20565, -21044, 29918, 38863, 134, -919531, -932]
-SEEDS += [-2500, 2803]
+SEEDS += [-2500, 2803, 9951, 10096, -10096, 18735, 19301, 19735, 19741, 23916, 24334, 26324]
+SEEDS += [-30336, 33829, 32596, 2299, 3737]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -17,9 +17,13 @@ def test_seeds_that_once_failed(seed):
     assert not run_seed(seed).failures
 
 
-@open_bug("H99: an answer that comes during a rollback is ignored")
+@pytest.mark.slow
+def test_restarts_do_not_prolong_a_workers_blindness():
+    assert not run_seed(-17516).failures
+
+
 def test_a_graph_goes_on_after_a_long_rollback():
-    expect(not run_seed(-4664).failures, "a slot idles")
+    assert not run_seed(-4664).failures
 
 
 def test_packs_may_have_large_numbers(monkeypatch):

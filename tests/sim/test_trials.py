@@ -41,3 +41,21 @@ def test_a_value_that_can_be_made_again_does_not_wait_for_storage_for_ever():
     early = client.submit(reader(source, "early"))
     world.run_for(55.0)
     assert early.outcome == "answered"
+
+
+def test_a_retry_fails_for_want_of_storage_but_an_at_most_once_result_is_kept():
+    """J126."""
+    world = cluster(1, storage=True)
+    plan = Plan("job", [[], [0]], [0.1] * 2, [LARGE] * 2, [0, 1], at_most_once={0}, random={0})
+    plan.raises[1], plan.retry_seconds, plan.retry_pauses = 1, 1e3, (20.0, 20.0)
+    job = world.add_client().submit(plan)
+    world.run_for(2.0)
+    world.scheduler.post(io.DrainOrdered(1, 10.0))
+    world.run_for(12.0)
+    world.scheduler.storage.failing = True
+    world.add_worker(Machine("bare", "bare"))
+    world.run_for(50.0)
+    assert world.scheduler.core.graphs[job.graph].setback.report.ending is jobs.Ending.UNREADABLE
+    world.scheduler.storage.failing = False
+    world.run_for(30.0)
+    assert job.outcome == "answered" and job.starts[0] == 1

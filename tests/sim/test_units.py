@@ -54,17 +54,19 @@ def test_most_values_of_a_wide_graph_are_never_stored(options):
     world = cluster()
     job = world.add_client().submit(plan := smoothing("wide", 1500, **options))
     assert seconds_to_answer(world, job) < 1.25 * sum(plan.seconds) / SLOTS
-    assert len(job.passed_on) > 0.5 * len(plan.inputs)
+    assert len(job.passed_on) > 0.6 * len(plan.inputs)
     assert max(job.starts) == 1
 
 
-def test_tasks_that_prove_slow_are_spread_over_the_slots_again():
-    world, plan = cluster(), smoothing("uneven", 1500, harmless=False)
+@pytest.mark.parametrize("harmless", [False, True])
+def test_tasks_that_prove_slow_are_spread_over_the_slots_again(harmless):
+    """Harmless ones may be restarted, once, as stragglers."""
+    world, plan = cluster(), smoothing("uneven", 1500, harmless=harmless)
     for task in [task for task, group in enumerate(plan.groups) if group == 1][500:508]:
         plan.seconds[task] = 10.0
     job = world.add_client().submit(plan)
     assert seconds_to_answer(world, job) < 25
-    assert max(job.starts) == 1
+    assert max(job.starts) <= 1 + harmless
 
 
 def test_a_small_graph_does_not_wait_for_the_queues_of_many_large_ones():

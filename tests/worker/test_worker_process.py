@@ -68,8 +68,8 @@ def gate_in(folder):
 
 
 @contextlib.contextmanager
-def workers(cluster_file, count=None, **settings):
-    program = (
+def workers(cluster_file, count=None, prelude="", **settings):
+    program = prelude + (
         "from pathlib import Path; from tidegraph.runtime.worker.launcher import *; "
         f"exit(run_workers(WorkerConfig(Path({str(cluster_file)!r}), **{settings}), {count}))"
     )
@@ -182,6 +182,13 @@ def test_workers_wait_for_a_scheduler_and_die_with_their_launcher(tmp_path):
                 assert not any("numpy" in m.path for m in psutil.Process(pid).memory_maps())
             launcher.kill()
             wait_for(lambda: not any(map(is_running, descendants)))
+
+
+def test_a_worker_that_cannot_begin_for_any_reason_says_so_and_leaves(capfd):
+    broken = "from tidegraph.runtime.worker import incarnation; del incarnation.Slicer; "
+    with LocalCluster(0) as cluster, workers(cluster.cluster_file, prelude=broken) as worker:
+        assert worker.wait(PATIENCE) == 1
+    assert "Cannot start a worker: name 'Slicer' is not defined" in capfd.readouterr().err
 
 
 def test_a_worker_that_is_refused_shared_memory_says_so_and_leaves(tmp_path, capfd):

@@ -199,9 +199,9 @@ def drain(names: tuple[str, ...], drain_grace: float, wait: bool, cluster_file: 
         for worker in sorted(chosen):
             await scheduler.ask(AskDrain, worker, drain_grace)
             click.echo(f"Draining worker {worker}.")
-        while wait and any(worker.worker in chosen for worker in workers):
+        while wait and chosen:
             await asyncio.sleep(0.25)
-            workers = (await scheduler.status()).cluster.workers
+            chosen.intersection_update((await scheduler.status()).driver.worker_pids)
 
     converse(cluster_file, talk)
 

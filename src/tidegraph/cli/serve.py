@@ -16,6 +16,7 @@ from tidegraph.cli.settings import (
     from_file,
     host_and_ports,
     in_file_for,
+    mind_ignored,
     positive_seconds,
     require_on,
     resources,
@@ -270,9 +271,10 @@ def up(workers: int | None, **options: Any) -> None:
     from tidegraph.net.sockets import split_address
     from tidegraph.runtime.scheduler import run_scheduler
 
-    for name in sorted(guards_in_file().keys() - in_file_for("up")):
-        if options["confine"] and not options[name.replace("-", "_")]:
-            raise click.UsageError(f"{name} under [worker] is not for up: give it under [up] too")
+    guards = guards_in_file() if options["confine"] else ()
+    places = ("state-dir", "state-mirror") if options["state"] else ()
+    mind_ignored("worker", vital=guards)
+    mind_ignored("scheduler", vital=("checkpoint-dir", "tls", *places))
     if options["slots"] == _AUTO:
         count, options["slots"] = shape.whole_machine(shape.usable_cores(), workers, alone=True)
     else:

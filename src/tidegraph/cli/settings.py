@@ -164,6 +164,21 @@ def in_file_for(command: str) -> dict[str, Any]:
     return dict(click.get_current_context().meta.get("by_command", {}).get(command, {}))
 
 
+def mind_ignored(other: str, vital: Collection[str]) -> None:
+    """This command does another's work, but not by that one's table. Say so, or refuse."""
+    ctx = click.get_current_context()
+    own, tables = str(ctx.command.name), ctx.meta.get("tables", {})
+    strong = click.core.ParameterSource.COMMANDLINE, click.core.ParameterSource.ENVIRONMENT
+    given = (x for x in ctx.command.params if ctx.get_parameter_source(str(x.name)) in strong)
+    overridden = {*tables.get(own, ()), *map(flag_name, given)}
+    for name, value in tables.get(other, {}).items():
+        if name not in overridden and in_file_for(own).get(name) != value:
+            problem = f"{name} under [{other}] is not for {own}"
+            if name in vital and value:
+                raise click.UsageError(f"{problem}: give it under [{own}] too")
+            logger.warning("Ignoring a setting: %s.", problem)
+
+
 def _check_variables(root: click.Command) -> None:
     """One that is like no setting's may be the site's own, or come from a Kubernetes service."""
     known = {name.removeprefix(_PREFIX) for x in _settings_of(root) for name in x.variables}
@@ -198,6 +213,7 @@ def _load_config(ctx: click.Context, option: click.Parameter, given: tuple[Path,
     chosen = shared | tables.get(root.invoked_subcommand or "", {})
     ctx.meta["config"] = path
     ctx.meta["by_command"] = {name: shared | tables.get(name, {}) for name in commands}
+    ctx.meta["tables"] = tables
     ctx.default_map = {
         str(own.name): from_file(own, chosen[flag_name(own)])
         for own in _settings_of(ctx.command)

@@ -149,6 +149,7 @@ def _dataset(dataset: DatasetView, origin: int) -> _Row:
 def _failed(graph: GraphView, origin: int) -> _Row:
     row = _graph(graph, origin)
     kept = {"failed": f"{graph.failed_tasks:,}", "kept for": _duration(graph.retry_seconds)}
+    kept["by"] = "any client" if graph.detached else "its own client only"
     return {name: row[name] for name in ("job", "name", "user", "tasks", "done", "held")} | kept
 
 

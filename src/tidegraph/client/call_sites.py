@@ -15,6 +15,10 @@ _ATTRIBUTES: Final = ("LOAD_ATTR", "LOAD_METHOD")
 _NO_CALLEE: Final = ("PUSH_NULL", "EXTENDED_ARG", "KW_NAMES", "LOAD_CONST")  # though at its place
 _CONSUMERS: Final = ("list", "tuple", "sum", "max", "min", "sorted", "extend", "map")
 _LOADS_A_VARIABLE: Final = re.compile("LOAD_(FAST|NAME|GLOBAL|DEREF)")
+_BEFORE_A_LOOP: Final = (  # from Python 3.12, a comprehension is set up in line
+    *("GET_ITER", "SWAP", "LOAD_FAST_AND_CLEAR", "MAKE_CELL"),
+    *("BUILD_LIST", "BUILD_SET", "BUILD_MAP"),
+)
 _IN_AN_EXIT: Final = ("SWAP", "LOAD_CONST", "PRECALL", "CALL", "POP_TOP")
 _IDLE_MANAGERS: Final = (  # any other may commit, or roll back
     *("open_dataset", "open_dataarray", "open_datatree", "open_mfdataset", "open_zarr"),
@@ -116,7 +120,7 @@ def is_counting(frame: FrameType, count: int) -> bool:
             return False
         numbers: Any = counter.__reduce__()[1][0]  # from Python 3.12, only those that are left
         return bool(numbers == range(count))
-    end = max((n for n, x in enumerate(steps) if x.opname == "GET_ITER"), default=0)
+    end = 1 + max(n for n, x in enumerate(steps) if x.opname not in _BEFORE_A_LOOP)
     start = max((n for n, x in enumerate(steps[:end]) if x.argval == "range"), default=end)
     bound = [x for x in steps[start + 1 : end - 1] if x.opname != "PUSH_NULL"]
     if len(bound) > 1 and bound[-1].argval == "npartitions":

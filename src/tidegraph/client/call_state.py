@@ -31,6 +31,8 @@ class Graph(Protocol):
 
     def withdraw_call(self, task: int) -> None: ...
 
+    def note_heard(self, tasks: list[int]) -> None: ...
+
     def await_unwinding(self, tasks: set[int]) -> None: ...
 
     def secure(
@@ -64,13 +66,11 @@ class Held:
 class Lost:
     """Gives the error of a value that was held. It may turn up, so it is not yet released."""
 
-    def __init__(
-        self, held: Held, error: Callable[[], Exception], heard: Callable[[], object]
-    ) -> None:
-        self.held, self._error, self._heard = held, error, heard
+    def __init__(self, held: Held, error: Callable[[], Exception]) -> None:
+        self.held, self._error = held, error
 
     def __call__(self) -> Exception:
-        self._heard()
+        self.held.graph.note_heard([self.held.task])
         return self._error()
 
 
@@ -81,9 +81,11 @@ class Call:
         "again",
         "attempt",
         "family",
+        "inputs",
         "name",
         "outcome",
         "place",
+        "read",
         "status",
     )
 
@@ -96,7 +98,9 @@ class Call:
         self._watchers: tuple[Watcher, ...] = ()
         self.again: Any = None  # how to send it again, while that may be wanted and is allowed
         self.attempt = 0
+        self.read: tuple[tuple[int, list[int]], ...] = ()  # its inputs on workers: graphs and tasks
         self.family: Any = None  # see ``futures.repeats``
+        self.inputs: tuple[str, ...] = ()  # their keys' text, which keeps no value
 
     def watch(self, watcher: Watcher) -> None:
         """Have it called once, when this is no longer pending, which may be at once."""

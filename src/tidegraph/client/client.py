@@ -194,7 +194,8 @@ class Client(Publishing):
             if self._close.alive:
                 self._dispatcher.chores.warn_of_unfinished()
         finally:
-            self._close()
+            if parts := self._close.detach():
+                _close(*parts[2], script_goes_on=True)
 
     def get(
         self,
@@ -686,6 +687,8 @@ def _close(
     own: LocalCluster | None,
     writing: set[WritingJob],
     dispatcher: Dispatcher,
+    *,
+    script_goes_on: bool = False,
 ) -> None:
     try:
         dispatcher.finish_awaited()
@@ -693,7 +696,8 @@ def _close(
     finally:
         current.leave(connection)
         dask_defaults.withdraw(connection)
-        connection.close(finishing.abandon)
+        is_patient = script_goes_on and not connection.is_cluster_closed
+        connection.close(lambda session: finishing.abandon(session, is_patient))
         dispatcher.close()
     for job in list(writing):
         job.join()

@@ -1,5 +1,6 @@
 """Put the ways in which a graph can fail into words."""
 
+import re
 import signal
 from collections.abc import Hashable, Sequence
 
@@ -20,6 +21,9 @@ from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
 
 _MOST_LINES, _LONGEST_LINE = 100, 300
+_WANT_OF_LIBRARY = re.compile(
+    r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b|codec not available|Protocol not known"
+)
 
 
 def explain(
@@ -96,6 +100,10 @@ def explain(
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:
             return GraphLost(f"the persisted data behind {key!r} has failed or been freed")
+        case Ending.UNREADABLE if at_most_once:
+            reason = "is marked at_most_once, and no worker can read its saved result. That is kept"
+            advice = "start a worker that sees --checkpoint-dir and has the memory, and retry"
+            return TaskError(key, f"{reason}: {advice}")
         case Ending.UNREADABLE:
             return GraphLost(
                 f"the persisted data behind {key!r} could not be made again as it was, and no "
@@ -123,6 +131,13 @@ def together(errors: list[Exception]) -> Exception:
         first = task_error(first.key, reason, first.cause, first.remote_traceback)
     first.failures = first.failures or errors
     return first
+
+
+def is_want_of_library(error: BaseException | None) -> bool:
+    """Whether it asks its user to install one. Libraries say that with errors of many types."""
+    failures = error.failures if isinstance(error, TaskError) else []
+    texts = (f"{x} {getattr(x, 'remote_traceback', '')}" for x in (error, *failures))
+    return any(map(_WANT_OF_LIBRARY.search, texts))
 
 
 def _exit(status: int) -> str:

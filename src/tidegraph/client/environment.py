@@ -1,8 +1,11 @@
 """Let tasks import the analyst's own modules: from the same folders, or from a shipped archive."""
 
+import collections
+import contextlib
 import functools
 import importlib.util
 import io
+import itertools
 import os
 import sys
 import zipfile
@@ -10,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
-from typing import Any
+from typing import Any, Final
 
 import xxhash
 
@@ -18,11 +21,14 @@ from tidegraph.client import module_states, notices
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import imports, module_caches, settings, surroundings
 from tidegraph.graph.recipes.environment import Environment
-from tidegraph.graph.recipes.sources import Editions
-from tidegraph.values import heirs, scripts
+from tidegraph.graph.recipes.sources import Editions, version_of
+from tidegraph.values import scripts
 
 Module = ModuleType | str | os.PathLike[str]
 """A module or package, its name, or its path."""
+
+_MOST_BESIDE: Final = 500
+_shipped_from: Final[dict[str, set[Path]]] = {}  # the folders, by an archive's digest
 
 
 def describe(
@@ -37,9 +43,10 @@ def describe(
         cwd = ""
     imported = list(sys.modules)
     cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
-    named: dict[str, Any] = {"client": client, "cleared": cleared, "heirs": heirs.in_script()}
+    named: dict[str, Any] = {"client": client, "cleared": cleared}
     named |= {"packages": _packages(len(imported), imported[-1])}
     named |= {"states": module_states.capture(), "variables": surroundings.listed()}
+    named |= {"heirs": module_states.heirs(), "beside": _beside(digest)}
     named |= {"globals": scripts.roll_call(module_states.place_of)}
     if not address.startswith(("127.", "[::1]", "localhost:")):
         return Environment((), cwd, digest, settings=captured, **named)
@@ -57,7 +64,7 @@ def _packages(_count: int, _last: str) -> str:
 
 
 def _homes(order: tuple[str, ...]) -> tuple[tuple[str, str], ...]:
-    """The analyst's modules that an import would now find elsewhere, as after a ``chdir``."""
+    """The analyst's modules that an import would not find where they are, as after a ``chdir``."""
     imported = list(sys.modules)
     specs = map(_spec_of, _own_modules(len(imported), imported[-1]))
     # Each time, since a reload may have taken another file.
@@ -98,11 +105,11 @@ def _strays(
     for name, origin, is_package in files:
         found = PathFinder.find_spec(name, order)
         home = _folder_of(origin, is_package)
-        if (
-            found
-            and found.origin
-            and _folder_of(found.origin, bool(found.submodule_search_locations)) != home
-        ):
+        if found and found.origin:
+            is_stray = _folder_of(found.origin, bool(found.submodule_search_locations)) != home
+        else:
+            is_stray = name != "tidegraph" and PathFinder.find_spec(name, [home]) is not None
+        if is_stray:
             homes.append((name, home))
     return tuple(homes)
 
@@ -132,7 +139,8 @@ def _normalised(entry: Path) -> Path:
 
 def archive_modules(modules: Iterable[Module]) -> bytes:
     """A zip archive of these modules' files. Equal files give equal bytes."""
-    files = dict(file for module in modules for root in _locate(module) for file in _files(root))
+    roots = [root for module in modules for root in _locate(module)]
+    files = dict(file for root in roots for file in _files(root))
     if not files:
         return b""
     buffer = io.BytesIO()
@@ -140,7 +148,26 @@ def archive_modules(modules: Iterable[Module]) -> bytes:
         for name, path in sorted(files.items()):
             content = b"" if name.endswith("/") else path.read_bytes()
             archive.writestr(zipfile.ZipInfo(name), content, zipfile.ZIP_DEFLATED)
+    own = {x.parent for x in roots if not str(x).startswith(imports.NOT_OWN)}
+    _shipped_from[xxhash.xxh3_128_hexdigest(buffer.getvalue())] = own
     return buffer.getvalue()
+
+
+def _beside(digest: str) -> tuple[bytes, ...]:
+    folders = tuple(_shipped_from.get(digest, ()))
+    return _names_in(folders, tuple(version_of(str(x)) for x in folders))
+
+
+@functools.lru_cache(maxsize=1)
+def _names_in(folders: tuple[Path, ...], _versions: object) -> tuple[bytes, ...]:
+    """Some of each kind, if there are very many."""
+    found = collections.defaultdict[bytes, list[bytes]](list)
+    for folder in folders:
+        with contextlib.suppress(OSError), os.scandir(bytes(folder)) as entries:
+            for entry in itertools.islice(entries, 10 * _MOST_BESIDE):
+                found[os.path.splitext(entry.name)[1]].append(entry.name)
+    in_turn = filter(None, itertools.chain(*itertools.zip_longest(*found.values())))
+    return tuple(sorted(itertools.islice(in_turn, _MOST_BESIDE)))
 
 
 def _locate(module: Module) -> list[Path]:

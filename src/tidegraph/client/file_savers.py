@@ -27,7 +27,7 @@ from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.client.overwriting import Remote
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import cache_downloads, listings
-from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.graph.writes import (
     abandoned,
     addresses,
@@ -39,6 +39,7 @@ from tidegraph.graph.writes import (
     icechunk_files,
     interrupts,
     locks,
+    older_zarr,
     own_writes,
     reads,
     sidecars,
@@ -327,6 +328,12 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     data, store = next(iter(given.values())), _expanded(given["store"])
     if store is None or isinstance(store, dict):  # in memory
         return original(*args, **kwargs)
+    is_lazy = is_dask_collection(data) or _has_lazy_nodes(data)
+    scheduler = (given.get("chunkmanager_store_kwargs") or {}).get("scheduler")
+    if is_lazy and is_scheduler(scheduler):
+        older_zarr.require_fences()
+    if older_zarr.is_installed():
+        return original(*args, **kwargs)
     top = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
     root = "/".join([top, *filter(None, (given["group"] or "").split("/"))])
     is_tree = hasattr(type(data), "subtree")
@@ -351,11 +358,9 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         with holding(trees=writes, writes=writes) as caution:
             if caution.is_wary:  # only what is written in a turn can be
                 trees = trees or in_memory
-    is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
-    for_graph = given["compute"] and is_lazy
+    for_graph, began = given["compute"] and is_lazy, time.time()
     _saving_zarr.set((top, trees == [top]))
     own_writes.is_adding.set(not is_new or given.get("append_dim") is not None)
-    scheduler = (given.get("chunkmanager_store_kwargs") or {}).get("scheduler")
     is_refilled = empties and is_lazy and (scheduler is None or is_scheduler(scheduler))
     turn = holding(
         trees=trees,
@@ -369,6 +374,11 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     again = partial(_same_call, original, args, kwargs)
     with turn, zarr_appends.watching(partial(retrying.note_saver, again)):
         result = original(*args, **kwargs)
+        is_unfilled = not given["compute"] and any(x.chunks is not None for x in arrays.values())
+        if is_unfilled and (record := zarr_appends.defer()) is not None:
+            from tidegraph.graph.dask import late_writes  # which imports dask.array
+
+            result = late_writes.after(zarr_appends.finish, result, record)
     if is_lazy and addresses.is_local(root):
         # xarray computes a lazy variable of objects, and writes it from here.
         own = [x for x in arrays if arrays[x].chunks is None or arrays[x].dtype.kind in "OT"]
@@ -404,6 +414,8 @@ def _consolidate(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Given a path, it makes the array, or empties it."""
     given = _bind(original, *args, **kwargs).arguments
+    if is_scheduler():
+        older_zarr.require_fences()
     if not isinstance(url := given["url"], str | os.PathLike) or given["region"] is not None:
         return original(*args, **kwargs)
     top = addresses.of(os.fsdecode(url))
@@ -516,10 +528,8 @@ def _delayed_close(original: Any, writes: Any, store: Any) -> Any:
     from tidegraph.graph.dask import late_writes  # which imports dask.array
 
     close = original.__globals__["_finalize_store"]
-    if (delayed := late_writes.after_arrays(close, writes, store)) is None:
-        return original(writes, store)
-    record = zarr_appends.defer()
-    return delayed if record is None else late_writes.after(zarr_appends.finish, delayed, record)
+    delayed = late_writes.after_arrays(close, writes, store)
+    return original(writes, store) if delayed is None else delayed
 
 
 def _store_dask(original: Any, *, targets: Any, **kwargs: Any) -> Any:
@@ -553,6 +563,16 @@ def _iris_scheduler_type(original: Any) -> Any:
     return "threads" if is_ours else original()
 
 
+_OF_DATASETS: Final[dict[str, Hook]] = {
+    "to_netcdf": _to_netcdf,
+    "save_mfdataset": _save_mfdataset,
+    "to_zarr": _to_zarr,
+}
+_OF_TREES: Final[dict[str, Hook]] = {
+    "_datatree_to_netcdf": _to_netcdf,
+    "_datatree_to_zarr": _to_zarr,
+}
+
 _hooks: Final = Hooks(
     {
         **own_writes.HOOKS,
@@ -569,14 +589,10 @@ _hooks: Final = Hooks(
             "LocalTempFile.commit": caches.commit,
             "CachingFileSystem.pop_from_cache": caches.evict,
         },
-        "xarray.backends.writers": {
-            "to_netcdf": _to_netcdf,
-            "_datatree_to_netcdf": _to_netcdf,
-            "save_mfdataset": _save_mfdataset,
-            "to_zarr": _to_zarr,
-            "_datatree_to_zarr": _to_zarr,
-        },
+        "xarray.backends.writers": _OF_DATASETS | _OF_TREES,
+        "xarray.core.datatree_io": _OF_TREES,  # older releases have their savers in these two
         "xarray.backends.api": {
+            **_OF_DATASETS,
             "delayed_close_after_writes": _delayed_close,
             "open_dataset": _open_dataset,
             "open_datatree": _open_dataset,

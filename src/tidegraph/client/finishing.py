@@ -22,7 +22,7 @@ from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError
 from tidegraph.protocol.jobs import Pause
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress, AskUnwinding
+from tidegraph.protocol.wire import AskCancel, AskProgress, AskUnwinding
 from tidegraph.protocol.worker_io import UNWIND_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS: Final = 0.1
 _ANSWER_SECONDS: Final = 2.0
 _QUIET_SECONDS: Final = 2.0
+_CLOSING_SECONDS: Final = 17.0 + UNWIND_SECONDS  # by default, a silent worker is given up by then
 
 connections: Final[weakref.WeakSet[Connection]] = weakref.WeakSet()
 """Of this process's clients."""
@@ -43,21 +44,49 @@ def say_why(reason: str) -> None:
 
 def await_unwinding(connection: Connection, remote: RemoteGraph) -> None:
     """After a cancellation, or its tasks' clean-up could undo what the script does next."""
-    wait_for(connection, remote.session, lambda: unwound(remote))
+
+    async def watch() -> None:
+        stopped, seen = [remote], set[int]()
+        for graph in stopped:  # which grows by the dropped data that went with it
+            sources = map(remote.session.graphs.get, graph.work.sources - seen)
+            dropped = [x for x in sources if isinstance(x, RemoteGraph) and x.is_dropped]
+            stopped += filter(_has_tasks_left, dropped)
+            seen |= graph.work.sources
+        await asyncio.gather(*map(unwound, stopped))
+
+    wait_for(connection, remote.session, watch)
 
 
 def _has_tasks_left(remote: RemoteGraph) -> bool:
     return not remote.settled.is_set() and bool(getattr(remote, "pending", True))
 
 
-async def abandon(session: Session) -> None:
-    """Closing cancels too. It waits for no scheduler that is away, or no script could exit."""
+async def abandon(session: Session, is_patient: bool) -> None:
+    """Closing cancels too. Even if it is patient, it waits out only a short outage."""
     own = [x for x in session.graphs.values() if isinstance(x, RemoteGraph) and not x.detached]
     stopped = [x for x in own if x.work.has_effects and _has_tasks_left(x)]
     for remote in list(session.graphs.values()):
         remote.abandon()
-    if stopped:
-        await asyncio.wait([session.spawn(unwound(x, is_patient=False)) for x in stopped])
+
+    async def watch() -> None:
+        if session.let_go and (is_patient or session.dialer.connected):
+            with contextlib.suppress(TimeoutError):
+                limit = None if is_patient else _ANSWER_SECONDS
+                stopped.extend(await asyncio.wait_for(_stop_dropped(session), limit))
+        await asyncio.gather(*(unwound(x, is_patient) for x in stopped))
+
+    await asyncio.wait([session.spawn(watch())], timeout=_CLOSING_SECONDS)
+
+
+async def _stop_dropped(session: Session) -> list[RemoteGraph]:
+    """The scheduler would do so only once we had gone. What a detached job reads is not failing."""
+    graphs = sorted(set(session.let_go), reverse=True)  # readers before their sources
+    answers = await asyncio.gather(*(session.ask(AskProgress, x) for x in graphs))
+    left = [x for x, answer in zip(graphs, answers, strict=True) if answer.result]
+    for graph in left:
+        if getattr((await session.ask(AskProgress, graph)).result, "state", "") == "failing":
+            await session.ask(AskCancel, graph)
+    return [RemoteGraph(session, graph) for graph in left]
 
 
 async def unwound(remote: RemoteGraph, is_patient: bool = True) -> None:

@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, together
+from tidegraph.client.endings import explain, is_want_of_library, together
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -111,6 +111,7 @@ class Job:
         owners = compiled.owners if compiled is not None else []
         self._sources: list[Job] = [x.job for x in owners if isinstance(x, PersistedOutputs)]
         self._batches = {x.graph for x in owners if isinstance(x, Held)}
+        self._read = [(x.source, x.source_tasks) for x in compiled.imports] if compiled else []
         if compiled is not None and owners:
             compiled.replace_handles(_without_value)
         self._done = remote.settled
@@ -231,11 +232,12 @@ class Job:
     def _go_on(self, failed: GraphFailed) -> None:
         old, own = self._remote, [] if self._plan.claims is None else [self._plan.claims]
         amendment = pack_amendment(reads.unfinished(besides=own))
+        lacked_library = is_want_of_library(self._failure())
 
         async def send(session: Session) -> None:
             remote = RemoteGraph.attached(session, old.graph) if old.detached else old
             remote.session.send(Preamble(old.graph, amendment, retried=failed.suspension))
-            remote.retry(failed.suspension)
+            remote.retry(failed.suspension, lacked_library=lacked_library)
             if self._done is old.settled:
                 self._done = remote.settled
             if remote.failure is None:
@@ -300,6 +302,8 @@ class Job:
             seen = f"; when last asked, {self._latest()}" if remote.view else ""
             raise TimeoutError(f"job {self.id} is not done after {timeout} s{seen}")
         if (error := self._failure()) is not None:
+            if getattr(remote.failure, "ending", None) is Ending.SOURCE_LOST:
+                self._connection.post(remote.session.note_heard, self._read)
             raise error
         if not self.done():  # another thread has retried it
             self._await_end(timeout)
@@ -527,7 +531,9 @@ class PersistedOutputs:
         lost = filter(None, map(remote.lost.get, read.get(remote.graph, ()) if remote.lost else ()))
         if (failure := next(lost, None)) is None:
             return None
-        self.job._connection.post(remote.note_heard)
+        self.job._connection.post(
+            remote.session.note_heard, [(remote.graph, [*read[remote.graph]])]
+        )
         return self.job._explain(failure.origin)
 
     def failure(self) -> Exception | None:

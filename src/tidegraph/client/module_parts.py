@@ -19,7 +19,16 @@ from tidegraph.client import kept_classes
 from tidegraph.graph.recipes import library_hooks, module_values
 from tidegraph.graph.recipes.imports import Imported
 from tidegraph.graph.recipes.likenesses import likeness_of
-from tidegraph.graph.recipes.module_values import COPY, LOCAL, Global, Part, has_digest, is_scripts
+from tidegraph.graph.recipes.module_values import (
+    COPY,
+    LOCAL,
+    Global,
+    Part,
+    has_digest,
+    is_altered,
+    is_database,
+    is_scripts,
+)
 from tidegraph.values.digests import Digest
 
 MOST_BYTES: Final = 32 << 20  # of one module's
@@ -45,9 +54,10 @@ class Parts:
         is_memo: Callable[[str], bool],
         *,
         is_unsteady: bool,
+        lends: bool,
         is_shrunk: bool,
     ) -> None:
-        """It ``is_unsteady`` if another import may not repeat it."""
+        """It ``is_unsteady`` if another import may not repeat it. See ``Packed.lenders``."""
         self.found, self._name = found, name
         self.encoded: dict[int, bytes] = {}  # by identity
         self.needed: set[int] = set()  # an executor's own would not do for these
@@ -55,14 +65,21 @@ class Parts:
         self._unwatched: dict[int, bytes] = {}  # the digests of those that only a copy shows
         self._glances: dict[int, bytes | None] = {}  # at the larger of those
         before = imported.living_parts() if imported else {}
+        opened = imported.opened if imported else {}
         self.new = found.parts.keys() - before.keys()
         room = MOST_BYTES
         for identity, part in found.parts.items():
             kind = (module_values.shrunk(part.described) if is_shrunk else part.described)[0]
             is_code = kind == LOCAL and _is_code(part.value)
             is_changed = before.get(identity) != part.described
-            if is_unsteady and type(part.value) in (set, frozenset):
+            if lends and type(part.value) in (set, frozenset):
                 pass  # for its order
+            elif (
+                is_database(part.value)
+                and identity in before
+                and (identity in opened or not has_digest(part.described))
+            ):
+                continue  # its changes are in its file, or it has been closed
             elif kind == COPY or not (is_changed or (is_unsteady and kind != LOCAL)):
                 if not (is_code and is_scripts(part.value)):
                     continue
@@ -70,8 +87,12 @@ class Parts:
                 not is_code and _is_cache(name, part, is_memo)
             ):
                 continue
-            if kind == LOCAL and (identity in self.new or _is_altered(before[identity], part)):
+            if kind == LOCAL and (
+                identity in self.new or is_altered(before[identity], part.described)
+            ):
                 self.needed.add(identity)
+            elif kind == LOCAL and part.described[1].endswith(" open") and _is_chunked(part.value):
+                continue  # it may only have been persisted, which no task could read
             encoded = self._encode(part.value) if room > 0 else b""
             room -= len(encoded)
             if len(encoded) and room >= 0:
@@ -104,6 +125,9 @@ class Parts:
 
     def _encode(self, value: Any) -> Any:
         named: set[type] = set()
+        if is_database(value) and id(value) not in self.new:
+            with contextlib.suppress(Exception):  # it is closed, or another thread's
+                value = value.serialize()
         encoded = kept_classes.copy_of(
             _as_log(self._name, value) or _as_mapped(value) or _as_copy(value) or value, named
         )
@@ -111,17 +135,16 @@ class Parts:
         return encoded
 
 
-def _is_altered(before: Any, part: Part) -> bool:
-    """In place, and not merely by being loaded."""
-    return bool(before[0] == LOCAL and has_digest(before) and before != part.described)
-
-
 def _is_alike(value: Any, imported: Imported | None) -> bool:
     with contextlib.suppress(ValueError):  # as from an array among a template's globals
         if imported and imported.likenesses and likeness_of(value) in imported.likenesses:
             return True
-    is_log = issubclass(type(value), logging.FileHandler)
+    is_log = issubclass(type(value), logging.FileHandler | logging.LoggerAdapter)
     return module_values.package_of(value) in _ALIKE and not is_log
+
+
+def _is_chunked(labelled: Any) -> bool:
+    return labelled.__dask_graph__() is not None
 
 
 def _is_code(value: Any) -> bool:

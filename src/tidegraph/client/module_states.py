@@ -22,7 +22,16 @@ from tidegraph.graph.recipes.environment import Environment, ModuleState
 from tidegraph.graph.recipes.imports import Import, Packed, is_same
 from tidegraph.graph.recipes.module_memos import Memos, scratch_files
 from tidegraph.graph.recipes.module_sources import Chance, Named, Source, Trace
-from tidegraph.graph.recipes.module_values import LARGE, Global, is_whole, shrunk
+from tidegraph.graph.recipes.module_values import (
+    LARGE,
+    Global,
+    identities,
+    is_data,
+    is_whole,
+    package_of,
+    shrunk,
+)
+from tidegraph.values.heirs import Imported, in_script
 
 _MOST_BYTES: Final = 2 << 20  # of one module's copies
 _IDS: Final = datetime.date, str, int, PurePath, uuid.UUID
@@ -107,12 +116,21 @@ class _State:
 
     @functools.cached_property
     def places(self) -> dict[int, str]:
-        """Of the globals that executors are sure to have as the script does, by identity."""
-        return {
+        """Of the globals that executors are sure to have as the script does, by identity.
+
+        What is within one goes by its identity, since a task may have moved it.
+        """
+        steady = [x for name, x in self.now.items() if name not in self.sources.memos]
+        return {identity: str(identity) for x in steady for identity in identities(x.described)} | {
             id(x.value): f"{self._name}:{name}"
             for name, x in self.now.items()
             if is_whole(x.described) and name not in self.sources.memos
         }
+
+    @functools.cached_property
+    def classes(self) -> list[type]:
+        found = (x.value for x in self.now.values() if issubclass(type(x.value), type))
+        return [x for x in found if x.__module__ == self._name]
 
     def _is_changed(self, name: str) -> bool:
         before, now = self._imported.get(name), self.now[name]
@@ -124,6 +142,25 @@ class _State:
         if name not in self._imported or issubclass(type(self.now[name].value), _NEVER_BY_CHANCE):
             return Chance(0)
         return self.sources.trace.chances((self.sources.of[self._name], name))
+
+    def _is_drawn_later(self, name: str) -> bool:
+        is_text = issubclass(type(self.now[name].value), str | PurePath | uuid.UUID)
+        return is_text and name in self._changed and name in self.sources.memos.drawn
+
+    def _lends(self, name: str) -> bool:
+        """Whether a set in it may have given its order to another global, or another part of it."""
+        found, sizes = self.now[name], (set[int](), set[int]())
+        for view in found.watch.views:
+            sizes[isinstance(view, set | frozenset)].add(len(view))
+        for part in found.parts.values():
+            if type(part.value) in (set, frozenset):
+                sizes[True].add(len(part.value))
+            elif is_data(part.value) and package_of(part.value) in ("numpy", "pandas"):
+                sizes[False].update(part.value.shape)
+        if not (of_sets := sizes[True] - {0, 1}):
+            return False
+        named = self.sources.of[self._name], name
+        return bool(of_sets & sizes[False]) or named in self.sources.lenders
 
     def _described(self) -> Packed:
         known, source = self._known, self.sources.of[self._name]
@@ -140,7 +177,8 @@ class _State:
         drawn = {
             name: str(x.value)
             for name, x in self.now.items()
-            if issubclass(type(x.value), _IDS) and Chance.DRAW in self._chances(name)
+            if issubclass(type(x.value), _IDS)
+            and (Chance.DRAW in self._chances(name) or self._is_drawn_later(name))
         }
         scratch = {
             name
@@ -166,10 +204,18 @@ class _State:
             with_classes=set(),
             earlier={name: found for name in self.now if (found := self._earlier(name))},
             ordered=ordered,
-            lenders={name for name in ordered if (source, name) in self.sources.lenders},
+            lenders=set(filter(self._lends, self.now)),
             drawn=drawn,
             scratch=scratch,
             file=known.file,
+            opened=tuple(
+                (identity, files)
+                for name, x in self._imported.items()
+                for identity, files in x.opened.items()
+                if x.alive[identity]() is not None
+                and name in self.now
+                and Chance.DRAW not in self._chances(name)
+            ),
         )
 
     def _earlier(self, name: str) -> dict[int, Any]:
@@ -186,17 +232,16 @@ class _State:
         found = self.now[name]
         if kept and kept.found is found and not kept.has_changed():
             return kept
-        is_set = type(found.value) in (set, frozenset) and id(found.value) in found.parts
-        is_large = is_set or any(shrunk(x.described)[0] == LARGE for x in found.parts.values())
-        is_unsteady = is_large and bool(self._chances(name) & ~Chance.DRAW)
-        if is_unsteady and is_set:
-            is_unsteady = (self.sources.of[self._name], name) in self.sources.lenders
+        is_large = type(found.value) not in (set, frozenset) and any(
+            shrunk(x.described)[0] == LARGE for x in found.parts.values()
+        )
         return Parts(
             name,
             found,
             self._imported.get(name),
             lambda x: x in self.sources.memos,
-            is_unsteady=is_unsteady,
+            is_unsteady=is_large and bool(self._chances(name) & ~Chance.DRAW),
+            lends=self._lends(name),
             is_shrunk=self._is_shrunk,
         )
 
@@ -234,15 +279,19 @@ class _States:
                 self._sources, self._states = _Sources(known, self._sources), {}
             states = {name: self._state_of(name, x) for name, x in self._own.items()}
             if states != self._states:
-                self._places = {
-                    k: x for each in reversed(states.values()) for k, x in each.places.items()
-                }
+                places = (x for each in reversed(states.values()) for x in each.places.items())
+                self._places = dict(sorted(places, key=lambda x: not x[1].isdigit()))
             self._states = states
             return tuple(state.sent for state in self._states.values())
 
     def place_of(self, value: Any) -> str:
         """In one of the modules, as of the last capture."""
         return self._places.get(id(value), "")
+
+    def heirs(self) -> Imported:
+        """As of the last capture."""
+        states = self._states
+        return in_script([kind for x in states.values() for kind in x.classes], states)
 
     def _state_of(self, name: str, module: ModuleType) -> _State:
         state, now = self._states.get(name), self._sources.known[name].look(module)
@@ -253,6 +302,7 @@ class _States:
 
 _states: Final = _States()
 capture: Final = _states.capture
+heirs: Final = _states.heirs
 place_of: Final = _states.place_of
 
 

@@ -26,7 +26,6 @@ from tidegraph.protocol.jobs import (
     Failing,
     GraphFailed,
     Locate,
-    LossSeen,
     Made,
     Outputs,
     Retire,
@@ -235,10 +234,6 @@ class RemoteGraph:
         elif message.suspension > self._retried and self.failure is None:
             self._keep(message)
 
-    def note_heard(self) -> None:
-        if self.failure is None:
-            self.session.send(LossSeen(self.graph))
-
     def _keep(self, failure: GraphFailed) -> None:
         """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""
         self.failure, self.is_kept = failure, True
@@ -249,14 +244,14 @@ class RemoteGraph:
         if self._is_disowned:
             self.cancel()
 
-    def retry(self, suspension: int) -> None:
+    def retry(self, suspension: int, *, lacked_library: bool) -> None:
         """A detached one has ended with its failure, so this is another that has just attached."""
         self._retried, self.ticks_failing = suspension, 0
         if self.is_kept:
             self.settled.clear()
             self.failure, self.is_kept = None, False
         if self.failure is None:
-            self.session.send(Retry(self.graph, suspension))
+            self.session.send(Retry(self.graph, suspension, lacked_library))
 
     def disown(self) -> None:
         """Nobody is left who could retry it."""

@@ -11,7 +11,7 @@ import contextlib
 import itertools
 import weakref
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Final, Protocol
 
 from tidegraph.client.gather import Gatherer
@@ -19,7 +19,8 @@ from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
-from tidegraph.protocol.jobs import CallFailed, Close
+from tidegraph.protocol.jobs import CallFailed, Close, LossSeen
+from tidegraph.protocol.names import MOST_CALLS
 from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, SchedulerToClient
 
 
@@ -82,6 +83,12 @@ class Session:
     def note_failure(self) -> None:
         """For any thread. See ``finishing``."""
         self.beside_failure = max([self.beside_failure, *self.graphs, *self.let_go])
+
+    def note_heard(self, read: Iterable[tuple[int, list[int]]]) -> None:
+        """The user has been given the error of a read of these graphs' outputs."""
+        for graph, tasks in read:
+            for start in range(0, len(tasks), MOST_CALLS):
+                self.send(LossSeen(graph, tasks[start : start + MOST_CALLS]))
 
     def _tell_writes(self) -> None:
         while cached_copies.own.count != self._writes_told and self.ended is None:

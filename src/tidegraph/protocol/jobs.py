@@ -133,6 +133,7 @@ class Retry(Record):
 
     graph: int
     suspension: int
+    lacked_library: bool = False  # so it may go on with workers that have more of them
 
 
 class Marks(Record):
@@ -187,7 +188,7 @@ class Ending(enum.IntEnum):
     UNFETCHABLE = 16  # the workers that suit ``task``, such as ``amount``, cannot take its inputs
     RESULTS_DAMAGED = 17  # an earlier release saved them, so they cannot be made again
     OTHER_LIBRARIES = 18  # only workers with those are left, and ``task`` may not be repeated
-    UNREADABLE = 19  # what ``task`` imports is only in a pack, which no worker can now take in
+    UNREADABLE = 19  # ``task``, or what it imports, is only in a pack that no worker can take in
     NAME_TAKEN = 30  # by another of its user's datasets
     TOO_MANY_CORES = 31  # ``task`` asks for more than its user's cap, of ``amount`` slots
 
@@ -248,9 +249,10 @@ class Made(Record):
 
 
 class LossSeen(Record):
-    """Its user has had the error of a value that was lost. Any persisted graph may be sent this."""
+    """Its user has had the error of a read of these outputs, of any persisted graph."""
 
     graph: int
+    tasks: list[int]
 
 
 class Find(Record):

@@ -55,6 +55,10 @@ class WorkerExited(Record):
     worker: int
 
 
+class BequestsUnread(Record):
+    """Storage cannot be searched, so a worker that goes in this step may have left values there."""
+
+
 class ClientJoined(Record):
     client: int
     user: str
@@ -170,6 +174,7 @@ SchedulerStimulus = (
     | RecipesSpooled
     | SpoolFailed
     | Bequeathed
+    | BequestsUnread
     | Durable
     | Shelved
     | ShelfDamaged

@@ -152,6 +152,12 @@ class DrainRequested(Record):
     grace: float
 
 
+class Offering(Record):
+    """Whether former incarnations have left values that may be wanted. A drain waits for them."""
+
+    has_remains: bool
+
+
 class Rejoined(Record):
     """The stream is a new one, to a restarted scheduler. The old one's messages are gone."""
 
@@ -172,6 +178,7 @@ WorkerStimulus = (
     | SpillStalled
     | MemorySampled
     | DrainRequested
+    | Offering
     | Rejoined
 )
 

@@ -5,8 +5,10 @@ class that is imported brings nothing, so each graph carries the names for those
 """
 
 import gc
+import importlib
 import sys
 import weakref
+from collections.abc import Callable, Container, Iterable
 from typing import Any, Final
 
 from cloudpickle import cloudpickle
@@ -14,11 +16,14 @@ from cloudpickle import cloudpickle
 from tidegraph.values import authors
 
 Imported = tuple[tuple[str, str, tuple[str, ...]], ...]
-"""A module, a class of it, and the subclasses that the script has given it."""
+"""A module, a class of it, and its subclasses: the script's, or else as ``module:name``."""
 
 of_copies: Final["weakref.WeakKeyDictionary[type, tuple[str, ...]]"] = weakref.WeakKeyDictionary()
 of_imported: Imported = ()
 """The running graph's."""
+
+is_importing: Callable[[], bool] = bool
+"""Set by an executor. Whether this thread is repeating one of the script's imports."""
 
 _subclasses: Final[Any] = type.__subclasses__
 
@@ -30,15 +35,27 @@ def names_of(kind: type) -> tuple[str, ...]:
     return tuple(x.__qualname__ for x in _subclasses(kind))
 
 
-def in_script() -> Imported:
-    """In a client."""
+def in_script(of_modules: Iterable[type], modules: Container[str]) -> Imported:
+    """In a client, given the analyst's own ``modules`` and their classes."""
     named = list(authors.script_globals().values())
     found: dict[tuple[str, str], dict[str, None]] = {}
     for kind in [x for x in named if issubclass(type(x), type) and x.__module__ in authors.SCRIPT]:
         for base in kind.__bases__:
             if base.__module__ not in (*authors.SCRIPT, "builtins"):
                 found.setdefault((base.__module__, base.__qualname__), {})[kind.__qualname__] = None
+    for base in of_modules:
+        if any(x.__module__ in modules for x in _subclasses(base)):
+            scripts = found.get(place := (base.__module__, base.__qualname__), {})
+            found[place] = {
+                _with_module(x) if x.__module__ in modules else x.__qualname__: None
+                for x in _subclasses(base)
+                if x.__module__ in modules or x.__qualname__ in scripts
+            }
     return tuple((str(module), name, tuple(own)) for (module, name), own in found.items())
+
+
+def _with_module(kind: type) -> str:
+    return f"{kind.__module__}:{kind.__qualname__}"
 
 
 def watch() -> None:
@@ -58,12 +75,22 @@ def _checked(kind: Any) -> list[Any]:
         return found
     listed = (own for *name, own in of_imported if name == [kind.__module__, kind.__qualname__])
     places = {name: at for at, name in enumerate(of_copies.get(kind) or next(listed, ()))}
+    if modules := [name.partition(":")[0] for name in places if ":" in name]:
+        if is_importing():  # which saw only those that there were by then
+            places = {name: at for name, at in places.items() if ":" not in name}
+        else:
+            for module in modules:
+                importlib.import_module(module)
+            found = _subclasses(kind)
     ours = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.values()  # and not another graph's copies
     strays = {*map(id, of_copies)} - {*map(id, ours)}
     found = [x for x in found if id(x) not in strays]
-    if missing := places.keys() - {x.__qualname__ for x in found}:
+    if missing := {x for x in places if ":" not in x} - {x.__qualname__ for x in found}:
         raise RuntimeError(
             f"{kind.__qualname__}'s subclass {min(missing)} was not sent to this task. Keep such "
             "classes in a list or a dictionary, or define them in a module"
         )
-    return sorted(found, key=lambda x: places.get(x.__qualname__, -1))
+    unlisted = len(places) if any(":" in x for x in places) else -1  # made since, or a library's
+    return sorted(
+        found, key=lambda x: places.get(_with_module(x), places.get(x.__qualname__, unlisted))
+    )

@@ -41,6 +41,8 @@ from collections.abc import Callable, Iterable
 from itertools import chain, islice, zip_longest
 from typing import Final
 
+from tidegraph import kernel
+
 LARGE: Final = 64 << 10
 """From this many bytes a value is worth a segment. Smaller ones are copied."""
 
@@ -183,17 +185,10 @@ _huge_pages: Final = _HugePages()
 
 @functools.cache
 def _has_huge_pages() -> bool:
-    with contextlib.suppress(OSError), open(os.memfd_create("probe"), "wb") as probe:
+    with contextlib.suppress(OSError), open(kernel.memfd_create("probe"), "wb") as probe:
         probe.truncate(_HUGE_PAGE)
         return _HugePages().back(probe.fileno(), 0, _HUGE_PAGE, _HUGE_PAGE)
     return False
-
-
-def unshrinkable_memory(name: str) -> int:
-    """An empty memfd that nobody can shorten, or seal any further."""
-    fd = os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
-    fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL)
-    return fd
 
 
 def punch_hole(fd: int, start: int, length: int) -> None:
@@ -293,7 +288,7 @@ def fill_segment(
 
 def copy_of(segment: Segment) -> int:
     """A descriptor of a new file, with only its stamp and its value."""
-    own, end = unshrinkable_memory(_NAME), _HEADER + segment.size
+    own, end = kernel.unshrinkable_memory(_NAME), _HEADER + segment.size
     try:
         done = 0
         while done < end and (more := os.sendfile(own, segment.fd, done, end - done)):
@@ -580,7 +575,7 @@ class SegmentPool:
         if self._budget <= 0 and not overdraw:
             return None
         try:
-            fd = unshrinkable_memory(_NAME)
+            fd = kernel.unshrinkable_memory(_NAME)
         except OSError:
             return None
         fcntl.flock(fd, fcntl.LOCK_SH)

@@ -108,9 +108,12 @@ def arranged(members: tuple[Any, ...]) -> Table | None:
     A search goes on past removed members. So each is put on its own search's path, just after the
     one before it, and the slots that lead there count as removed. That takes quadratic room.
     """
-    if len(members) > _MOST_ARRANGED:
-        return None
-    hashes = array("q", map(hash, members))
+    return _arranged(tuple(map(hash, members))) if len(members) <= _MOST_ARRANGED else None
+
+
+@functools.lru_cache(64)
+def _arranged(members: tuple[int, ...]) -> Table | None:
+    hashes = array("q", members)
     for slack in (2, 4, 8):
         jumps, last = slack * len(members), -1
         slots = bytearray(1 << (2 * jumps * (len(members) + _RUN)).bit_length())

@@ -92,10 +92,10 @@ class OrderedSet(_Remembering, set[Any]):
         return set.pop(self)
 
 
-_KINDS: Final = frozenset({set, frozenset, OrderedSet, OrderedFrozenSet})
+KINDS: Final = frozenset({set, frozenset, OrderedSet, OrderedFrozenSet})
 
 
-def _remember(base: type, members: Iterable[Any]) -> Any:
+def remember(base: type, members: Iterable[Any]) -> Any:
     if base is set:
         return OrderedSet(members)
     made = OrderedFrozenSet(members)
@@ -112,7 +112,7 @@ def with_order(base: type, members: list[Any], refilled: set[Any] | None = None)
         trial = base(members)  # another Python may search otherwise
         if set_tables.write(trial, wanted, table) and all(x in trial for x in wanted):
             set_tables.write(plain, wanted, table)
-    return plain if _identical(tuple(plain), wanted) else _remember(base, members)
+    return plain if _identical(tuple(plain), wanted) else remember(base, members)
 
 
 def _keeping_order(name: str, in_place: bool) -> Callable[..., Any]:
@@ -126,7 +126,7 @@ def _keeping_order(name: str, in_place: bool) -> Callable[..., Any]:
             return result
         added = [member for other in others for member in other]
         if not in_place:
-            return _remember(self._base, _in_order(result, [*self, *added]))
+            return remember(self._base, _in_order(result, [*self, *added]))
         for member in added:
             if member in self:
                 self._kept_order[member] = None
@@ -156,7 +156,7 @@ class StandingIn:
     def persistent_id(self, obj: Any) -> "StandIn | nans.Named | None":
         if type(obj) is float:
             return nans.stand_in(obj)
-        if type(obj) not in _KINDS or not _needs_stand_in(obj):
+        if type(obj) not in KINDS or not _needs_stand_in(obj):
             return None
         if id(obj) not in self._stand_ins:
             self._stand_ins[id(obj)] = StandIn(obj)
@@ -197,7 +197,7 @@ class _IfInCycle:
 def _needs_stand_in(obj: Any) -> bool:
     if type(obj) in (set, frozenset):
         return not set_tables.is_trivial(obj)
-    return type(obj) in _KINDS
+    return type(obj) in KINDS
 
 
 def _table_of(members: Any) -> Table | None:
@@ -225,14 +225,14 @@ def _rebuild(base: type, members: Members, flat: Any, made: OrderedSet | None) -
             return plain
         if (table and set_tables.write(plain, members, table)) or len(members) <= 1:
             return plain
-        made = _remember(base, members)
+        made = remember(base, members)
     made._kept_origin = members, table
     return made
 
 
 def reduce_subclass(obj: Any) -> Any:
     """A reduction for a user's own kind of set, unless it has its own order or way to pickle."""
-    if type(obj) in _KINDS:
+    if type(obj) in KINDS:
         return set, (set(),)  # for ``were_met`` to notice, so this pickle will be done again
     if isinstance(obj, _Remembering):
         kind, _, state = obj.__reduce_ex__(5)

@@ -51,6 +51,13 @@ def pry(storage, shared, squat):
     return read
 
 
+def remove(root):
+    """It fails if the scheduler writes there meanwhile."""
+    with contextlib.suppress(OSError):
+        shutil.rmtree(root)
+        return True
+
+
 def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name, "--checkpoint-seconds", "1") as cluster:
@@ -63,7 +70,7 @@ def scenario():
         depth = "2" if CONTROL else "1"
         subprocess.run(["find", storage.name, "-mindepth", depth, "-type", "d", "-empty", "-delete"])
         for root in pathlib.Path(storage.name).iterdir() if "--removed" in sys.argv else ():
-            shutil.rmtree(root)
+            until(lambda root=root: remove(root), 30, "the removal")
         ada.submit(time.sleep, 2).result(30)  # any graph, for which the folder is made again
         time.sleep(3)
         job = ada.submit(dask.delayed(private)(), detach=True)

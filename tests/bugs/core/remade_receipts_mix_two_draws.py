@@ -64,7 +64,7 @@ def check(tries=4):
         kill(*workers[:3])
         for _ in range(2):
             cluster.worker("--slots", "2", memory="1GB")
-        if not wait_until((root / "first").exists, 30):  # the survivor had a copy of every path
+        if not wait_until((root / "first").exists, 60):  # the survivor had a copy of every path
             found = within(PROMISE, lambda: set(dask.compute(*map(dask.delayed(read), paths))))
             if found != before or (root / "first").exists() or not tries:
                 raise HarnessError(f"nothing was repeated, and a reader got {found!r}")

@@ -25,15 +25,21 @@ def load(shut):
     return np.ones(25_000_000)
 
 
-def check():
-    with Cluster() as cluster:
+def persisted(ada, inputs):
+    """Gives a way to read it."""
+    kept = ada.persist(dask.delayed(np.dot)(*inputs))
+    return lambda: ada.compute(kept)
+
+
+def check(keep=persisted, flags=()):
+    with Cluster(*flags) as cluster:
         first = cluster.worker("--resources", "A=1,B=1", memory="2GB")
         ada, bob, shut = cluster.client("ada"), cluster.client("bob"), cluster.root / "shut"
         inputs = []
         for name in "AB":  # only so that they are sure to be made on different workers
             with dask.annotate(resources={name: 1}):
                 inputs.append(dask.delayed(load)(shut))
-        kept = ada.persist(dask.delayed(np.dot)(*inputs))
+        read = keep(ada, inputs)
         shut.touch()
         kill(first)
         cluster.await_workers(0)
@@ -47,7 +53,7 @@ def check():
             his.append(bob.submit(np.ones, 2_500_000, resources={name: 1}))
             wait(his, PROMISE)
         shut.unlink()
-        call = Background(ada.compute, kept)
+        call = Background(read)
         call.wait(PROMISE + 5, cluster.summary, 20)
         say(call)
         if call.value != (25_000_000,) and not isinstance(call.error, ClusterError):
@@ -55,4 +61,5 @@ def check():
             return f"Ada's read is {call}, and tasks were handed back {returns} times"
 
 
-main(check)
+if __name__ == "__main__":
+    main(check)

@@ -8,7 +8,7 @@ In the control they are drained only once the value has been taken back.
 import os
 import signal
 
-from kit import CONTROL, PROMISE, main, say, send, until, within
+from kit import CONTROL, PROMISE, main, say, send, until, wait_until, within
 from kit.operating import Cluster
 
 from tidegraph import Client
@@ -42,6 +42,9 @@ def check():
             found = within(PROMISE, client.submit(sum, future, pure=False).result)
             if found != right:
                 return f"its reader gave {found!r}, and not {right}"
+        root = cluster.folder / "shared" / "checkpoints"
+        if not wait_until(lambda: not list(root.glob("*/[0-9]*")), 20):
+            return f"storage still has {list(root.glob('*/[0-9]*'))}"
 
 
 main(check)

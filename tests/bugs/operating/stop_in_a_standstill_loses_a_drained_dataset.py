@@ -6,6 +6,7 @@ made and the cluster started, the dataset is lost, though its pack and the defau
 
 The dataset should be read unchanged. In the control room is made before the scheduler is stopped.
 With ``--unnoticed`` the drain begins before the scheduler has found the disk full.
+With ``--command`` it is ordered by ``tidegraph drain --wait``, and not by SIGTERM.
 Needs root and ``unshare``.
 """
 
@@ -36,8 +37,14 @@ def mend(cluster, disk):
         if "--unnoticed" not in sys.argv:
             Background(dask.delayed(len)(os.urandom(20_000)).compute)
             until(problem, 60, "the scheduler to notice", step=1)
-        for worker in workers:
-            worker.terminate()
+        if "--command" in sys.argv:
+            numbers = [w["worker"] for w in cluster.status()["workers"]]
+            done = within(60, lambda: cluster.cli("drain", *numbers, "--grace", "10", "--wait"))
+            if getattr(done, "returncode", 1):
+                return f"the drain command gave {done!r}"
+        else:
+            for worker in workers:
+                worker.terminate()
         say("the workers exit with", [worker.wait(60) for worker in workers])
     if CONTROL:
         (disk / "filler").unlink()

@@ -134,6 +134,10 @@ class Batch(RemoteGraph):
         """For any thread."""
         self._post(self.session.send, Withdraw(self.graph, [task]))
 
+    def note_heard(self, tasks: list[int]) -> None:
+        """For any thread, whose read of these has failed."""
+        self._post(self.session.note_heard, [(self.graph, tasks)])
+
     def await_unwinding(self, tasks: set[int]) -> None:
         """For any thread, which has cancelled these."""
         series = Series.current.get(self.session)
@@ -199,12 +203,17 @@ class Batch(RemoteGraph):
         held = self._value_of(failed.task)
         if (call := self._take(failed.task)) is not None:
             explained = functools.partial(self._explain, failed, call.name, blob)
-            error = functools.cache(explained)  # not now, since it unpickles
-            heard = functools.partial(self._post, self.note_heard)
-            call.fail(error if held is None else Lost(held, error, heard))
+            error: Callable[[], Exception] = functools.cache(explained)  # not now: it unpickles
+            if failed.ending is Ending.SOURCE_LOST:
+                error = functools.partial(self._blame_inputs, error, call.read)
+            call.fail(error if held is None else Lost(held, error))
             if held is not None:
                 self._lost[failed.task] = weakref.ref(call)
         self._close_if_spent()
+
+    def _blame_inputs(self, error: Callable[[], Exception], read: object) -> Exception:
+        self._post(self.session.note_heard, read)
+        return error()
 
     def _explain(self, failed: GraphFailed, key: Hashable, blob: Blob | None) -> Exception:
         self.session.note_failure()  # more may have been submitted since it came

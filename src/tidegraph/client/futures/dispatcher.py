@@ -191,6 +191,8 @@ class Dispatcher:
             unsent = [Unsent(key, call, terms, self._silences) for key, call in calls]
             keys = [item.key for item in unsent]
             futures = list(map(Future, keys))
+        for item in unsent:
+            item.key.call.inputs = tuple(map(str.__str__, item.frozen.inputs))
         if not isinstance(names, str) and len(names) != len(drawn):
             raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
         if any(key.owner is not self for item in unsent for key in item.frozen.inputs):
@@ -543,11 +545,12 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
     for item in items:
         call, (function, keywords, arguments, inputs) = item.key.call, item.frozen
         small: list[bytes | None] = []
-        imported = []
+        imported, read = [], []
         for key in inputs if item.is_awaited else ():
             if isinstance(outcome := key.call.outcome, Held):
                 imported.append(alias := f"input-{id(outcome):x}")
                 imports[alias] = Persisted(outcome.graph.graph, outcome.task, outcome)
+                read.append((outcome.graph.graph, [outcome.task]))
                 small.append(None)
             elif isinstance(outcome, bytes):
                 small.append(outcome)
@@ -565,6 +568,7 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
                 arguments,
             )
             tasks[call.name if own else str.__str__(item.key)] = task
+            call.read = tuple(read)
             calls.append(call)
     return tasks, imports, calls
 

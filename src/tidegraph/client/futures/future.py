@@ -4,13 +4,14 @@ import contextlib
 import logging
 import math
 import queue
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self, cast
 
 from tidegraph import unsupported
-from tidegraph.client.call_state import Call, Graph, Held, Status
+from tidegraph.client.call_state import Call, Graph, Held, Lost, Status
 from tidegraph.client.connection import TICK
 from tidegraph.client.futures import cancelling, repeats
 from tidegraph.client.futures.chores import Chores
@@ -24,6 +25,8 @@ from tidegraph.values import decode
 logger = logging.getLogger(__name__)
 
 _GLANCE_SECONDS: Final = 1.0  # for the scheduler to answer a caller that did not ask to wait
+
+_releasing: Final = threading.RLock()  # re-entrant, because a finalizer can release a future
 
 
 class Owner(Protocol):
@@ -42,17 +45,20 @@ _NO_CLASSES: frozenset[Any] = frozenset()
 
 
 class Key(FutureKey):
-    __slots__ = ("call", "classes", "client", "generator", "owner")
+    __slots__ = ("call", "callbacks", "classes", "client", "generator", "leaving", "owner")
     call: Call
     owner: Owner
     client: Any  # which would close if it were collected
     classes: frozenset[Any]  # those that its value may have objects of: see ``kept_classes``
     generator: Any  # a copy of its value, if that is a scattered random generator
+    callbacks: int  # that have yet to return
+    leaving: "tuple[Future, ...]"  # released, but kept for those
 
     def __new__(cls, text: str, call: Call, owner: Owner, client: Any) -> Self:
         self = super().__new__(cls, text)
         self.call, self.owner, self.client = call, owner, client
         self.classes, self.generator = _NO_CLASSES, None
+        self.callbacks, self.leaving = 0, ()
         return self
 
     def source(self) -> PersistedKey | Encoded | Exception | None:
@@ -159,8 +165,13 @@ class Future(TaskRef):
         self.key.owner.retry([self.key])
 
     def release(self) -> None:
-        """Give up this handle, as deleting it would."""
+        """Give up this handle, as deleting it would. Its callbacks still get its value first."""
+        with _releasing:
+            if self.key.callbacks:
+                self.key.leaving += (self,)
+                return
         spent = Call(self.key.call.name)
+        spent.inputs = self.key.call.inputs
         spent.fail(FutureCancelled(f"future {spent.name!r} was released"))
         self.key = Key(self.key, spent, self.key.owner, self.client)
 
@@ -173,8 +184,16 @@ class Future(TaskRef):
                 function(self)
             except BaseException:
                 logger.exception("a callback of %r raised", self)
+            with _releasing:
+                key.callbacks -= 1
+                leaving, key.leaving = key.leaving, ()
+            for future in leaving:
+                future.release()
 
-        self.key.owner.chores.call_back(self.key.call, run)
+        with _releasing:
+            key = self.key
+            key.callbacks += 1
+        key.owner.chores.call_back(key.call, run)
 
 
 class Deadline:
@@ -246,6 +265,7 @@ def _blobs(keys: Sequence[Key], deadline: Deadline, *, may_skip: bool) -> list[A
         if not may_skip and call.status != "finished" and (error := call.error()):
             if call.status == "error":
                 repeats.note_error(call, (key.call for key in keys))
+            _note_heard(call.outcome, keys)
             raise error
     outcomes = [key.call.outcome for key in keys]
     if any(outcome is None for outcome in outcomes):
@@ -264,9 +284,20 @@ def _blobs(keys: Sequence[Key], deadline: Deadline, *, may_skip: bool) -> list[A
             if failure is None or isinstance(failure, bytes):
                 return None
             if not may_skip:
+                _note_heard(failure, keys)
                 raise failure() if callable(failure) else failure
         blobs.append(blob)
     return blobs
+
+
+def _note_heard(failure: object, keys: Sequence[Key]) -> None:
+    """One lost value has failed the read of them all, so each may be given back."""
+    read: dict[Graph, list[int]] = {}
+    for outcome in (key.call.outcome for key in keys) if isinstance(failure, Lost) else ():
+        if isinstance(held := outcome.held if isinstance(outcome, Lost) else outcome, Held):
+            read.setdefault(held.graph, []).append(held.task)
+    for graph, tasks in read.items():
+        graph.note_heard(tasks)
 
 
 def seal(keys: Iterable[Key], deadline: Deadline) -> None:

@@ -84,26 +84,42 @@ def futures_in(holder: Any) -> list[Future]:
 
 
 def handles_in(holder: Any) -> Iterator[Future | Job]:
-    for item in _leaves(holder, spares_keys=True):  # which may be inputs
+    for item in _leaves(holder, spares_inputs=True):
         yield item if isinstance(item, Future) else _job_of(item)
 
 
 def _leaves(
-    holder: Any, *, is_given: bool = True, spares_keys: bool = False
+    holder: Any, *, is_given: bool = True, spares_inputs: bool = False
 ) -> Iterator[Future | Job | Chunk]:
-    """With ``spares_keys``, a mapping's keys count only if its values are mere labels."""
+    """With ``spares_inputs``, either a mapping's keys count or its values."""
     if isinstance(holder, Future | Job | Chunk):
         yield holder
     elif not isinstance(holder, _CONTAINERS) and is_dask_collection(holder):
         yield from _read_by(list(holder.__dask_graph__().values()))
+    elif len(sides := _contents(holder, is_given)) > 1 and spares_inputs:
+        yield from _outputs_among(*sides)
     else:
-        has_any = False
-        for items in _contents(holder, is_given):
-            for item in () if has_any and spares_keys else items:
-                if type(item) not in ATOMS:
-                    for leaf in _leaves(item, is_given=False, spares_keys=spares_keys):
-                        has_any = True
-                        yield leaf
+        for item in itertools.chain(*sides):
+            if type(item) not in ATOMS:
+                yield from _leaves(item, is_given=False, spares_inputs=spares_inputs)
+
+
+def _outputs_among(values: Iterable[Any], keys: Iterable[Any]) -> list[Future | Job | Chunk]:
+    """Of ``{input: output}`` or ``{output: input}``."""
+
+    def found(side: Iterable[Any]) -> list[Future | Job | Chunk]:
+        return list(_leaves(iter(side), is_given=False, spares_inputs=True))
+
+    in_values, in_keys = found(values), found(keys)
+    read = {text for x in in_keys if isinstance(x, Future) for text in x.key.call.inputs}
+    if any(isinstance(x, Job) for x in in_keys):  # whose inputs had finished before it began
+        futures = (x for x in in_values if isinstance(x, Future))
+        read |= {str.__str__(x.key) for x in futures if x.key.call.status == "finished"}
+    outputs = [x for x in in_values if not (isinstance(x, Future) and str.__str__(x.key) in read)]
+    sources = {source for x in in_keys if isinstance(x, Job) for source in x._sources}
+    outputs = [x for x in outputs if not (isinstance(x, Chunk) and _job_of(x) in sources)]
+    are_runs = not in_values or len(outputs) < len(in_values)
+    return [x for x in in_keys if are_runs or isinstance(x, Job)] + outputs
 
 
 def _contents(holder: Any, is_given: bool) -> list[Iterable[Any]]:

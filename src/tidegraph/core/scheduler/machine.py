@@ -134,6 +134,8 @@ class SchedulerCore(Cluster):
             lifecycle.on_client_joined(self, stimulus)
         elif isinstance(stimulus, io.UserChanged):
             lifecycle.on_user_changed(self, stimulus)
+        elif isinstance(stimulus, io.BequestsUnread):
+            self.bequests_unread_at = self.now
         elif isinstance(stimulus, io.Durable):
             for g in filter(None, map(self.graphs.get, stimulus.graphs)):
                 g.unsynced -= 1
@@ -195,6 +197,8 @@ class SchedulerCore(Cluster):
                 lifecycle.on_submit(self, client, request)
             elif isinstance(request, jobs.Attach):
                 lifecycle.on_attach(self, client, request)
+            elif isinstance(request, jobs.LossSeen):
+                reinstating.on_loss_seen(self, client, request)
             elif (g := gate.live_graph(self, request.graph)) and g.client == sender:
                 _REQUESTS[type(request)](self, g, request)
             elif type(request) is jobs.Retire and (g := self.graphs.get(request.graph)):
@@ -372,7 +376,7 @@ def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
         return
     g = s.graphs[report.graph]
     if report.but:
-        stopping.hold_back(s, g, report.ticket, report.but)
+        g.repairs.going_on[report.ticket] = report.but
     else:
         del g.repairs.stopping[report.ticket]
     rollback.reconsider_fence(s, g)
@@ -419,7 +423,6 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Find: calls.on_find,
     jobs.Forget: calls.on_forget,
     jobs.Withdraw: calls.on_withdraw,
-    jobs.LossSeen: lambda s, g, _: repair.note_heard(g),
     jobs.Retire: lifecycle.on_retire,
     jobs.Pause: stopping.on_pause,
     jobs.Retry: suspending.on_retry,

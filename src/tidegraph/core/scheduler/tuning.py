@@ -93,7 +93,7 @@ CHAIN_MICROS: Final = 1_000_000
 """Not in a block longer than this, beside which storing a value costs little."""
 UNIT_MICROS: Final = 400_000
 """The most work for a unit: several large chunks' worth."""
-SLOT_WAIT_MICROS: Final = 60_000
+SLOT_WAIT_MICROS: Final = 65_000
 """Units are so short that one of a worker's slots comes free this often, for a small graph."""
 UNITS_PER_SLOT: Final = 4
 """Units shrink so that the work which could start makes this many, or some slots would end late."""

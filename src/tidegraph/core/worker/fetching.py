@@ -38,6 +38,7 @@ from tidegraph.protocol.control import (
     Status,
     TryLink,
 )
+from tidegraph.protocol.names import REMAINS
 from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knock, Knocked
 
 MAX_TRANSFERS: Final = 32
@@ -297,7 +298,8 @@ def on_replicate(w: WorkerState, order: Replicate) -> None:
         here = value is not None and value.state >= MEMORY
         known = value is not None or holder in w.peers or holder < 0
         too_large = order.optional and value is None and size > room
-        if not here and (w.status != Status.ACTIVE or not known or too_large):
+        is_open = w.status == Status.ACTIVE or (w.status == Status.DRAINING and holder == -REMAINS)
+        if not here and (not is_open or not known or too_large):
             dropped.tasks.append(task)
             dropped.assignments.append(name)
             continue

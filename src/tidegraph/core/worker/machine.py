@@ -101,7 +101,7 @@ class WorkerCore(WorkerState):
             self._exit_if_drained()
 
     def _exit_if_drained(self) -> None:
-        holding = self.runs or any(lane.owned for lane in self.lanes.values())
+        holding = self.runs or self.has_remains or any(lane.owned for lane in self.lanes.values())
         is_spared = (slot.batch and (slot.unwinds or slot.kill_at == NEVER) for slot in self.slots)
         if (holding or any(is_spared)) and self.now < self.exit_at:
             return
@@ -219,6 +219,10 @@ def _on_drain(w: WorkerState, drain: control.Drain | worker_io.DrainRequested) -
         _begin_drain(w)
 
 
+def _on_offering(w: WorkerState, news: worker_io.Offering) -> None:
+    w.has_remains = news.has_remains
+
+
 def _begin_drain(w: WorkerState) -> None:
     w.drain_at = NEVER
     if w.status != Status.DRAINING:
@@ -256,5 +260,6 @@ _HANDLERS: Final[dict[type, Callable[[WorkerState, Any], None]]] = {
     worker_io.SpillStalled: memory.on_spill_stalled,
     worker_io.MemorySampled: memory.on_memory_sampled,
     worker_io.DrainRequested: _on_drain,
+    worker_io.Offering: _on_offering,
     worker_io.Rejoined: rejoining.on_rejoined,
 }

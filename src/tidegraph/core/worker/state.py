@@ -297,6 +297,7 @@ class WorkerState:
         self.last_operation = 0
         self.needed = False  # as in ``Ping``
         self.drain_at = NEVER  # while that puts a drain off
+        self.has_remains = False
         self.exit_at = NEVER
         self.exited = False
         self.wake_at = NEVER

@@ -5,16 +5,19 @@ So a task notes the file's version on the copy. A folder that a client has used 
 one that a serial run would read, old copies and all, and is marked as such. Both are extended
 attributes, so that the folder has only what fsspec puts there.
 
-Another program's copy has no note. It is known to be old only if its file is the later of the two,
-or has another size.
+Another program's copy has no note. It is old if its file is the later of the two, or has another
+size. Where a date can be set back or is not given, their contents are compared too.
 """
 
 import contextlib
 import errno
+import hashlib
 import json
 import os
 from datetime import datetime
 from typing import Any, Final
+
+from xxhash import xxh3_64
 
 _VERSION: Final = "user.tidegraph.version"
 _SHARED: Final = "user.tidegraph.shared"
@@ -36,7 +39,7 @@ def noted(copy: str, *, is_filled_later: bool, is_unpacked: bool) -> dict[str, s
     with contextlib.suppress(OSError, ValueError):
         try:
             made, version = json.loads(os.getxattr(copy, _VERSION))
-            if is_filled_later or made == os.stat(copy).st_mtime_ns:
+            if version and (is_filled_later or made == os.stat(copy).st_mtime_ns):
                 return dict(version)
         except OSError as error:
             if error.errno != errno.ENODATA:
@@ -59,6 +62,25 @@ def differs(version: dict[str, str], info: dict[str, Any]) -> bool:
         return any(_time_in(info.get(key)) > float(version[_COPIED]) for key in _TIMES)
     known = [key for key in version if info.get(key) is not None]
     return any(version[key] != str(info[key]) for key in known if key in (known[0], "size"))
+
+
+def needs_reading(version: dict[str, str], info: dict[str, Any]) -> bool:
+    """Object stores date their files themselves."""
+    is_whole_copy = _COPIED in version and "size" in version and info.get("type") == "file"
+    return is_whole_copy and not any(map(info.get, (*_TIMES[:2], "generation", *_CODINGS)))
+
+
+def reads_otherwise(copy: str, file_system: Any, path: str, info: dict[str, Any]) -> bool:
+    """One that is the same gets its note, so that it is read only once."""
+    digest = xxh3_64()
+    with contextlib.suppress(Exception), open(copy, "rb") as own:  # each storage has its own
+        with file_system.open(path, "rb") as file:
+            while block := file.read(1 << 22):
+                digest.update(block)
+        if hashlib.file_digest(own, xxh3_64).digest() != digest.digest():
+            return True
+        note(copy, info)
+    return False
 
 
 def _time_in(mark: object) -> float:

@@ -247,7 +247,10 @@ def _is_listed(cache: Any, path: str) -> bool:
 def _compare(cache: Any, path: str, version: dict[str, str], info: dict[str, Any]) -> None:
     """After news of a write, this drops what a clock that is ahead has made look newer."""
     news, copy = _latest(cache, _name(cache, path))[0], copy_of(cache, path)
-    if cache_versions.differs(version, info) and not _is_unsent(cache, copy):
+    differs = cache_versions.differs(version, info)
+    if not differs and cache_versions.needs_reading(version, info) and not _is_in_loop():
+        differs = cache_versions.reads_otherwise(copy, cache.fs, cache._strip_protocol(path), info)
+    if differs and not _is_unsent(cache, copy):
         if not news:
             raise _has_changed(path, "an earlier task or program on this worker")
         Path(copy).unlink(missing_ok=True)

@@ -83,6 +83,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     variables: tuple[
         bytes, ...
     ] = ()  # from ``surroundings.listed``, since workers unpickle nothing
+    beside: tuple[bytes, ...] = ()  # names in the folders from which ``modules`` were shipped
 
 
 def survey() -> dict[str, str]:

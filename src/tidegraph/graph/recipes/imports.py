@@ -20,8 +20,8 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
-from tidegraph.graph.recipes import surroundings
-from tidegraph.graph.recipes.likenesses import likeness_of
+from tidegraph.graph.recipes import shared_logs, surroundings
+from tidegraph.graph.recipes.likenesses import files_of, likeness_of
 from tidegraph.graph.recipes.module_values import Global, Watch, attributes_of, describe
 
 INSTALLED: Final = (
@@ -53,6 +53,7 @@ class Packed(NamedTuple):
     drawn: dict[str, str]  # texts and paths that hold a random id or the time
     scratch: set[str]  # those of them that name scratch files
     file: str = ""  # that the script imported
+    opened: tuple[tuple[int, list[str]], ...] = ()  # the files that parts lead to, by identity
 
     def dumped(self) -> bytes:
         return pickle.dumps(tuple(self))
@@ -71,6 +72,7 @@ class Imported(NamedTuple):
     is_changeable: bool
     alive: dict[int, Callable[[], object]]  # None once another object may have that identity
     likenesses: list[Any]  # of its parts
+    opened: dict[int, list[str]]  # the files that they lead to
 
     def living_parts(self) -> dict[int, Any]:
         return {key: x for key, x in self.parts.items() if self.alive[key]() is not None}
@@ -111,6 +113,8 @@ class Import:
         return found
 
     def end_turn(self, module: ModuleType, turn: int) -> None:
+        if self.imported is None:
+            shared_logs.share(module)
         now = self.look(module)
         if self.imported is None:
             self.imported = as_imported(now)
@@ -139,7 +143,10 @@ def _as_imported(found: Global) -> Imported:
     parts = {identity: part.described for identity, part in found.parts.items()}
     alive = {identity: _reference(part.value) for identity, part in found.parts.items()}
     likenesses = [x for part in found.parts.values() if (x := likeness_of(part.value))]
-    return Imported(id(found.value), found.described, parts, is_changeable, alive, likenesses)
+    opened = {key: files for key, x in found.parts.items() if (files := files_of(x.value))}
+    return Imported(
+        id(found.value), found.described, parts, is_changeable, alive, likenesses, opened
+    )
 
 
 def _reference(value: Any) -> Callable[[], object]:

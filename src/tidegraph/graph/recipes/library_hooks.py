@@ -52,7 +52,7 @@ def _diverting(code: CodeType, wrapper: Any) -> CodeType:
     return new.replace(co_consts=tuple(wrapper if x is ... else x for x in new.co_consts), **place)
 
 
-class _Diversion:
+class Diversion:
     """Leads a function to its wrapper, whoever holds it, and can put it back as it was."""
 
     def __init__(self, function: Any, wrapper: Any, module_name: str, name: str) -> None:
@@ -81,7 +81,7 @@ class Hooks:
         With ``diverts``, a function keeps its place and leads to its wrapper, whoever holds it.
         """
         self._everywhere, self._diverts = everywhere, diverts
-        self._diversions: dict[Any, _Diversion] = {}  # by function
+        self._diversions: dict[Any, Diversion] = {}  # by function
         self.active = False
         self._hooks = hooks  # by module, and then by a name such as ``Class.method``
         self._wrapped: dict[tuple[str, str], tuple[Any, Any]] = {}  # each one's owner and original
@@ -139,7 +139,7 @@ class Hooks:
             elif self._diverts and _can_divert(_namespace(owner).get(attribute)):
                 if original not in self._diversions:
                     wrapper = self._wrap(copy_of(original), hook)
-                    diversion = _Diversion(original, wrapper, module_name, name)
+                    diversion = Diversion(original, wrapper, module_name, name)
                     self._diversions.setdefault(original, diversion).apply(self.active)
                 continue
             else:

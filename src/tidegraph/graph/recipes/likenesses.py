@@ -20,6 +20,23 @@ def likeness_of(value: Any) -> Any:
     return None
 
 
+def files_of(value: Any) -> list[str]:
+    """Those that an open dataset, file or database leads to, as it names them. Not file objects."""
+    with contextlib.suppress(Exception):
+        return sorted({str(x) for x in _FILES[package_of(value)](value) if x and str(x)[0] != "<"})
+    return []
+
+
+def _sources_of(labelled: Any) -> list[Any]:
+    variables = labelled.variables.values() if type(labelled).__name__ == "Dataset" else ()
+    return [x.encoding.get("source") for x in (labelled, *variables)]
+
+
+def _connection(database: Any) -> Any:
+    """To ask a cursor anything would end its rows."""
+    return getattr(database, "connection", database)
+
+
 def _of_file(file: Any) -> Any:
     is_read = type(file).__name__ in ("File", "ZipFile") and file.mode == "r"
     return is_read and os.path.abspath(str(file.filename))
@@ -80,8 +97,17 @@ def _settings(value: Any, *but: str) -> dict[str, Any]:
     return {name: x.copy() if type(x) in (dict, list) else x for name, x in public}
 
 
+_FILES: Final[dict[str, Callable[[Any], Any]]] = {
+    "xarray": _sources_of,
+    "sqlite3": lambda x: [_connection(x).execute("PRAGMA database_list").fetchall()[0][2]],
+    "sqlalchemy": lambda x: [vars(x)["url"].database],
+    "netCDF4": lambda x: [(x.group() if type(x).__name__ == "Variable" else x).filepath()],
+    "h5py": lambda x: [x.file.filename],
+    "rasterio": lambda x: [not x.name.startswith("/vsimem/") and x.name],
+    **dict.fromkeys(["numpy", "h5netcdf", "tables", "zipfile"], lambda x: [x.filename]),
+}
 _BY_PACKAGE: Final[dict[str, Callable[[Any], Any]]] = {
-    "sqlite3": lambda x: "".join(row[2] for row in x.execute("PRAGMA database_list")),
+    "sqlite3": lambda x: "".join(row[2] for row in _connection(x).execute("PRAGMA database_list")),
     "sqlalchemy": lambda x: vars(x)["url"].database and str(x.url),
     "netCDF4": lambda x: x.parent is None and os.path.abspath(str(x.filepath())),
     **dict.fromkeys(["h5py", "h5netcdf", "tables", "zipfile"], _of_file),

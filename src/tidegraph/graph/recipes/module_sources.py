@@ -32,7 +32,7 @@ _NAMED: Final = {
     Chance.ROUNDING: "linalg dot matmul einsum tensordot inv pinv solve svd eigh cholesky cov"
     " corrcoef lstsq polyfit",
     Chance.DRAW: "uuid1 uuid4 urandom token_hex token_urlsafe random randint randrange choice"
-    " choices getrandbits time time_ns now utcnow strftime",
+    " choices getrandbits time time_ns now utcnow strftime getpid",
 }
 _CHANCES: Final = {name: chance for chance, names in _NAMED.items() for name in names.split()}
 _ORDERLESS: Final = frozenset({"sorted", "len", "min", "max", "any", "all", "isinstance", "isin"})
@@ -42,6 +42,7 @@ class Source:
     def __init__(self, module: str, text: bytes, changeable: Collection[str]) -> None:
         """``changeable`` names the globals that a call could change in place."""
         self.module, self._lines, self.changeable = module, text.splitlines(), changeable
+        self.text = text
         with warnings.catch_warnings(action="ignore"):
             self.tree = ast.parse(text)
         self._functions = {x.name: x for x in self.tree.body if isinstance(x, ast.FunctionDef)}
@@ -121,7 +122,7 @@ class Source:
                     names.add(name)
                 elif root_of(node) in self.imports:
                     attributes.add(name)
-            elif isinstance(node, ast.Set | ast.SetComp) or _combines_keys(node):
+            elif makes_a_set(node):
                 chances |= Chance.ORDER
             elif isinstance(node, ast.MatMult):
                 chances |= Chance.ROUNDING
@@ -260,6 +261,12 @@ def _bound(nodes: Iterable[ast.AST]) -> Iterator[str]:
             yield node.asname or node.name.partition(".")[0]
         elif isinstance(node, ast.Name) and type(node.ctx) is not ast.Load:
             yield node.id
+
+
+def makes_a_set(node: ast.AST) -> bool:
+    if isinstance(node, ast.Call):
+        return getattr(node.func, "id", "") in ("set", "frozenset")
+    return isinstance(node, ast.Set | ast.SetComp) or _combines_keys(node)
 
 
 def _combines_keys(node: ast.AST) -> bool:

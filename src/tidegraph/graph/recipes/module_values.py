@@ -19,10 +19,12 @@ import pickle
 import sys
 import types
 import zlib
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_64
+
+from tidegraph.graph.recipes import class_defaults
 
 COPY: Final = 0  # with its pickle, and its identity if it can change
 LARGE: Final = 1  # with its digest and its identity
@@ -31,8 +33,13 @@ HOLDER: Final = 3  # with its class, its items, its attributes and its identity
 CODE: Final = 4  # a function or a class: with its name, how to import it, its values and identity
 ABOVE: Final = 5  # with the identity of something that holds it, as a method's class does
 
+KEPT: Final = "()"  # among a cached getter's values: what it returns
+CACHED: Final[Any] = type(functools.cache(len))
+
 MOST_BYTES: Final = 1 << 20  # of one global's description
 _SMALLEST_BYTES: Final = 4096
+_MOST_SETTINGS: Final = 2000  # items in what a getter keeps
+_MOST_LOADED: Final = 32 << 20  # bytes of an open dataset's variable, that are watched
 _PART_BYTES: Final = 100  # what each part counts for, beside its own size
 _ATOMS: Final = frozenset({type(None), bool, int, float, complex, str, bytes})
 _DICTS: Final = dict, collections.OrderedDict, collections.defaultdict, collections.Counter
@@ -49,7 +56,7 @@ _STEADY: Final = frozenset(  # packages whose equal values have equal pickles
 _BOUND: Final = "tidegraph.", "numpy.random.", "numba.", "matplotlib.figure", "h5py.", "pint."
 _DEFINED: Final = type, types.FunctionType, types.BuiltinFunctionType, enum.Enum
 _CALLS: Final = functools.partial, types.MethodType, types.BuiltinMethodType, type([].__len__)
-_WRAPPERS: Final = staticmethod, classmethod, type(functools.cache(len))
+_WRAPPERS: Final = staticmethod, classmethod, CACHED
 
 _sorted_entries: Final[dict[Any, tuple[int, Any]]] = {}  # digests, by those of the stored ones
 
@@ -154,6 +161,16 @@ def is_whole(described: Any, sent: Container[int] = ()) -> bool:
     return all(is_whole(x, sent) for x in (kind, *itertools.chain(*items), *attributes.values()))
 
 
+def identities(described: Any) -> Iterator[int]:
+    """Of the value and all that it holds, where their descriptions have them."""
+    items = [described]
+    for item in items:  # which grows
+        if type(item) is tuple and item[2:]:
+            yield item[-1]
+            items += item[3].values() if item[0] in (HOLDER, CODE) else ()
+            items += itertools.chain(*item[2]) if item[0] == HOLDER else ()
+
+
 def shrunk(described: Any) -> Any:
     """With digests in place of all but the smallest copies."""
     if type(described) is not tuple:
@@ -181,8 +198,7 @@ def merged(
     if not all(type(x) is tuple for x in three) or imported[-1] != scripts[-1]:
         return scripts  # it is another object
     if not all(x[0] in (HOLDER, CODE) and x[1] == edited[1] for x in three):
-        is_data = edited[-1] in parts and type(parts[edited[-1]].value).__name__ in _DATA
-        is_assigned = caches is None or is_data
+        is_assigned = caches is None or (edited[-1] in parts and is_data(parts[edited[-1]].value))
         return scripts if is_assigned or shrunk(imported)[:2] == shrunk(edited)[:2] else edited
     if caches is not None and "default_factory" in scripts[3]:
         return edited
@@ -201,6 +217,15 @@ def merged(
     return *scripts[:2], items, entries(old, own, edited[3]), scripts[-1]
 
 
+def is_database(value: Any) -> bool:
+    return name_of(type(value)) == "sqlite3.Connection"
+
+
+def is_data(value: Any) -> bool:
+    """An array or a table."""
+    return type(value).__name__ in _DATA
+
+
 def name_of(defined: Any) -> str:
     """Lambdas differ only in their lines, or in their code once an edit has moved those."""
     name = f"{defined.__module__}.{defined.__qualname__}"
@@ -214,11 +239,19 @@ def name_of(defined: Any) -> str:
 def unwrapped(value: Any) -> Any:
     while type(value) in _WRAPPERS:
         value = value.__wrapped__
-    return value
+    return value.dispatcher if type(value) is functools.singledispatchmethod else value
+
+
+def is_generic(value: Any) -> bool:
+    """Whether ``singledispatch`` made it."""
+    is_wrapper = type(value) is types.FunctionType and value.__globals__ is vars(functools)
+    return is_wrapper and "registry" in vars(value)
 
 
 def attributes_of(value: Any) -> dict[str, Any]:
     """What a module, a class or an object holds, or a function, with its defaults and cells."""
+    if is_generic(value):
+        return {"<cases>": gc.get_referents(value.registry)[0]}
     if type(value) is types.FunctionType:
         found = {x: held for x in ("__defaults__", "__kwdefaults__") if (held := getattr(value, x))}
         found |= {name: x for name, x in vars(value).items() if str(name)[:2] != "__"}
@@ -236,7 +269,29 @@ def attributes_of(value: Any) -> dict[str, Any]:
                     found[name] = slot.__get__(value)
     kept = () if issubclass(kind, type) else _OF_MODELS
     named = ((k, x) for k, x in found.items() if type(k) is str)
-    return {k: x for k, x in named if k in kept or not k[:2] == "__" == k[-2:]}
+    found = {k: x for k, x in named if k in kept or not k[:2] == "__" == k[-2:]}
+    return found | class_defaults.read(value) if issubclass(kind, type) else found
+
+
+def is_getter(value: Any) -> bool:
+    """Whether it is a cached function that needs no argument."""
+    return type(value) is CACHED and needs_nothing(value.__wrapped__)
+
+
+def needs_nothing(function: Any) -> bool:
+    """Neither an argument nor a closure."""
+    if type(function) is not types.FunctionType or function.__closure__:
+        return False
+    return function.__code__.co_argcount <= len(function.__defaults__ or ())
+
+
+def kept_by(getter: Any) -> list[Any]:
+    """What it would return, if it has that. Only the collector can see its entries."""
+    parts = gc.get_referents(getter)
+    if CACHED.cache_info(getter).maxsize is None:
+        return [x[()] for x in parts if type(x) is dict and () in x]
+    links = parts[1 : 1 + 3 * CACHED.cache_info(getter).currsize]
+    return [x for key, x in zip(links[::3], links[1::3], strict=False) if key == ()]
 
 
 def _dictionary_of(value: Any) -> Any:
@@ -278,14 +333,36 @@ class _Walk:
         if not issubclass(kind, type | types.FunctionType):
             return None
         if kind is types.FunctionType:
-            if inner.__globals__.get("__name__") not in self._own:
+            home = inner.__module__ if is_generic(inner) else inner.__globals__.get("__name__")
+            if home not in self._own:
                 return None
             self.watch.add_cells(*inner.__closure__ or ())
         elif inner.__module__ not in self._own:
             return None
-        return CODE, name_of(inner), self._definition(value), self._attributes(inner), id(inner)
+        held = self._attributes(inner)
+        if is_getter(value):
+            self.watch.add_cells(value)
+            self.watch.add(*(x.values() for x in gc.get_referents(value) if type(x) is dict))
+            for kept in filter(self._are_settings, kept_by(value)):
+                held[KEPT] = self.describe(kept)
+        return CODE, name_of(inner), self._definition(value), held, id(inner)
 
-    def _holder(self, value: Any) -> Any:
+    def _are_settings(self, value: Any) -> bool:
+        """Whether it can change, and is small and plain. Data would be digested for every graph."""
+        items = [value]
+        for item in items:  # which grows
+            if self._bases_if_holder(item) is not None:
+                items += dict.items(item) if issubclass(type(item), dict) else ()
+                items += item if issubclass(type(item), list | tuple | set | frozenset) else ()
+                items += attributes_of(item).values()
+            elif item is value or not _is_plain(item):
+                return False
+            if len(items) > _MOST_SETTINGS:
+                return False
+        return True
+
+    def _bases_if_holder(self, value: Any) -> list[Any] | None:
+        """Those that are not the analyst's."""
         kind = type(value)
         bases = [x for x in kind.__mro__[:-1] if x.__module__ not in ("abc", "typing")]
         others: list[Any] = [x for x in bases if x.__module__ not in self._own]
@@ -295,6 +372,12 @@ class _Walk:
             or all(x in (*_DICTS, list, tuple) or name_of(x) in _OPEN | _MODELS for x in others)
         ):
             return None
+        return others
+
+    def _holder(self, value: Any) -> Any:
+        if (others := self._bases_if_holder(value)) is None:
+            return None
+        kind = type(value)
         items: list[tuple[Any, Any]] = []
         if issubclass(kind, dict):
             self.watch.add(dict.keys(value), dict.values(value))
@@ -337,6 +420,12 @@ class _Walk:
         return part.described
 
 
+def _is_plain(value: Any) -> bool:
+    if type(value) in _ATOMS or name_of(type(value)) == "numpy.ndarray":
+        return max(sys.getsizeof(value), getattr(value, "nbytes", 0)) < _SMALLEST_BYTES
+    return _is_fixed(value) and leaf(value)[0] == COPY
+
+
 def _is_fixed(value: Any) -> bool:
     if name_of(kind := type(value)) == "numpy.ndarray":
         return bool(value.nbytes > MOST_BYTES and not value.flags.writeable)
@@ -358,7 +447,7 @@ def leaf(value: Any) -> tuple[int, Any]:
     except _TooLargeError:
         return _by_contents(value)
     except Exception:
-        return LOCAL, name_of(type(value))
+        return _as_local(value)
     if sink.size <= MOST_BYTES:
         return COPY, b"".join(sink.parts)
     return LARGE, sink.digest.intdigest()
@@ -370,8 +459,46 @@ def _by_contents(value: Any) -> tuple[int, Any]:
         contents, is_comparable = _contents_of(value)
         if (described := leaf(contents))[0] != LOCAL:
             digest = xxh3_64(pickle.dumps(described)).intdigest()
-            return (LARGE, digest) if is_comparable else (LOCAL, f"{name_of(type(value))} {digest}")
+            mark = f"{name_of(type(value))} {_outline_of(value)} {digest}"
+            return (LARGE, digest) if is_comparable else (LOCAL, mark)
+    return _as_local(value)
+
+
+def _as_local(value: Any) -> tuple[int, Any]:
+    """With a database's count of changes, or a digest of what xarray has loaded so far."""
+    if is_database(value):
+        with contextlib.suppress(Exception):  # it has been closed
+            return LOCAL, f"{name_of(type(value))} {value.total_changes}"
+    if package_of(value) != "xarray":
+        return LOCAL, name_of(type(value))
+    with contextlib.suppress(Exception):
+        variables, contents = _variables_of(value).values(), [value.attrs]
+        for x in variables:
+            is_watched = x._in_memory and x.nbytes <= _MOST_LOADED
+            contents += x.attrs, x.values if is_watched else x.chunks and x.data.name
+        digest = xxh3_64(ascii([shrunk(leaf(x)) for x in contents]).encode()).intdigest()
+        return LOCAL, f"{name_of(type(value))} {_outline_of(value)} {digest} open"
     return LOCAL, name_of(type(value))
+
+
+def _outline_of(value: Any) -> int:
+    """A digest of what loading does not change."""
+    variables = _variables_of(value).items() if package_of(value) == "xarray" else ()
+    outline = [(name, x.dims, x.shape, x.encoding.get("source")) for name, x in variables]
+    return zlib.crc32(ascii(outline).encode())
+
+
+def _variables_of(value: Any) -> dict[Any, Any]:
+    variables = {**value.coords.variables, **getattr(value, "variables", {})}
+    return variables | ({"": value.variable} if type(value).__name__ == "DataArray" else {})
+
+
+def is_altered(before: Any, now: Any) -> bool:
+    """Whether a ``LOCAL`` has changed in place, and not merely by being loaded."""
+    if before[0] != LOCAL or not has_digest(before):
+        return False
+    telling = slice(2 if before[1].endswith(" open") else None)
+    return bool(before[1].split()[telling] != now[1].split()[telling])
 
 
 def has_digest(described: Any) -> bool:
@@ -392,8 +519,7 @@ def _contents_of(value: Any) -> tuple[Any, bool]:
     if hasattr(type(value), "fit"):
         steps = [value, *dict(vars(value).get("steps", ())).values()]
         return [id(x) for step in steps for x in vars(step).values()], False
-    variables = {**value.coords.variables, **getattr(value, "variables", {})}
-    variables |= {"": value.variable} if type(value).__name__ == "DataArray" else {}
+    variables = _variables_of(value)
     if not all(x._in_memory for x in variables.values()):
         raise ValueError("it has not been loaded")
     is_read = any("source" in x.encoding for x in variables.values())
@@ -454,9 +580,19 @@ class _Pickler(pickle.Pickler):
             return functools.partial(value.__class__, hard_mask=value.hardmask, **named), value.data
         if _is_bound(value):
             raise pickle.PicklingError
+        if issubclass(kind, type) and _decorated(place := name_of(value)) is value:
+            return _decorated, place
         if not (issubclass(kind, _DEFINED) or package_of(value) in _STEADY):
             self._sink.is_steady = False
         return None
+
+
+def _decorated(place: str) -> Any:
+    """The class whose name a decorator has given to something that holds it, as for a singleton."""
+    module, _, name = place.rpartition(".")
+    holder = _dictionary_of(sys.modules.get(module)).get(name)
+    held = () if issubclass(type(holder), type) else attributes_of(holder).values()
+    return next((x for x in held if issubclass(type(x), type) and name_of(x) == place), None)
 
 
 def is_scripts(value: Any) -> bool:

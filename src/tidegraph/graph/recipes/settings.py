@@ -15,7 +15,7 @@ from typing import Any, Final, NamedTuple
 
 import cloudpickle
 
-from tidegraph.graph.recipes import accessors, surroundings
+from tidegraph.graph.recipes import accessors, surroundings, warning_filters
 from tidegraph.values import arrow_tokens, set_keys, units
 
 Values = dict[str, Any]
@@ -23,6 +23,8 @@ Values = dict[str, Any]
 # These say where the client's own graphs run. A task that computes uses Dask's local schedulers.
 _CLIENTS_OWN: Final = frozenset({"scheduler", "get", "pool", "distributed", "scheduler-address"})
 _ACCESSORS: Final = "registered accessors"  # among a library's options
+_UNCHANGED: Final = "unchanged options"  # likewise
+_FROM_THE_SHELL: Final = ("future.", "mode.copy_on_write", "mode.data_manager")  # pandas' defaults
 _NUMPY_DEFAULTS: Final = {
     "errors": {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"},
     "call": None,
@@ -143,18 +145,26 @@ def _numpy_applied(numpy: Any, values: Values) -> Iterator[None]:
 def _read_pandas(pandas: Any) -> Values:
     """Its public interface can neither list the options nor read a deprecated one silently."""
     registry = pandas._config.config
-    changed = {}
+    changed: Values = {}
     for name, option in registry._registered_options.items():
         value = registry._global_config
         for part in name.split("."):
             value = value[part]
         if value is not option.defval and value != option.defval:
             changed[name] = value
+        elif name.startswith(_FROM_THE_SHELL):
+            changed.setdefault(_UNCHANGED, {})[name] = value
     return changed
 
 
 def _pandas_applied(pandas: Any, values: Values) -> Any:
-    return pandas.option_context(*[part for pair in values.items() for part in pair])
+    """A worker's shell may have given it other defaults, and its version other options."""
+    own, wanted = pandas._config.config._registered_options, dict(values)
+    for name, value in wanted.pop(_UNCHANGED, {}).items():
+        if name in own and own[name].defval != value:
+            wanted[name] = value
+    parts = [part for pair in wanted.items() for part in pair]
+    return pandas.option_context(*parts) if parts else contextlib.nullcontext()
 
 
 def _read_xarray(xarray: Any) -> Values:
@@ -225,4 +235,5 @@ LIBRARIES: Final = {
     "pint": Library(units.read, units.applied),
     "decimal": Library(_read_decimal, _decimal_applied, per_thread=True),
     "time": Library(_read_time, _time_applied),
+    "warnings": Library(warning_filters.read, warning_filters.applied),
 }

@@ -83,6 +83,8 @@ def _sync_history(root: str | None) -> None:
                 paths.add(path)
         staging.sync(folder)
     durability.sync_trees([os.path.join(root, "refs")], began)
+    if os.path.exists(index := os.path.join(root, "repo")):  # Icechunk 2's branches and tags
+        staging.sync(index)
     durability.sync_prepared([root])
     _note(paths)
 
@@ -126,8 +128,10 @@ async def _move_later(original: Any, repository: Any, *args: Any, **named: Any) 
 
 async def _set(original: Any, store: Any, *args: Any, **named: Any) -> None:
     """Icechunk would make the folder on this worker's own disk, and the commit would succeed."""
-    if store._for_fork and not hasattr(store, "_tidegraph_root"):
-        store._tidegraph_root = _read(store)[0]
+    if not hasattr(store, "_tidegraph_root"):
+        is_forked = vars(store).get("_for_fork")  # as Icechunk 1 has it
+        is_forked = is_forked or getattr(store._store.session, "is_fork", False)
+        store._tidegraph_root = _read(store)[0] if is_forked else None
     root = getattr(store, "_tidegraph_root", None)
     if root is not None and not os.path.isdir(os.path.join(root, "snapshots")):
         raise OSError(

@@ -28,6 +28,8 @@ def guarded(function: Callable[_P, _T]) -> Callable[_P, _T]:
         except BaseException:
             context.run(_undo, steps)
             raise
+        finally:
+            steps.clear()  # whatever it has posted to an event loop has a copy of its context
 
     return call
 

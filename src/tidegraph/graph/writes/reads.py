@@ -7,6 +7,7 @@ that this misses is refused where it happens: see ``executor.early_reads``.
 
 import contextlib
 import functools
+import io
 import os
 import pickletools
 import posixpath
@@ -33,6 +34,7 @@ _OPENS: Final = re.compile("read|open|load|file|stream|memory_map", re.IGNORECAS
 _SHORT_TEXT: Final = re.compile(
     rb"[\x8cuzZ\xfa\xda](?=([^\0])(?:\0\0\0)?([^\0-\x1f]{1,255}))"
 )  # and its length
+_FRAMED: Final = re.compile(rb"\x80\x05\x95....\0{4}", re.DOTALL)  # how a pickle starts
 _LONGEST_PATH: Final = 4096
 _MOST_NAMES: Final = 64
 _MOST_LISTED: Final = 10_000
@@ -109,16 +111,18 @@ def _behind_links(data: bytes, links: "_Links") -> Iterator[bytes]:
     """Where the texts in a pickle or a recipe lead."""
     found = islice(_SHORT_TEXT.finditer(data), _MOST_LISTED)
     texts = {os.fsdecode(x[2][: ord(x[1])]) for x in found if len(x[2]) >= ord(x[1])}
-    for start in islice(re.finditer(rb"\x80\x05", data), _MOST_NAMES * (b"pathlib" in data)):
+    file = io.BytesIO(data)
+    for start in _FRAMED.finditer(data):
+        file.seek(start.start())
         with contextlib.suppress(ValueError, IndexError):  # it only looked like a pickle
-            texts.update(_joined_parts(data[start.start() :]))
+            texts.update(_joined_parts(file))
     return (os.fsencode(_address(x)) for x in texts if links.are_on_the_way_to(x))
 
 
-def _joined_parts(pickled: bytes) -> Iterator[str]:
-    """A ``Path`` may be pickled part by part."""
+def _joined_parts(pickled: io.BytesIO) -> Iterator[str]:
+    """Its texts, also joined to those before them: a ``Path`` may be pickled part by part."""
     memo, last, parts = list[str](), "", ""
-    for code, argument, _ in islice(pickletools.genops(pickled), _MOST_LISTED):
+    for code, argument, _ in pickletools.genops(pickled):
         if code.name == "MEMOIZE":
             memo.append(last)
             continue
@@ -127,7 +131,7 @@ def _joined_parts(pickled: bytes) -> Iterator[str]:
             last = memo[argument]
         is_part = last and not _IN_NO_PATH.search(last)
         if parts := posixpath.join(parts, last)[:_LONGEST_PATH] if is_part else "":
-            yield parts
+            yield from (last, parts) if len(parts) < _LONGEST_PATH else (last,)
 
 
 def _naming(targets: set[str]) -> re.Pattern[bytes]:

@@ -116,6 +116,8 @@ def _store(original: Any, store: Any, variables: Any, *args: Any, **named: Any) 
     """xarray is about to make its first change."""
     if (append := _running.get()) is None or store._append_dim is None:
         return original(store, variables, *args, **named)
+    if not hasattr(store, "_open_existing_array"):
+        raise GraphError("an append cannot be made safe with this xarray: install xarray>=2025.4")
     _prepare(append, store, variables)
     stored = original(store, variables, *args, **named)
     if append.record is not None and not append.record.labels:

@@ -23,6 +23,7 @@ from tidegraph.graph.edges import Indexes
 from tidegraph.graph.writes import (
     addresses,
     caches,
+    older_zarr,
     uploads,
     zarr_appends,
     zarr_cells,
@@ -129,6 +130,8 @@ def plan_stores(
             hidden.append(store)
     if not direct and not hidden:
         return
+    if direct or any(held.values()):
+        older_zarr.require_fences()
     arrays = {identity: _Array(own) for identity, own in direct.items()}
 
     read = _also_read(arrays, zarr_reads.arrays_read(scan, nodes), identities)

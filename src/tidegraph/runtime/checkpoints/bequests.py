@@ -62,13 +62,18 @@ class Bequests:
         self._reader = Lane(1, "tidegraph-bequests", lease / 3)
         self._deleter = DaemonPool(1, "tidegraph-delete")
         self._read: set[PackName] = set()
+        self._unread: set[PackName] = set()  # after the latest look
         self._found: list[Bequest] = []
         self._looking: asyncio.Task[None] | None = None
         self._awake_at = -math.inf
         self._is_awaited = self._is_failing = False
 
+    @property
+    def may_lack_some(self) -> bool:
+        return self._is_failing or bool(self._unread)
+
     def tick(self, *, misses_workers: bool) -> None:
-        if self._looking is None and (misses_workers or self._is_failing):
+        if self._looking is None and (misses_workers or self.may_lack_some):
             self._looking = asyncio.create_task(self._look())
 
     def must_wait(self) -> bool:
@@ -106,10 +111,12 @@ class Bequests:
 
     def _read_notes(self, progress: Progress) -> None:
         notes = filter(None, map(_NOTE.fullmatch, os.listdir(self._root)))
-        for name in {PackName(*map(int, note.groups())) for note in notes} - self._read:
+        names = {PackName(*map(int, note.groups())) for note in notes}
+        for name in names - self._read:
             progress()
             with contextlib.suppress(OSError, msgspec.DecodeError):  # until the next look
                 self._read_note(name)
+        self._unread = {name for name in names - self._read if name.epoch == self._epoch}
 
     def _read_note(self, name: PackName) -> None:
         note = _note_of(self._root, name)

@@ -1,5 +1,6 @@
 """A worker's writes to shared storage, and its reads from it. None is waited for for ever."""
 
+import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -72,6 +73,9 @@ class PackTransfers:
             await self._syncers.run(lambda _: make_private(name.path(root).parent))
             if saved := await self.save(graph, pack, values, pieces_of):
                 await self._syncers.run(lambda _: bequests.leave_note(root, name, mark))
+            else:
+                with contextlib.suppress(OSError):  # its graph may have ended, and no note says so
+                    await self._syncers.run(lambda _: name.path(root).parent.rmdir())
         except OSError as error:
             self._warn("Cannot write a checkpoint: %s", error)
             return set()

@@ -16,8 +16,9 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
+from tidegraph import kernel
+from tidegraph.kernel import call
 from tidegraph.runtime.confinement import mounts
-from tidegraph.runtime.confinement.kernel import call
 from tidegraph.runtime.confinement.paths import is_within, mount_table, seeming_names
 
 _DEVICE: Final = "/dev/fuse"
@@ -56,7 +57,7 @@ def close(
     ungated = mounts.view()
     mounts.part()
     devices = [_put_up(place) for place in places]
-    gated, executor = mounts.view(), os.pidfd_open(os.getpid())
+    gated, executor = mounts.view(), kernel.pidfd_open(os.getpid())
     own = [*ungated, *gated, *devices, executor]
 
     def open_them() -> None:
@@ -99,10 +100,10 @@ def _keep(work: Callable[[], None], executor: int, needed: list[int]) -> None:
                 os.close(descriptor)
         if not (child := os.fork()):
             work()
-        select.select([executor, os.pidfd_open(child)], [], [])
+        select.select([executor, kernel.pidfd_open(child)], [], [])
         os.kill(child, signal.SIGKILL)
     finally:
-        signal.pidfd_send_signal(executor, signal.SIGKILL)
+        kernel.pidfd_send_signal(executor, signal.SIGKILL)
 
 
 def _turn_back(device: int) -> None:

@@ -16,7 +16,7 @@ import struct
 from collections.abc import Sequence
 from typing import Final
 
-from tidegraph.runtime.confinement.kernel import call
+from tidegraph.kernel import call
 from tidegraph.runtime.confinement.paths import all_but, is_real
 
 PATHS_FROM: Final = 3

@@ -13,6 +13,7 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
+from tidegraph import kernel
 from tidegraph.runtime.confinement import Policy, mounts, privileges
 from tidegraph.runtime.confinement.paths import Identity, identity, mount_table
 
@@ -44,7 +45,7 @@ def _hide_from(pid: int, found: dict[str, Identity], policy: Policy) -> None:
     try:
         users, space, root = (os.open(name, os.O_RDONLY, dir_fd=process) for name in mounts.PARTS)
     except PermissionError:  # it has made itself undumpable, so it cannot be left to run
-        signal.pidfd_send_signal(process, signal.SIGKILL)
+        kernel.pidfd_send_signal(process, signal.SIGKILL)
         return
     # One that has its namespace and can still mount has not yet parted that from the machine's.
     if mounts.is_ours(space, "mnt") or not privileges.are_dropped(process):

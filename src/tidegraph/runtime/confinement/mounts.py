@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
-from tidegraph.runtime.confinement.kernel import call
+from tidegraph.kernel import call
 from tidegraph.runtime.confinement.paths import folders_above, is_folder, is_real, is_within
 
 _NEW_MOUNTS, _NEW_USERS = 0x20000, 0x10000000  # flags of unshare

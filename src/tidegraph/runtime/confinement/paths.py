@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from tidegraph.runtime.confinement.kernel import call
+from tidegraph.kernel import call
 
 _MOST_LINKS: Final = 40  # as many as the kernel follows
 _AT_CWD, _BIRTH_TIME = -100, 0x800  # of statx

@@ -11,7 +11,7 @@ import termios
 from collections.abc import Sequence
 from typing import Final
 
-from tidegraph.runtime.confinement.kernel import call
+from tidegraph.kernel import call
 
 _SET_NO_NEW_PRIVILEGES: Final = 38
 _CAPABILITIES_V3: Final = 0x20080522

@@ -21,8 +21,8 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from tidegraph.kernel import call
 from tidegraph.runtime.confinement import Policy, gates, mounts, sole_rules
-from tidegraph.runtime.confinement.kernel import call
 from tidegraph.runtime.confinement.paths import is_real, outermost, seeming_names
 
 FORMER_SECONDS: Final = 5.0

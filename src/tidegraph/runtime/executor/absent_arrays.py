@@ -41,6 +41,8 @@ class AbsentArrays:
             hooks |= {name: self._change, f"{name}_sync": self._change_sync}
         reads: dict[str, Any] = {"AsyncArray._get_selection": _select}
         by_module = {"zarr.storage._common": hooks, "zarr.core.array": reads}
+        older = ("Array._get_selection", "Array._get_basic_selection_zd")
+        by_module["zarr.core"] = dict.fromkeys(older, _select_in_zarr_2)
         Hooks(by_module, everywhere=False).activate(True)
 
     def forget(self) -> None:
@@ -91,6 +93,15 @@ def _select(*args: Any, **named: Any) -> Any:
     from tidegraph.graph.writes import unfilled  # which imports numpy
 
     return unfilled.select(*args, **named)
+
+
+def _select_in_zarr_2(original: Any, array: Any, *args: Any, **named: Any) -> Any:
+    from tidegraph.graph.writes import older_zarr  # which imports numpy
+
+    values = original(array, *args, **named)
+    if not older_zarr.is_in_sight(array):
+        raise _absent(f"{array.chunk_store.path}/{array.path}")
+    return values
 
 
 def _may_be_hidden(path: Any) -> bool:

@@ -17,6 +17,7 @@ from tidegraph.runtime.executor import (
     lost_drafts,
     open_files,
     remote_files,
+    sightings,
     store_uses,
     system_uses,
 )
@@ -26,15 +27,17 @@ from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
 from tidegraph.runtime.executor.guesses import Guesses
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
+from tidegraph.runtime.executor.shards import Cell
+from tidegraph.runtime.executor.sightings import Sightings
 
 _CONCERN_ITS_OWN: Final = (
     Use.MOVE_ON,
     Use.FAIL,
     Use.FOLDER,
+    Use.HOLD,
     Use.WRAP,
     Use.REMOVE,
     Use.ARRIVE,
-    Use.SPOIL,
 )
 
 
@@ -60,6 +63,7 @@ class BegunFiles:
         self._watched: frozenset[str] = frozenset()
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
+        self._sightings = Sightings(self._look_around)
         self._reset()
 
     @property
@@ -113,6 +117,12 @@ class BegunFiles:
             if not self.is_in_batch:
                 return None
             with self._at_work():
+                if use is Use.TRY:
+                    self._sightings.tries(path)
+                    return None
+                if use is Use.SURVEY:
+                    self._sightings.lists(*os.path.split(path))
+                    return None
                 if use is Use.RUN:
                     lost_drafts.remove(self._running().graph, self._teller.is_over)
                     return None
@@ -130,6 +140,10 @@ class BegunFiles:
 
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
+        with self._at_work():
+            has_unclosed = self._own.has_unclosed()
+        if has_unclosed:  # it may be garbage, which a serial run would close as it exits
+            gc.collect()
         with self._at_work():
             self.left.conclude(self._own.was_temporary)
             self._end(Event.DIED if self.is_stopped else Event.RETURNED)
@@ -157,13 +171,13 @@ class BegunFiles:
 
     def _write(self, path: str, use: Use) -> Finish | None:
         own, guesses = self._own, self._guesses
+        if use not in PASSIVE and not (self.is_stopped or own.has_failed):
+            guesses.review_folders()
         match use:
             case _ if use in PASSIVE:
                 guesses.found(path)
             case Use.REMOVE:
                 own.removes(path)
-            case Use.SPOIL:
-                own.spoils(path)
             case Use.ARRIVE:
                 own.replaced(path)
                 guesses.withdraw(path, Event.FINISHED)
@@ -175,13 +189,18 @@ class BegunFiles:
                 own.program_failed()
                 guesses.program_failed()
             case Use.FOLDER:
-                guesses.withdraw(path)
+                guesses.makes_folder(path)
+            case Use.HOLD:
+                guesses.held(path)
             case Use.SCRATCH:
                 guesses.added_to(path)
             case Use.MISS | Use.PASS | Use.REDIRECT | Use.RAW:
                 if path.startswith("/") and not own.covers(path):
                     guesses.note(path, use)
+                    if use is Use.MISS and path in guesses.files:
+                        self._sightings.watch()
             case _:
+                guesses.fills_folders_of(path)
                 finish = own.begin(path, use)
                 guesses.withdraw(path) if own.covers(f"{path}/") else guesses.added_to(path)
                 return finish
@@ -193,7 +212,8 @@ class BegunFiles:
         def closed(closing: Closing) -> None:
             if os.getpid() != process:
                 return
-            closing = closing._replace(is_cut=self.is_stopped and not was_stopped)
+            if self.is_stopped and not was_stopped:
+                closing = closing._replace(is_cut=True)
             if file_watch.thread.is_ours or self._channel.is_asking():  # a finaliser has cut in
                 self._deferred.append(lambda: finish(closing))
                 return
@@ -204,9 +224,27 @@ class BegunFiles:
 
         return closed
 
-    def _wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
+    def _look_around(self) -> None:
+        """For the thread of ``Sightings``."""
+        own, outputs = self._own, sightings.outputs()
         with self._lock:
-            self.left.wrote_chunk(address, key, was_missing)
+            if own is not self._own:
+                return
+            goes_on = not (self.is_stopped or own.has_failed)
+            for path in outputs:
+                self._guesses.held(path)
+                if self._sightings.is_new(path) and not (own.covers(path) or path in own.created):
+                    if goes_on:
+                        self._guesses.move_on()
+                    self._guesses.sighted(path)
+            if goes_on:
+                self._guesses.review_folders(is_aside=True)
+
+    def _wrote_chunk(
+        self, address: str, key: Any, was_missing: bool, cells: set[Cell] | None
+    ) -> None:
+        with self._lock:
+            self.left.wrote_chunk(address, key, was_missing, cells)
 
     @contextlib.contextmanager
     def _at_work(self) -> Iterator[None]:
@@ -258,4 +296,5 @@ class BegunFiles:
         self.run = None
         self._deferred.clear()
         self._own, self._guesses = OwnFiles(self._teller), Guesses(self._teller)
+        self._sightings.forget()
         self.left = LeftFiles(self._teller, self._watched)

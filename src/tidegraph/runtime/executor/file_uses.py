@@ -12,15 +12,24 @@ import io
 import os
 import sys
 import tempfile
-import weakref
+import traceback
 from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import cut_uploads, file_watch, open_files, store_uses, system_uses
+from tidegraph.runtime.executor import (
+    cut_uploads,
+    file_watch,
+    lasting,
+    open_files,
+    store_uses,
+    system_uses,
+    uploads,
+)
 from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, opening, report
 
 _BY_MODE: Final = {"w": Use.REPLACE, "x": Use.CREATE, "a": Use.UPDATE, "+": Use.UPDATE}
+_READERS: Final = "tidegraph", "pathlib", "gzip", "fsspec", "numpy", "pandas", "xarray"
 
 _hdf5_closers: Final[dict[str, Callable[[], None]]] = {}  # by real path
 
@@ -36,7 +45,7 @@ def watch(watcher: Callable[[str, Use], Finish | None], minds_reads: Callable[[]
         if name in sys.modules:
             setattr(sys.modules[name], alias, watched)
     system_uses.install()
-    for hooks in (_HOOKS, store_uses.HOOKS, cut_uploads.HOOKS):
+    for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS, cut_uploads.HOOKS):
         Hooks(hooks, everywhere=False).activate(True)
 
 
@@ -55,9 +64,17 @@ class _Open:
     __wrapped__: Any
 
     def __call__(self, file: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
-        if mode in ("r", "rb") and not file_watch.minds_reads():
-            return self.__wrapped__(file, mode, *args, **named)
-        use, frame = _use_in(mode), sys._getframe().f_back
+        try:
+            if mode in ("r", "rb") and not file_watch.minds_reads():
+                return self.__wrapped__(file, mode, *args, **named)
+            return self._watched(file, mode, *args, **named)
+        except FileNotFoundError:
+            if "r" in mode and _is_a_test():
+                report(file, Use.TRY)
+            raise
+
+    def _watched(self, file: Any, mode: Any, *args: Any, **named: Any) -> Any:
+        use, frame = _use_in(mode), sys._getframe(1).f_back
         caller = str(frame and frame.f_globals.get("__name__"))
         if use is not Use.READ and (caller == "tempfile" or type(file) is int):
             opened = self.__wrapped__(file, mode, *args, **named)
@@ -79,6 +96,13 @@ class _Open:
         return "open"
 
 
+def _is_a_test() -> bool:
+    """Whether a read that fails is the task's own, which may then make the file."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+    reader = next((x for x in frames if file_watch.package_of(x) not in _READERS), None)
+    return bool(reader and file_watch.is_own(reader) and next(file_watch.own_frames(), None))
+
+
 def _closing(opened: Any, closed: Callable[[], None] | None) -> Any:
     if closed is not None:
         buffer = getattr(opened, "buffer", opened)
@@ -90,7 +114,7 @@ def _closing(opened: Any, closed: Callable[[], None] | None) -> Any:
 
 def _flush_first(opened: Any, closed: Callable[[], None]) -> None:
     """If its last flush fails, as on a full disk, Python closes the raw file with no sign of it."""
-    held = weakref.ref(opened)
+    held = lasting.Reference(opened)
 
     def close() -> None:
         if (own := held()) is None or own.closed:
@@ -116,6 +140,8 @@ def _opened_by(
     is_path = isinstance(path, str | bytes | os.PathLike)
     if use is Use.UPDATE and is_path and not os.path.exists(path):
         return path, Use.FILL  # its task may count on what it has added so far
+    if use is Use.READ and is_path and _is_a_test() and not os.path.exists(path):
+        report(path, Use.TRY)
     return path, use
 
 
@@ -263,6 +289,17 @@ def _use_of_dataset(given: dict[str, Any]) -> Use:
     return Use.CREATE if is_remote and not adds else _use_of_zarr(given)
 
 
+def _connects(original: Any, database: Any, *args: Any, **named: Any) -> Any:
+    report(database, Use.HOLD)
+    return original(database, *args, **named)
+
+
+def _opens_raster(original: Any, fp: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
+    if mode in ("w", "w+"):
+        report(fp, Use.HOLD)
+    return original(fp, mode, *args, **named)
+
+
 def _make_temporary(original: Any, *args: Any, **named: Any) -> Any:
     """What is left among a user's own files may be taken for one of them."""
     made = original(*args, **named)
@@ -280,6 +317,8 @@ def _make_temporary(original: Any, *args: Any, **named: Any) -> Any:
 
 _HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "tempfile": {"_mkstemp_inner": _make_temporary, "mkdtemp": _make_temporary},
+    "sqlite3": {"connect": _connects},
+    "rasterio": {"open": _opens_raster},
     "netCDF4": {"Dataset": _stand_in("netCDF4", "filename")},
     "h5py": {
         "File.__init__": _open_hdf5,

@@ -6,11 +6,11 @@ import os
 import re
 import sys
 import threading
-import weakref
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, Final, NamedTuple
 
+from tidegraph.runtime.executor import lasting
 from tidegraph.values import makers
 
 
@@ -18,6 +18,7 @@ class Use(enum.Enum):
     READ = enum.auto()
     LOOK = enum.auto()  # at whether it is there, or at its size or date
     LIST = enum.auto()  # a folder. The path ends with a pattern of the names that are sought
+    SURVEY = enum.auto()  # likewise, in its own code, which may go on to write what is missing
     TOUCH = enum.auto()  # set its date
     REPLACE = enum.auto()  # create or empty it
     CREATE = enum.auto()  # or else fail
@@ -28,10 +29,11 @@ class Use(enum.Enum):
     DRAFT = enum.auto()  # ``tempfile`` has just made it
     WRAP = enum.auto()  # make a file object of its descriptor
     MISS = enum.auto()  # find that it is not there
+    TRY = enum.auto()  # find so by opening it, as it might an optional input
     FOLDER = enum.auto()  # make a plain one
     REMOVE = enum.auto()  # or move it away
     ARRIVE = enum.auto()  # it has just moved another file to it
-    SPOIL = enum.auto()  # close its upload as an exception passes
+    HOLD = enum.auto()  # open it in C, which may write nothing until it closes it
     RAW = enum.auto()  # create or empty it with ``os.open``
     PASS = enum.auto()  # to a program
     REDIRECT = enum.auto()  # a program's output to it
@@ -52,7 +54,7 @@ class Site(NamedTuple):
 class Closing(NamedTuple):
     error: BaseException | None = None  # that was passing
     site: Site | None = None
-    is_cut: bool = False  # its run had been told to stop
+    is_cut: bool = False  # its run had been told to stop, or let go of its upload unclosed
 
 
 Finish = Callable[[Closing], None]
@@ -175,16 +177,13 @@ def opening(finish: Finish | None) -> Iterator[Callable[[], None] | None]:
         raise
 
 
-def after_close(
-    handle: Any, closed: Callable[[], None], closing: Callable[[], object] = bool
-) -> None:
+def after_close(handle: Any, closed: Callable[[], None]) -> None:
     """This must not keep it alive, since many a file is closed by being let go."""
-    held = weakref.ref(handle)
+    held = lasting.Reference(handle)
 
     def close() -> None:
         if (own := held()) is not None:
-            if was_open := not own.closed:
-                closing()
+            was_open = not own.closed
             type(own).close(own)
             if was_open:
                 closed()

@@ -5,27 +5,43 @@ comes to nothing unless the run is lost, the file has changed, and a later run t
 """
 
 import os
+import re
 import stat
 import sys
 import traceback
 from collections import Counter
+from itertools import islice
+from types import FrameType
 from typing import Final
 
 from tidegraph.protocol.begun import LONGEST_PATH, BegunFile, Event, Start
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import open_files
+from tidegraph.runtime.executor import guards, open_files
 from tidegraph.runtime.executor.file_news import Teller
-from tidegraph.runtime.executor.file_watch import Use
+from tidegraph.runtime.executor.file_watch import Site, Use, own_frames
 
 _MOST_MISSING: Final = 256  # at a time
 _MOST_PASSED: Final = 128  # besides
 _POLLS: Final = 4  # a run that misses a path so often is waiting for somebody else
+_CALLERS: Final = 3  # of a test, that may branch on it
 _LATEST: Final = 40  # those that are looked at whenever the run moves on
+_INSTALLED: Final = "/(site|dist)-packages/"
+_SETTINGS: Final = re.compile(
+    rf"^/(etc|usr)/|/\.config/|{_INSTALLED}|(/\.?\w+rc|/config|\.(cfg|conf|env|ini|toml|ya?ml))$"
+)
 
 
-def _is_importing_a_library() -> bool:
-    codes = (frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()))
-    return any(x.co_name == "<module>" and "-packages/" in x.co_filename for x in codes)
+def _is_a_librarys_search(path: str) -> bool:
+    """For anything as it is imported, or later for its settings or its own parts."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        spec = frame.f_globals.get("__spec__")
+        if getattr(spec, "_initializing", False) and _is_installed(frame):
+            return True
+    return bool(_SETTINGS.search(path)) and any(map(_is_installed, islice(own_frames(), 1)))
+
+
+def _is_installed(frame: FrameType) -> bool:
+    return bool(re.search(_INSTALLED, frame.f_code.co_filename))
 
 
 class Guesses:
@@ -37,6 +53,8 @@ class Guesses:
         self._missed = Counter[str]()
         self._passed: set[str] = set()
         self._unfinished: set[str] = set()  # though nothing has them open
+        self._tests: dict[str, list[Site]] = {}  # that found each missing
+        self._folders: dict[str, bool] = {}  # that are being filled, and whether each seemed done
 
     def note(self, path: str, use: Use) -> None:
         if use is Use.MISS:
@@ -48,11 +66,17 @@ class Guesses:
     def _miss(self, path: str) -> None:
         if path not in self._missed and len(self.files) >= _MOST_MISSING:
             return
-        if _is_importing_a_library():  # every executor looks there, and would wait for this run
+        if _is_a_librarys_search(path):  # every executor looks there, and would wait for this run
             return
         self._missed[path] += 1
         if self._missed[path] < _POLLS:
             self._guess(path, Start.POSSIBLE)
+            frames = islice(own_frames(), _CALLERS)
+            sites = [Site(id(x), x.f_code, x.f_lasti) for x in frames]
+            for folder in [x for x in self._folders if not guards.is_within(self._tests[x])]:
+                if not set(sites).isdisjoint(self._tests[folder]):  # a loop has come round
+                    self.withdraw(folder)
+            self._tests.setdefault(path, []).extend(sites)
         elif path not in self._passed:
             self.withdraw(path)
 
@@ -64,6 +88,39 @@ class Guesses:
             self.files[path] = self.files.pop(path)
         if len(self.files) > _MOST_MISSING + _MOST_PASSED:
             self.withdraw(next(iter(self.files)))
+
+    def sighted(self, path: str) -> None:
+        """It is new, and one of the run's processes has it open."""
+        if path not in self.files and len(self.files) < _MOST_MISSING:
+            self.files[path] = file = half_files.describe(path, Start.POSSIBLE)
+            self._teller.tell(Event.BEGINS, file)
+
+    def held(self, path: str) -> None:
+        """The run itself is making what it had missed, so that is no mere sign if it is empty."""
+        if path in self.files and self._missed[path] and path not in self._passed:
+            self._guess(path, Start.LIKELY, waits=False)
+
+    def makes_folder(self, path: str) -> None:
+        """It is unfinished for as long as the run does what a rerun would skip."""
+        if path in self.files and guards.is_within(self._tests.get(path, [])):
+            self._folders[path] = False
+            self._unfinished.add(path)
+        else:
+            self.withdraw(path)
+
+    def fills_folders_of(self, path: str) -> None:
+        for folder in self._folders:
+            if path.startswith(f"{folder}/"):
+                self._guess(folder, Start.LIKELY, waits=False)
+
+    def review_folders(self, *, is_aside: bool = False) -> None:
+        """Another thread must see it twice, since an exception may be on its way out."""
+        if not self._folders or guards.is_handling():
+            return
+        for path, seemed_done in list(self._folders.items()):
+            self._folders[path] = is_done = not guards.is_within(self._tests[path])
+            if is_done and (seemed_done or not is_aside):
+                self.withdraw(path)
 
     def found(self, path: str) -> None:
         """The run looks again. If it is there, whoever made it, the run takes it for whole."""
@@ -84,7 +141,7 @@ class Guesses:
     def move_on(self) -> None:
         """Those that have been written, and that nothing can still be writing, are whole."""
         for path, file in list(self.files.items())[-_LATEST:]:
-            if path in self._unfinished:
+            if path in self._unfinished or path in self._folders:
                 continue
             if half_files.is_left(file):
                 if open_files.is_at_rest(path, is_a_programs=path in self._passed):
@@ -94,10 +151,12 @@ class Guesses:
 
     def withdraw(self, path: str, event: Event = Event.CLEARS) -> None:
         self._passed.discard(path)
+        self._tests.pop(path, None)
+        self._folders.pop(path, None)
         if file := self.files.pop(path, None):
             self._teller.tell(event, file)
 
-    def _guess(self, path: str, start: Start) -> None:
+    def _guess(self, path: str, start: Start, *, waits: bool = True) -> None:
         if file := self.files.get(path):
             if file.start <= start:
                 return
@@ -112,4 +171,4 @@ class Guesses:
                 if not isinstance(error, FileNotFoundError) or len(file.path) > LONGEST_PATH:
                     return
         self.files[path] = file
-        self._teller.tell(Event.BEGINS, file, waits=start is Start.LIKELY)
+        self._teller.tell(Event.BEGINS, file, waits=waits and start is Start.LIKELY)

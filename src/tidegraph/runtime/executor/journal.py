@@ -28,7 +28,8 @@ import time
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.values.segments import is_backed, punch_hole, unshrinkable_memory
+from tidegraph.kernel import unshrinkable_memory
+from tidegraph.values.segments import is_backed, punch_hole
 
 MOST_RUNS: Final = 4096
 """A longer batch is cut short, and its tail is reported as skipped."""

@@ -14,6 +14,7 @@ from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import remote_files
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Use
+from tidegraph.runtime.executor.shards import Cell, Layout
 
 _WRITES: Final = Use.REPLACE, Use.UPDATE, Use.FILL, Use.SCRATCH
 _PROGRAMS: Final = Use.PASS, Use.REDIRECT, Use.RAW
@@ -43,6 +44,7 @@ class _Met:
     is_touched: bool = False  # so its date says nothing
     is_passed: bool = False  # to a program, which may have written it
     chunks: dict[str, Any] = field(default_factory=dict)  # that Zarr wrote: ``StorePath`` by key
+    patches: dict[str, set[Cell]] = field(default_factory=dict)  # of those that are shards
     has_filled_a_gap: bool = False
     is_only_patched: bool = False  # it is remote, and the run has only put or removed parts of it
     is_unseen: bool = False  # it is remote, and has yet to be looked at
@@ -116,12 +118,16 @@ class LeftFiles:
         elif remaining != file or file.may_grow:
             self._teller.tell(Event.NAMES, remaining)
 
-    def wrote_chunk(self, address: str, key: Any, was_missing: bool) -> None:
+    def wrote_chunk(
+        self, address: str, key: Any, was_missing: bool, cells: set[Cell] | None
+    ) -> None:
         if not posixpath.basename(address).startswith((".z", "zarr.json")):
             for own in around(address, self.met):
                 if (met := self.met[own]).file.start is Start.EMPTIED:
                     continue
-                met.chunks[address[len(own) + 1 :]], met.is_written = key, True
+                met.chunks[name := address[len(own) + 1 :]], met.is_written = key, True
+                if cells:
+                    met.patches.setdefault(name, set()).update(cells)
                 met.has_filled_a_gap |= was_missing and not met.is_only_patched
 
     def conclude(self, was_temporary: Callable[[str], bool]) -> None:
@@ -228,7 +234,23 @@ def _is_filled(met: _Met) -> bool:
         return True
     if not key.path.endswith(name):  # likewise, and the store is within it
         return True
+    if Layout.fits(metadata := array.metadata.to_dict()):
+        layout = Layout(metadata)
+        return all(_is_shard_filled(met, array, layout, *shard) for shard in layout.due())
     sizes = zip(array.shape, array.shards or array.chunks, strict=True)
     grid = itertools.product(*(range(math.ceil(size / step)) for size, step in sizes))
     others = (x for x in map(array.metadata.encode_chunk_key, grid) if x not in met.chunks)
     return all(met.has_filled_a_gap and sync((array.store_path / x).exists()) for x in others)
+
+
+def _is_shard_filled(met: _Met, array: Any, layout: Layout, name: str, due: set[Cell]) -> bool:
+    from zarr.abc.store import RangeByteRequest, SuffixByteRequest
+    from zarr.core.sync import sync
+
+    others = due - met.patches.get(name, due if name in met.chunks else set())
+    if not (others and met.has_filled_a_gap):
+        return not others
+    start, end = layout.index_range
+    wanted = SuffixByteRequest(-start) if end is None else RangeByteRequest(start, end)
+    index = sync((array.store_path / name).get(byte_range=wanted))
+    return index is not None and others <= layout.held(index.to_bytes())

@@ -18,6 +18,7 @@ from typing import Final
 
 from xxhash import xxh3_64_hexdigest
 
+from tidegraph import kernel
 from tidegraph.graph.recipes import fencing, permits
 from tidegraph.protocol.begun import Run
 
@@ -98,7 +99,7 @@ def _machine() -> str:
 def _has_ended(process: int) -> bool:
     """Its worker may start that very run again, so the scheduler cannot say."""
     try:
-        descriptor = os.pidfd_open(process)
+        descriptor = kernel.pidfd_open(process)
     except OSError as error:
         return isinstance(error, ProcessLookupError)
     try:

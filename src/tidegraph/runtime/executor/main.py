@@ -22,8 +22,10 @@ from tidegraph.runtime.executor import (
     current,
     file_uses,
     kernels,
+    lent_orders,
     libraries,
     shipped,
+    spared_files,
     unused_draws,
     unwinding,
     variants,
@@ -123,6 +125,8 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     unsent.stand_for_the_script()
     scripts.watch_for_helpers()
     heirs.watch()
+    heirs.is_importing = spared_files.is_sparing
+    lent_orders.yaml_hooks.activate(True)
     cache_downloads.install()
     storage_errors.install()
     if start.variant == USUAL:  # or the worker's compiler would have other libraries or settings
@@ -139,6 +143,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
         current.describe = makers.running = randomness.claim = None
         for number in _WORKERS_SIGNALS:
             signal.signal(number, signal.SIG_DFL)
+        signal.signal(signal.SIGINT, unwinding.interrupt_fork)
 
     os.register_at_fork(after_in_child=disown)
     _hold_signals_across_forks()

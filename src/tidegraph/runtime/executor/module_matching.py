@@ -11,29 +11,36 @@ import copy
 import enum
 import os
 import pathlib
+import re
 import types
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import module_values
+from tidegraph.graph.recipes import class_defaults, module_values
 from tidegraph.graph.recipes.imports import Packed
+from tidegraph.graph.recipes.likenesses import files_of
 from tidegraph.graph.recipes.module_memos import Memos
 from tidegraph.graph.recipes.module_values import (
     ABOVE,
     CODE,
     COPY,
     HOLDER,
+    KEPT,
     LOCAL,
     is_whole,
     leaf,
     name_of,
 )
-from tidegraph.runtime.executor import shipped, spared_files
+from tidegraph.runtime.executor import getters, lent_orders, shipped, spared_files
 from tidegraph.values import sets
 from tidegraph.values.unsent import Refusing
 
 _ABSENT: Final = object()
+_BARS: Final = (
+    "tqdm.",
+    "rich.progress.",
+)  # of progress, without which a module gives the same answers
 _PLAIN: Final = type(None), bool, int, float, str, bytes
 
 
@@ -43,13 +50,16 @@ class _Differing(Refusing):
     def __init__(self, place: str, imported: Any) -> None:
         super().__init__(
             f"{place} is not the same in this task as in your script, and cannot be sent: it is "
-            "too large, or belongs to the script's process. Pass "
+            "too large, belongs to the script's process, or was opened from another file. Pass "
             "it to the task as an argument, or have the module's import give that value"
         )
         self._imported = imported
 
     def _refuse(self, *_: Any, **__: Any) -> Any:
         raise GraphError(self._reason)
+
+    def __deepcopy__(self, _: Any) -> "_Differing":
+        return self
 
 
 for _name in (
@@ -86,9 +96,9 @@ class Matcher:
         """What tasks have filled in may rest on the old values, so it goes back to ``unfilled``."""
         named, unsent = vars(module), self.memos.unsent(packed.described, _sent(packed))
         for name in sorted(names, key=packed.changed.__contains__):  # which may hold the others
+            place, wanted = f"{module.__name__}.{name}", packed.described[name]
             if name in self.memos.flagged or name in self.memos.from_pid:
                 continue
-            place, wanted = f"{module.__name__}.{name}", packed.described[name]
             if name in packed.scratch and name in named:
                 named[name] = _beside(self.made(wanted, packed, name, fetch), named[name])
             elif name not in unsent:
@@ -114,6 +124,10 @@ class Matcher:
             packed, name, fetch
         ):
             return matcher._matched(within, wanted, name)
+
+    def counterpart(self, identity: int) -> Any:
+        """Of an object that one of the script's modules holds, if that has been matched."""
+        return self._objects.get(identity, self._counterparts.get(identity))
 
     def forget(self) -> None:
         """The script may have given its objects' identities to others since."""
@@ -143,6 +157,9 @@ class Matcher:
             value = self._displaced.pop(place)[1]
         if _is_temporary(value):
             return value
+        is_drawn = KEPT in place and self._name in self.memos.drawn and _has_random_id(value)
+        if is_drawn and (type(wanted) is not str or _has_random_id(wanted)):
+            return value  # tasks would take no turns at a file that the script's names
         if shipped.holds(value) and os.path.exists(value):  # as in ``HERE = dirname(__file__)``
             found = self._matched(_ABSENT, wanted, place)
             is_same = type(found) is type(value) and os.path.basename(found) == os.path.basename(
@@ -164,12 +181,16 @@ class Matcher:
             return value if callable(value) else self._objects.get(wanted[1], value)
         if wanted[0] == CODE:
             return self._code(value, place, *wanted[1:])
+        if wanted[0] == LOCAL and value is None and wanted[1].startswith(_BARS):
+            return None
         if wanted[2:] and wanted[2] in self._apart:
             if (found := self._bring(value, *wanted)) is not value and found is not _ABSENT:
                 self._displaced[place] = found, value
             return found
         if wanted[0] == LOCAL:
             if not _could_be(value, wanted[1].partition(" ")[0]):
+                return _ABSENT
+            if _leads_elsewhere(value, dict(self._packed.opened).get(wanted[2])):
                 return _ABSENT
             self._counterparts[wanted[2]] = value
             return value
@@ -187,7 +208,12 @@ class Matcher:
         if identity not in self._brought:
             if (where := self._apart[identity]) is None:
                 return _ABSENT
-            if kind == LOCAL or identity in self._packed.new or isinstance(value, set | frozenset):
+            if module_values.is_database(value) and identity not in self._packed.new:
+                value.commit()
+                value.deserialize(self._fetch(where))  # in place, so it keeps its functions
+            elif (
+                kind == LOCAL or identity in self._packed.new or isinstance(value, set | frozenset)
+            ):
                 value = self._fetch(where)
                 if type(value) in (sets.OrderedSet, sets.OrderedFrozenSet):
                     value = sets.with_order(value._base, list(value))
@@ -233,6 +259,7 @@ class Matcher:
     def _code(
         self, value: Any, place: str, name: str, whole: Any, held: dict[str, Any], identity: int
     ) -> Any:
+        kept, held = held.get(KEPT), {key: x for key, x in held.items() if key != KEPT}
         value = self._objects.get(identity, _ABSENT if held and id(value) in self._taken else value)
         value = self._counterparts.get(whole[-1], value)
         inner = module_values.unwrapped(value)
@@ -246,8 +273,24 @@ class Matcher:
             return _ABSENT if is_wrapped else found  # by the script, under the same name
         if whole[2:]:
             self._counterparts[whole[2]] = value
+        cases = dict(inner.registry) if module_values.is_generic(inner) else {}
         self._match_attributes(inner, inner, held, place)
+        if cases:
+            for kind in cases.keys() - inner.registry.keys():  # from a task's own import
+                inner.register(kind, cases[kind])
+            inner._clear_cache()
+        if module_values.is_getter(value):
+            getters.amend(value, kept and self._later(kept, place + KEPT))
         return self._take(value, identity) if held and value is inner else value
+
+    def _later(self, wanted: Any, place: str) -> Callable[[Any], Any]:
+        about = self._packed, self._name, self._fetch
+
+        def match(value: Any) -> Any:
+            with self._about(*about):
+                return self._matched(value, wanted, place)
+
+        return match
 
     def _definition(self, value: Any, whole: Any, place: str) -> Any:
         if whole[0] == COPY:
@@ -273,6 +316,8 @@ class Matcher:
         found = [self._matched(have.get(i, _ABSENT), x, f"{place}[{i}]") for i, x in items]
         if self._name in self._packed.lenders:
             if own is None or not _holds(own, found):
+                if own is not None:
+                    lent_orders.note(found)
                 own = sets.with_order(cls, found, own if cls is set else None)
         elif own is None or (cls is frozenset and own != set(found)):
             own = cls(found)
@@ -399,6 +444,21 @@ def _could_be(value: Any, kind: str) -> bool:
     return (name_of(type(value)) == kind and not is_defined) or leaf(value)[0] == LOCAL
 
 
+def _leads_elsewhere(value: Any, scripts: list[str] | None) -> bool:
+    """Unless to this process's own file, or to a namesake of one that this machine lacks."""
+    if not scripts:
+        return False
+    visible = set(map(os.path.realpath, scripts))
+    if not (others := [x for x in files_of(value) if os.path.realpath(x) not in visible]):
+        return False  # without opening it, since closing would end SQLite's locks
+    unseen = {os.path.basename(x) for x in scripts if x[0] == "/" and not shipped.can_read(x)}
+    own = rf"/\.cache/|\.tidegraph-|(?<!\d){os.getpid()}(?!\d)"
+    return not all(
+        os.path.basename(x) in unseen or _is_temporary(x) or shipped.holds(x) or re.search(own, x)
+        for x in others
+    )
+
+
 def unfilled_in(module: types.ModuleType) -> dict[str, Any]:
     """Just after its import."""
     return {name: copy.copy(x) for name, x in vars(module).items() if not _is_filled(x)}
@@ -406,6 +466,11 @@ def unfilled_in(module: types.ModuleType) -> dict[str, Any]:
 
 def _is_filled(value: Any) -> bool:
     return type(value) not in (*_PLAIN, dict, list, set, collections.OrderedDict) or bool(value)
+
+
+def _has_random_id(value: Any) -> bool:
+    is_text = issubclass(type(value), str | pathlib.PurePath) or name_of(type(value)) == "uuid.UUID"
+    return is_text and bool(re.search("[0-9a-f]{8}", str(value)))
 
 
 def _is_temporary(value: Any) -> bool:
@@ -423,6 +488,8 @@ def _assign(holder: Any, name: str, value: Any) -> None:
         holder[name]._value_ = value
         holder._value2member_map_.clear()
         holder._value2member_map_.update({member._value_: member for member in holder})
+    elif issubclass(type(holder), type) and "__." in name:
+        class_defaults.assign(holder, name, value)
     elif issubclass(type(holder), type):
         type.__setattr__(holder, name, value)
     else:

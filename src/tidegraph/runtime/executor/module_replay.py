@@ -37,7 +37,7 @@ from tidegraph.graph.recipes.module_values import (
     name_of,
     unwrapped,
 )
-from tidegraph.runtime.executor import module_orders, shipped, spared_files
+from tidegraph.runtime.executor import getters, import_resumes, module_orders, shipped, spared_files
 from tidegraph.runtime.executor.module_matching import Matcher, is_refused, unfilled_in
 from tidegraph.values import decode
 
@@ -102,6 +102,9 @@ class Replay:
                     known.again = known.names & (packed.with_classes | _refused_in(module))
         self._in_force = graph, states, modules
 
+    def counterpart(self, identity: int) -> Any:
+        return self._matcher.counterpart(identity)
+
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
@@ -132,14 +135,17 @@ class Replay:
         def scripts(name: str) -> Any:
             return self._made(state, name, packed.ordered[name][1])
 
+        states = {name: self._packed(name) for name in self._states}
+        is_same = zlib.crc32(text) == state.source and not self._edited()
         with self._in_turn(packed.turn):
             with (
                 _within(packed.cwd) as is_there,
                 surroundings.applied(**packed.surroundings),
                 spared_files.sparing(is_there),
-                module_orders.following(loader, module, source.tree, places, scripts),
+                module_orders.following(loader, module, source, states, places, scripts),
             ):
-                loader.exec_module(module)
+                is_plain = is_same and "get_code" not in vars(loader)
+                import_resumes.execute(loader, module, source.tree if is_plain else None)
             self._matcher.memos.read(source.tree)
             self._copies[module] = _Copy(
                 state.number, zlib.crc32(text), source, unfilled_in(module)
@@ -225,6 +231,9 @@ class Replay:
     ) -> None:
         packed, fetch = self._packed(state.name), functools.partial(self._fetch, state)
         self._matcher.edited = self._edited()
+        for set_up in self._matcher.memos.set_ups.get(known.source.tree, ()):
+            if set_up.name in packed.changed:
+                getters.await_set_up(vars(module), set_up)
         if self._follows_edit(known):
             packed = packed._replace(described=packed.described.copy())
             for name in packed.imported.keys() & vars(module).keys() & set(names):

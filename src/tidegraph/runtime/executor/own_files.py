@@ -46,13 +46,17 @@ class OwnFiles:
         self.has_written = self.has_failed = False
         self._teller = teller
         self._open: dict[str, _Begun] = {}  # a store's mere folder has a slash at its end
-        self._created: set[str] = set()
+        self.created: set[str] = set()
         self._added_to: set[str] = set()
         # By the site that opened it, with the one that closed it.
         self._last_closed: dict[Site | None, tuple[Site, str, _Begun]] = {}
 
     def files(self) -> list[BegunFile]:
         return [begun.file for begun in self._open.values()]
+
+    def has_unclosed(self) -> bool:
+        unclosed = [path for path, begun in self._open.items() if not begun.is_closed]
+        return any(not path.startswith("/") or open_files.is_open(path) for path in unclosed)
 
     def covers(self, path: str) -> bool:
         return any(around(path, self._open))
@@ -84,7 +88,7 @@ class OwnFiles:
 
     def removes(self, path: str) -> None:
         if not (
-            any(around(path, self._created)) or file_watch.is_temporary(path)
+            any(around(path, self.created)) or file_watch.is_temporary(path)
         ) and os.path.lexists(path):
             for begun in [x for x in self._open.values() if x.start is Start.NEW]:
                 begun.start = Start.PARTIAL
@@ -95,7 +99,7 @@ class OwnFiles:
         if path in self._open:
             self._finish(path)
 
-    def spoils(self, path: str) -> None:
+    def _spoil(self, path: str) -> None:
         """Part of its upload may be about to replace the object."""
         if (begun := self._open.get(path)) and begun.file.is_remote and begun.file.before:
             begun.file = begun.file._replace(before=None)
@@ -121,11 +125,11 @@ class OwnFiles:
                 if self._open.setdefault(path, begun) is begun:
                     self._amend(begun, begun.start)
         for path in self._open:
-            self.spoils(path)
+            self._spoil(path)
 
     def was_temporary(self, path: str) -> bool:
         """Whether this run made one of the same name but for its numbers, which has gone again."""
-        gone = (own for own in self._created if not os.path.lexists(own))
+        gone = (own for own in self.created if not os.path.lexists(own))
         return _UNIQUE.sub("", path) in (_UNIQUE.sub("", own) for own in gone)
 
     def _let_go_by(self, error: BaseException) -> Iterator[tuple[str, _Begun]]:
@@ -153,8 +157,8 @@ class OwnFiles:
         if use is Use.DRAFT or file_watch.is_temporary(path):
             return Start.NEW if use is not Use.UPDATE else None
         if use is Use.REPLACE:
-            return Start.NEW if path in self._created else Start.EMPTIED
-        if path in self._created:
+            return Start.NEW if path in self.created else Start.EMPTIED
+        if path in self.created:
             return Start.PARTIAL
         if path not in self._added_to:
             self._added_to.add(path)
@@ -174,7 +178,7 @@ class OwnFiles:
                 break
         self._open[name] = begun = _Begun(file, start)
         if start is not Start.EMPTIED and not file.is_remote:
-            self._created.add(path)
+            self.created.add(path)
             half_files.discard_aside(path)
         return functools.partial(self._closed, name, begun)
 
@@ -182,7 +186,7 @@ class OwnFiles:
         self._open[path] = begun = _Begun(known.file, known.file.start)
         if use is Use.UPDATE and not file_watch.is_temporary(path):
             begun.appender = threading.get_ident()
-        elif use is Use.REPLACE and path in self._created and begun.start is not Start.NEW:
+        elif use is Use.REPLACE and path in self.created and begun.start is not Start.NEW:
             begun.start = Start.NEW
             self._amend(begun, Start.NEW)
         begun.is_draft = use is Use.WRAP
@@ -201,6 +205,7 @@ class OwnFiles:
         is_temporary = file_watch.is_temporary(name)
         if closing.error is not None or closing.is_cut:
             begun.is_closed = begun.is_spoilt = True
+            self._spoil(name)
             if closing.error is not None:
                 vars(closing.error).setdefault(_CLOSED, []).append(name)
             if sight := half_files.sight_of(name):

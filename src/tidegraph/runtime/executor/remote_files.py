@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest
 
 from tidegraph.protocol.begun import BegunFile, Sight
 from tidegraph.runtime.executor import file_watch
+from tidegraph.runtime.executor.shards import Layout
 
 _SLACK_SECONDS: Final = 120  # between the storage's clock and a worker's
 _DATES: Final = "LastModified", "mtime", "last_modified"
@@ -103,10 +104,10 @@ def _judge(file: BegunFile, storage: Any, parts: dict[str, Any]) -> BegunFile | 
         return None
     has_grown = len(parts) > then.size
     is_refilled = chunks and (has_grown or min(dates[x] for x in chunks) > then.modified)
-    return None if is_refilled and len(chunks) == _chunks_due(storage, parts) else file
+    return None if is_refilled and _is_full(storage, parts, len(chunks)) else file
 
 
-def _chunks_due(storage: Any, parts: dict[str, Any]) -> int:
+def _is_full(storage: Any, parts: dict[str, Any], chunks: int) -> bool:
     due = 0
     for name in parts:
         is_node = posixpath.basename(name) in (".zarray", "zarr.json")
@@ -114,7 +115,17 @@ def _chunks_due(storage: Any, parts: dict[str, Any]) -> int:
             grid = array.get("chunk_grid")
             steps = grid["configuration"]["chunk_shape"] if grid else array["chunks"]
             due += math.prod(-(-n // step) for n, step in zip(array["shape"], steps, strict=True))
-    return due
+            if Layout.fits(array) and not _are_shards_full(storage, posixpath.dirname(name), array):
+                return False
+    return chunks == due
+
+
+def _are_shards_full(storage: Any, folder: str, array: dict[str, Any]) -> bool:
+    start, end = (layout := Layout(array)).index_range
+    return all(
+        due <= layout.held(storage.cat_file(f"{folder}/{name}", start=start, end=end))
+        for name, due in layout.due()
+    )
 
 
 def _date(info: dict[str, Any]) -> int:

@@ -30,7 +30,7 @@ from tidegraph.protocol.wire import FINGERPRINTS_BLOB, UNDER_WAY, CacheWrites, L
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import caches, refusals
-from tidegraph.runtime.executor import heap, mounts, shipped
+from tidegraph.runtime.executor import heap, mounts, shipped, system_uses
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
@@ -477,6 +477,9 @@ class Runner:
             from tidegraph.graph.writes import zarr_fences  # which imports numpy
 
             zarr_fences.install()
+        shipped.beside, scripts.counterpart = graph.environment.beside, self._replay.counterpart
+        if shipped.beside:
+            system_uses.mind_readers()
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
         self._logs.switch(graph.environment.logs)
         if graph.environment.cleared:
@@ -506,7 +509,8 @@ class Runner:
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 
     def minds_reads(self) -> object:
-        return self._files.minds_reads() or self._early_reads.unfinished or self._names.drawn
+        own = self._early_reads.unfinished or self._names.drawn or shipped.beside
+        return self._files.minds_reads() or own
 
     def use_file(self, path: str, use: Use) -> Finish | None:
         """As ``file_uses`` wants it."""
@@ -514,6 +518,7 @@ class Runner:
             self._early_reads.check(path)
         if use in (Use.REPLACE, Use.CREATE, Use.UPDATE, Use.FILL, Use.ROOT):
             shipped.refuse_write(path)
+        shipped.refuse_look(path, use)
         if self._names.drawn:
             self._names.await_turn(path, use)
         finish = self._files.use(path, use)

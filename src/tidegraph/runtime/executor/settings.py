@@ -92,5 +92,6 @@ class Settings:
             raise
 
     def _apply(self, name: str, module: ModuleType, values: Values) -> None:
-        with warnings.catch_warnings(action="ignore"):  # the client was told of any deprecation
+        quiet = warnings.catch_warnings(action="ignore")  # the client was told of any deprecation
+        with contextlib.nullcontext() if module is warnings else quiet:  # which restores filters
             self._undo.enter_context(LIBRARIES[name].applied(module, values))

@@ -16,11 +16,15 @@ import tempfile
 import weakref
 import zipfile
 from collections.abc import Callable
+from fnmatch import fnmatch
 from types import ModuleType
 from typing import Any, Final
 
+from tidegraph import kernel
+from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.library_hooks import Hooks
-from tidegraph.runtime.executor.file_watch import thread
+from tidegraph.runtime.executor import path_uses, spared_files
+from tidegraph.runtime.executor.file_watch import Use, thread
 from tidegraph.runtime.executor.shared_names import unwatched
 from tidegraph.values.segments import write_at
 
@@ -29,6 +33,9 @@ _DATE: Final = 10**9  # of what is watched, which any change replaces
 
 folder = ""
 """``Policy.private``, or else as in ``Start``."""
+
+beside: tuple[bytes, ...] = ()
+"""The running graph's."""
 
 at_home: Final = weakref.WeakSet[ModuleType]()
 """Shipped modules whose ``__file__`` is not where their code came from."""
@@ -44,7 +51,7 @@ def store(archive: bytes | bytearray | memoryview) -> tuple[str, Callable[[], No
             os.makedirs(folder, 0o700, exist_ok=True)
             _unpack(archive, top := tempfile.mkdtemp(dir=folder))
             return top + _DEPTH, lambda: remove(top)
-    write_at(fd := os.memfd_create("tidegraph-modules"), archive, 0)
+    write_at(fd := kernel.memfd_create("tidegraph-modules"), archive, 0)
 
     def close() -> None:
         linecache.clearcache()  # the next archive may get the same descriptor
@@ -94,6 +101,24 @@ def _set_aside(path: str, unpacked: list[str]) -> None:
 def refuse_write(path: str) -> None:
     if holds(path) and "/__pycache__/" not in path and not thread.is_ours:
         raise PermissionError(f"{path} is among shipped modules, where nothing would be kept")
+
+
+def refuse_look(path: str, use: Use) -> None:
+    """For what lies ``beside`` the originals, and so would wrongly seem to be missing."""
+    if use not in (Use.LOOK, Use.LIST) or not holds(path) or spared_files.is_sparing():
+        return
+    top, _, within = path.partition(f"{_DEPTH}/")
+    sought, _, below = within.partition("/")
+    for name in map(os.fsdecode, beside):
+        is_sought = name == sought or (use is Use.LIST and not below and fnmatch(name, sought))
+        if is_sought and not name.endswith((".py", "__pycache__")) and path_uses.is_tasks():
+            with unwatched():
+                is_shipped = os.path.lexists(f"{top}{_DEPTH}/{name}")
+            if not is_shipped:
+                raise GraphError(
+                    f"{name} lies beside a shipped module, but was not shipped with it. Put both "
+                    "in a package and ship that, or keep it where workers can read it"
+                )
 
 
 def _move(original: Any, src: Any, dst: Any, **named: Any) -> Any:

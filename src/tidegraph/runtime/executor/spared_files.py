@@ -3,7 +3,8 @@
 It may make what is missing, as on a worker's own disk. What it writes over an existing file goes to
 a draft, which it can read back, and what it removes stays. A file that it leaves open, such as a
 log, is then joined to the end of the real one, for tasks to add to. A command that removes or
-moves files is left out, where the script's import has run it.
+moves files, or copies or links over one, is left out,
+where the script's import has run it.
 """
 
 import builtins
@@ -14,6 +15,7 @@ import io
 import logging
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -54,9 +56,25 @@ class _Drafts:
 
     def leaves_out(self, command: Any) -> bool:
         is_own = any(os.path.basename(made[:-1]) in str(command) for made in self.made)
-        is_left_out = self.is_beside_script and not is_own and bool(_REMOVES.search(str(command)))
+        removes = not is_own and bool(_REMOVES.search(str(command)))
+        is_left_out = self.is_beside_script and (removes or self._copies_over(command))
         self.has_removed |= is_left_out
         return is_left_out
+
+    def _copies_over(self, command: Any) -> bool:
+        """Whether it is a lone ``cp`` or ``ln``, all of whose targets were there already."""
+        with contextlib.suppress(TypeError, ValueError):
+            words = shlex.split(command) if type(command) is str else map(os.fsdecode, command)
+            program, *sources, last = (x for x in words if not x.startswith("-"))
+            if os.path.basename(program) in ("cp", "ln") and not re.search(
+                r"[;&|\n]", str(command)
+            ):
+                is_into = os.path.isdir(last) and not (
+                    program[-2:] == "ln" and os.path.islink(last)
+                )
+                targets = [f"{last}/{os.path.basename(x)}" for x in sources] if is_into else [last]
+                return all(os.path.islink(x) or self.spares(_real(x)) for x in targets)
+        return False
 
     def redirected(self, command: Any) -> Any:
         def target(match: re.Match[str]) -> str:

@@ -1,15 +1,16 @@
 """See what a task does to Zarr's stores, and to remote storage through fsspec."""
 
+import contextvars
 import functools
 import os
 import posixpath
-import sys
 from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import file_watch, remote_files
+from tidegraph.runtime.executor import file_watch, remote_files, uploads
 from tidegraph.runtime.executor.file_watch import Finish, Use
+from tidegraph.runtime.executor.shards import Cell
 
 _BY_METHOD: Final = {
     **dict.fromkeys(("exists", "isfile", "isdir", "info", "size"), Use.LOOK),
@@ -17,6 +18,8 @@ _BY_METHOD: Final = {
     **dict.fromkeys(("rm", "rm_file", "pipe", "pipe_file"), Use.MISS),  # the old one is gone
     "glob": Use.LIST,
 }
+# The chunks that are being put into a shard, and whether each was missing.
+_patch: Final = contextvars.ContextVar[dict[Cell, bool] | None]("patch", default=None)
 
 
 def place_of(store: Any) -> str | None:
@@ -41,23 +44,47 @@ def report(place: str | None, use: Use) -> Finish | None:
 
 
 @functools.cache
-def mind_readers(wrote_chunk: Callable[[str, Any, bool], None]) -> None:
+def mind_readers(wrote_chunk: Callable[[str, Any, bool, set[Cell] | None], None]) -> None:
     """These hooks are installed only once there is a half-written file to meet.
 
-    That function is given a chunk's address, its ``StorePath``, and whether it was missing.
+    That function is given a chunk's address, its ``StorePath``, whether it was missing, and for
+    part of a shard, which chunks of that were written.
     """
 
     async def writes(original: Any, key: Any, *args: Any, **named: Any) -> None:
         if file_watch.minds_reads() and (place := place_of(key.store)):
             was_missing = bool(args or named) and not await key.exists()
+            was_missing |= any((patch := _patch.get() or {}).values())
             _report_key(key, place, Use.MISS)  # the old one goes unread
-            wrote_chunk(_address(f"{place}/{key.path}"), key, was_missing)
+            wrote_chunk(_address(f"{place}/{key.path}"), key, was_missing, set(patch) or None)
         await original(key, *args, **named)
+
+    async def patches(original: Any, codec: Any, shard: Any, *args: Any) -> None:
+        token = _patch.set({})
+        try:
+            await original(codec, shard, *args)
+        finally:
+            _patch.reset(token)
+
+    async def writes_within(original: Any, chunk: Any, *args: Any, **named: Any) -> None:
+        if (patch := _patch.get()) is not None:
+            was_missing = chunk.shard_dict.get(chunk.chunk_coords) is None
+            patch[tuple(chunk.chunk_coords)] = bool(args or named) and was_missing
+        await original(chunk, *args, **named)
 
     asking: dict[str, Hook] = {f"AbstractFileSystem.{name}": _calls for name in _BY_METHOD}
     keys: dict[str, Hook] = {"StorePath.set": writes, "StorePath.delete": writes}
     keys["StorePath.get"] = _gets
-    hooks = {"fsspec.spec": asking, "fsspec.asyn": {"sync": _awaits}, "zarr.storage": keys}
+    hooks: dict[str, dict[str, Hook]] = {
+        "fsspec.spec": asking,
+        "fsspec.asyn": {"sync": _awaits},
+        "zarr.storage": keys,
+    }
+    hooks["zarr.codecs.sharding"] = {
+        "ShardingCodec._encode_partial_single": patches,
+        "_ShardingByteSetter.set": writes_within,
+        "_ShardingByteSetter.delete": writes_within,
+    }
     Hooks(hooks, everywhere=False).activate(True)
 
 
@@ -118,23 +145,35 @@ def _report_key(key: Any, place: str, use: Use) -> None:
 
 
 def _opens(original: Any, own: Any, path: Any, mode: Any = "rb", *args: Any, **named: Any) -> Any:
-    """A text file comes here again in binary. Dask's own writers have their own safeguards."""
-    finish = None
-    if mode in ("wb", "xb") and next(file_watch.own_frames(), None):
-        finish = _report_remote(path, own, Use.REPLACE)
-    with file_watch.opening(finish) as closed:
+    """A text file comes here again in binary."""
+    finish = _begin_upload(path, own) if mode in ("wb", "xb") else None
+    with file_watch.opening(finish):
         opened = original(own, path, mode, *args, **named)
-    if closed is not None:
-        handled = id(sys.exception())
-
-        def closing() -> None:
-            if sys.exception() is not None and id(sys.exception()) != handled:
-                _report_remote(path, own, Use.SPOIL)
-
-        file_watch.after_close(opened, closed, closing)
+    if finish is not None:
+        uploads.watch(opened, finish)
     elif mode == "rb" and file_watch.minds_reads():
         _report_remote(path, own, Use.READ)
     return opened
+
+
+def _opens_many(original: Any, own: Any) -> Any:
+    """A cache makes these files without ``open``."""
+    if not hasattr(own.fs, "open_many") or "a" in own.mode:
+        return original(own)
+    if "r" in own.mode:
+        for file in own if file_watch.minds_reads() else ():
+            _report_remote(file.path, own.fs, Use.READ)
+        return original(own)
+    for file, opened in zip(own, files := original(own), strict=True):  # nothing is sent yet
+        if finish := _begin_upload(file.path, own.fs):
+            uploads.watch(opened, finish)
+    return files
+
+
+def _begin_upload(path: Any, file_system: Any) -> Finish | None:
+    """Dask's own writers have their own safeguards."""
+    is_own = next(file_watch.own_frames(), None)
+    return _report_remote(path, file_system, Use.REPLACE) if is_own else None
 
 
 async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> None:
@@ -156,6 +195,7 @@ async def _save_metadata(original: Any, node: Any, *args: Any, **named: Any) -> 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "fsspec.spec": {"AbstractFileSystem.open": _opens},
+    "fsspec.core": {"OpenFiles.__enter__": _opens_many},
     "zarr.storage": {"LocalStore._open": _open_store},
     "zarr": dict.fromkeys(
         ("AsyncArray._save_metadata", "AsyncGroup._save_metadata"), _save_metadata

@@ -6,18 +6,22 @@ file, and that it may be about to write one where we cannot see.
 
 import contextlib
 import functools
+import glob
 import os
 import re
 import sys
+import traceback
 from collections.abc import Iterator
 from types import FrameType
 from typing import Any, Final
 
+from tidegraph.graph.recipes import unlisted
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import early_reads, file_watch, open_files
+from tidegraph.runtime.executor import early_reads, fence_sights, file_watch, open_files, path_uses
 from tidegraph.runtime.executor.file_watch import Use, report, report_address
 
 _GO_BETWEENS: Final = frozenset({"genericpath", "posixpath", "pathlib", "glob", "fsspec", "upath"})
+_LISTERS: Final = "os", unlisted.__name__, path_uses.__name__
 _WORD: Final = re.compile(r"""(>*)\s*(?:'([^']*)'|"([^"]*)"|([^\s'"<>|;&=()]+))""")
 _NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 _MOST_WORDS: Final = 16  # at each end of a command, that are taken for possible outputs
@@ -27,6 +31,7 @@ def install() -> None:
     functions: list[tuple[Any, str, Hook]] = [
         *((os, name, _moves) for name in ("rename", "replace")),
         *((os, name, _removes) for name in ("remove", "unlink")),
+        *((os, name, _surveys) for name in ("listdir", "scandir")),
         (os, "stat", _stat),
         (os, "mkdir", _makes_folder),
         (os, "utime", _touches),
@@ -37,6 +42,9 @@ def install() -> None:
     ]
     for module, name, hook in functions:
         _replace(module, name, hook)
+    globber: Any = getattr(glob, "_StringGlobber", None)  # by which Python 3.13's pathlib searches
+    if getattr(globber, "scandir", None) is vars(os)["scandir"].__wrapped__:
+        globber.scandir = os.scandir
     hooks: dict[str, Hook] = {"Popen.__init__": _starts, "Popen._handle_exitstatus": _ends}
     Hooks({"subprocess": hooks}, everywhere=False).activate(True)
 
@@ -179,6 +187,21 @@ def _reads(original: Any, *args: Any, **named: Any) -> Any:
     return original(*args, **named)
 
 
+def _surveys(original: Any, *args: Any, **named: Any) -> Any:
+    path = _path_in(args, named) or "."
+    if isinstance(path, str | bytes | os.PathLike) and not file_watch.thread.is_ours:
+        frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+        asker = next((x for x in frames if not _only_lists(x)), None)
+        if asker and file_watch.is_own(asker) and (pattern := early_reads.sought()):
+            report(os.path.join(os.fsdecode(path), pattern), Use.SURVEY)
+    return original(*args, **named)
+
+
+def _only_lists(frame: FrameType) -> bool:
+    is_ours = _is_a_hook(frame) or frame.f_globals.get("__name__") in _LISTERS
+    return is_ours or file_watch.package_of(frame) in _GO_BETWEENS
+
+
 def _lists(original: Any, path: Any = None) -> Any:
     is_named = path is None or isinstance(path, str | bytes | os.PathLike)
     counts = is_named and file_watch.minds_reads() and not _is_ours()
@@ -215,6 +238,7 @@ def _run(command: Any, folder: Any) -> None:
         is_inner = _MOST_WORDS <= number < len(words) - _MOST_WORDS
         report(path, Use.LIST if "*" in path else Use.LOOK if is_inner else use)
     report_address("", Use.RUN)
+    fence_sights.refuse(command, folder)
 
 
 def _words(text: str, redirection: str = "") -> Iterator[tuple[str, Use]]:

@@ -19,6 +19,7 @@ from typing import Any, Final, NoReturn
 
 import msgspec
 
+from tidegraph import kernel
 from tidegraph.errors import UnusableEnvironment
 from tidegraph.graph.recipes.environment import Own, installed_versions
 from tidegraph.graph.recipes.imports import found_after
@@ -49,7 +50,7 @@ _ACTIVATE: Final = """for f in "$CONDA_PREFIX"/etc/conda/activate.d/*.sh; do
 def become(start: Start, descriptors: Descriptors) -> NoReturn:
     """It is ``Ready`` twice. After the first time, a failure is the environment's fault."""
     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # until it has handlers again
-    with open(order := os.memfd_create("tidegraph-start"), "wb", closefd=False) as file:
+    with open(order := kernel.memfd_create("tidegraph-start"), "wb", closefd=False) as file:
         file.write(msgspec.msgpack.encode((start, descriptors)))
     for fd in (order, descriptors.socket, descriptors.journal, descriptors.lifeline):
         os.set_inheritable(fd, True)

@@ -28,6 +28,7 @@ from tidegraph.protocol.control import Ping, Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     Bequeathed,
+    BequestsUnread,
     CancelRequested,
     DeleteFiles,
     DeletePacks,
@@ -74,7 +75,7 @@ from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_
 from tidegraph.runtime.scheduler.state.room import kept_free
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
-from tidegraph.runtime.scheduler.storage.graphs import Graphs
+from tidegraph.runtime.scheduler.storage.graphs import GraphData, Graphs
 from tidegraph.runtime.scheduler.turn_sharing import TurnSharing
 
 logger = logging.getLogger(__name__)
@@ -129,7 +130,7 @@ class Driver:
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
-        self.graphs = Graphs(self.disk, self.inbox.post, folders)
+        self.graphs = Graphs(self.disk, self._do_without, folders)
         self.state = NoState()
         if state_folder is not None:
             self.state = StateWriter(
@@ -196,6 +197,7 @@ class Driver:
             self.status,
             self.logged.save_names,
             self._forget_refused_graphs,
+            lambda worker, grace: workers[worker].drain(grace),
         )
         self.members = Members(config, self._context, workers)
 
@@ -265,12 +267,22 @@ class Driver:
             if entry.whole:
                 self.jobs.resume(graphs[entry.id])
             elif stakes.has_kept_values(self.core, entry.id):
-                logger.warning("graph %d keeps its values, but cannot make them again", entry.id)
-                graphs[entry.id].broken = graphs[entry.id].is_bare = True
-                if calls := stakes.unkept_calls(self.core, entry.id):
-                    self.inbox.post(SpoolFailed(entry.id, calls))
+                self._leave_bare(graphs[entry.id], stakes.unkept_calls(self.core, entry.id))
             else:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
+
+    def _do_without(self, data: GraphData) -> None:
+        """Its spool has failed."""
+        if stakes.has_kept_values(self.core, data.id) and self.core.graphs[data.id].tally.done:
+            self._leave_bare(data, stakes.calls_from(self.core, data.id, len(data.recipes)))
+        else:
+            self.inbox.post(SpoolFailed(data.id))
+
+    def _leave_bare(self, data: GraphData, lost_calls: list[int]) -> None:
+        logger.warning("graph %d keeps its values, but cannot make them again", data.id)
+        data.broken = data.is_bare = True
+        if lost_calls:
+            self.inbox.post(SpoolFailed(data.id, lost_calls))
 
     def open(self) -> None:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.
@@ -373,7 +385,7 @@ class Driver:
             steps=self._steps,
             received=_by_name(self._context.received),
             sent=_by_name(self.outbox.sent),
-            worker_pids={number: w.hello.pid for number, w in self.members.workers.items()},
+            worker_pids={w.id: w.hello.pid for w in self.members.workers.values() if w.is_here()},
             worker_labels={number: w.hello.label for number, w in self.members.workers.items()},
             worker_counters=dict(self._context.worker_counters),
             stranded=self.disk.stranded,
@@ -441,6 +453,8 @@ class Driver:
             return
         try:
             stimuli, self._notes, actions = self.inbox.take()
+            if stimuli and self._bequests and self._bequests.may_lack_some:
+                stimuli.insert(0, BequestsUnread())
             for bequest in self._bequests.take() if self._bequests else ():
                 name = bequest.name
                 if not self.state.is_outdated_by(bequest.mark):  # or its names may be reused
@@ -449,7 +463,7 @@ class Driver:
             now = self._now()
             if stimuli or self._notes or now >= self._wake_at:
                 self._step(now, stimuli)
-                self._sharing.stepped(now, self._now())
+                self._sharing.stepped(now, self._now(), expects_more=self.outbox.expects_more())
         except Exception as error:
             # Half a step may have happened. Carrying on could give a wrong answer.
             logger.critical("the scheduler's core failed; its event log can reproduce this")
@@ -465,6 +479,11 @@ class Driver:
                 action()
             except Exception:
                 logger.exception("a query failed")
+
+    def _misses_workers(self) -> bool:
+        core = self.core
+        has_lost = any(core.now < x.time + core.settings.lease for x in core.deaths.values())
+        return has_lost or bool(core.silent) or any(g.copies.missing for g in core.graphs.values())
 
     def _close_bequest(self, name: PackName) -> None:
         assert self._folders is not None and self._bequests is not None
@@ -602,8 +621,7 @@ class Driver:
                 self._context.free_disk()
             self._shelves.tick()
             if self._bequests is not None:
-                misses_values = any(g.copies.missing for g in self.core.graphs.values())
-                self._bequests.tick(misses_workers=misses_values or bool(self.core.silent))
+                self._bequests.tick(misses_workers=self._misses_workers())
             self._sessions.reassure()
             self._multiplexer.tick()
             self.logged.catch_up(self._now())

@@ -21,12 +21,14 @@ class TurnSharing:
         self._seen = 0
         self._until = self._quiet = self._quiet_at = 0.0
 
-    def stepped(self, began: float, ended: float) -> None:
+    def stepped(self, began: float, ended: float, *, expects_more: bool = False) -> None:
+        """If a transfer is known to be unfinished, its next piece has as long as the step took."""
         seconds = ended - began
         self._until = (
             ended + _BULK_SHARE * min(seconds, _MOST_SECONDS) if seconds >= _LONG_SECONDS else 0.0
         )
-        self._quiet, self._quiet_at = _QUIET_SHARE * seconds, 0.0
+        self._quiet = seconds if expects_more else _QUIET_SHARE * seconds
+        self._quiet_at = ended + seconds if expects_more else 0.0
 
     def must_wait(self, now: float) -> bool:
         """Whether the core's next step must."""

@@ -5,11 +5,8 @@ import itertools
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
-from tidegraph.core.worker.state import MEMORY, Lane
 from tidegraph.net.stream.dialer import Dialer
-from tidegraph.runtime.checkpoints.bequests import first_pack_of
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
-from tidegraph.runtime.worker.store import Store
 
 _PACK_BYTES: Final = 64 << 20  # one that is unfinished when the grace ends saves nothing
 _AT_ONCE: Final = 8
@@ -17,20 +14,19 @@ _RETRY_SECONDS: Final = 0.5
 
 
 class Bequeather:
-    """``kept`` gives the lanes of the graphs whose users rely on their values."""
+    """``kept`` gives the sizes of the values that users rely on, by graph and then by name."""
 
     def __init__(
         self,
-        worker: int,
+        numbers: Iterator[int],
         packs: PackTransfers,
-        store: Store,
         dialer: Dialer[Any],
-        kept: Callable[[], Iterable[Lane]],
+        kept: Callable[[], dict[int, dict[int, int]]],
+        pieces_of: Callable[[int], Iterable[memoryview]],
         is_due: Callable[[], bool],
     ) -> None:
-        self._packs, self._store, self._dialer, self._kept = packs, store, dialer, kept
-        self._is_due = is_due
-        self._numbers = itertools.count(first_pack_of(worker))
+        self._numbers, self._packs, self._dialer = numbers, packs, dialer
+        self._kept, self._pieces_of, self._is_due = kept, pieces_of, is_due
         self._saved: set[int] = set()
         self._saving: asyncio.Task[None] | None = None
 
@@ -39,6 +35,10 @@ class Bequeather:
         if self._saving is None or self._saving.done():
             self._saving = asyncio.create_task(self._save_all())
         return self._saving
+
+    def retire(self) -> None:
+        """Begin no more packs. Those that are begun still get their notes."""
+        self._is_due = lambda: False
 
     def close(self) -> None:
         if self._saving is not None:
@@ -54,19 +54,19 @@ class Bequeather:
     async def _save_from(self, queue: Iterator[tuple[int, list[int]]]) -> None:
         for graph, values in itertools.takewhile(lambda _: self._is_due(), queue):
             pack, mark = next(self._numbers), self._dialer.mark
-            saved = await self._packs.bequeath(graph, pack, values, self._store.pieces_of, mark)
+            saved = await self._packs.bequeath(graph, pack, values, self._pieces_of, mark)
             self._saved |= saved
 
     def _unsaved(self) -> Iterator[tuple[int, list[int]]]:
         """The smallest graphs come first, so that a short grace leaves the most of them whole."""
-        for lane in sorted(self._kept(), key=lambda x: sum(y.size for y in x.owned.values())):
-            values, size = list[int](), 0
-            for name, value in lane.owned.items():
-                if value.state >= MEMORY and name not in self._saved:
+        for graph, sizes in sorted(self._kept().items(), key=lambda x: sum(x[1].values())):
+            values, total = list[int](), 0
+            for name, size in sizes.items():
+                if name not in self._saved:
                     values.append(name)
-                    size += value.size
-                if size >= _PACK_BYTES:
-                    yield lane.graph, values
-                    values, size = [], 0
+                    total += size
+                if total >= _PACK_BYTES:
+                    yield graph, values
+                    values, total = [], 0
             if values:
-                yield lane.graph, values
+                yield graph, values

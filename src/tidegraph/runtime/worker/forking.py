@@ -11,6 +11,7 @@ from typing import Final
 
 import msgspec
 
+from tidegraph import kernel
 from tidegraph.net.spawn import folder_to_start_in, python_command, working_folder
 from tidegraph.runtime.executor.heap import HUGE_PAGES
 from tidegraph.runtime.executor.libraries import (
@@ -92,7 +93,7 @@ def _start_server() -> _Server:
 
 def send_order(server: socket.socket, order: object, descriptors: Iterable[int]) -> None:
     """In a file, since a policy may name more folders than a packet can hold."""
-    with open(os.memfd_create("tidegraph-order"), "wb") as file:
+    with open(kernel.memfd_create("tidegraph-order"), "wb") as file:
         file.write(msgspec.msgpack.encode(order))
         file.seek(0)
         socket.send_fds(server, [b"!"], [*descriptors, file.fileno()])

@@ -6,6 +6,7 @@ incarnation ends, so do its executors, connections and operations. Its values be
 
 import asyncio
 import functools
+import itertools
 import math
 import os
 from collections import deque
@@ -15,7 +16,7 @@ from typing import Any, Final
 
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.memory import graph_of, room_before_spilling
-from tidegraph.core.worker.state import Lane
+from tidegraph.core.worker.state import MEMORY
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.net.transfer.fetcher import Fetcher
@@ -36,6 +37,7 @@ from tidegraph.protocol.names import (
     client_of,
 )
 from tidegraph.protocol.scheduler_io import WakeAt
+from tidegraph.runtime.checkpoints.bequests import first_pack_of
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
@@ -57,7 +59,7 @@ from tidegraph.runtime.worker.store import Store
 from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 
 _FRESH_LEASE: Final = 0.7  # the least that is left of one that is being renewed
-_LAST_SAVE_SECONDS: Final = 3.0  # after the grace
+LAST_SAVE_SECONDS: Final = 3.0  # after the grace
 _TICK_SECONDS: Final = 0.2
 _UNWOUND_SECONDS: Final = 0.01  # between looks at whether runs have
 _COUNTERS_SECONDS: Final = 1.0
@@ -174,9 +176,10 @@ class Incarnation:
         keys = dialer.cluster.seals.packs
         self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, keys)
         self._has_storage = bool(welcome.checkpoint_dir)
-        self._bequeather = Bequeather(
-            self.worker, self._packs, store, dialer, self._kept_lanes, self._must_bequeath
-        )
+        means = itertools.count(first_pack_of(self.worker)), self._packs, dialer
+        self._bequeather = Bequeather(*means, self._kept, store.pieces_of, self._must_bequeath)
+        # These are saved even if a scheduler answers, since it may not take them back in time.
+        self.remains_saver = Bequeather(*means, remains.sizes, remains.pieces_of, self._has_heir)
 
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
@@ -184,6 +187,8 @@ class Incarnation:
         self._mounts: dict[str, str] = {}  # as they were last sent
         self._counters: dict[str, int] = {}
         self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
+        if remains:
+            self.post(io.Offering(True))
 
     def close(self) -> Coroutine[Any, Any, object]:
         """Stop at once. The result can be awaited, until the executors have gone."""
@@ -199,8 +204,8 @@ class Incarnation:
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
-        for lane in self._kept_lanes():
-            self._remains.keep(lane.graph, self._store.whereabouts(lane.owned))
+        for graph, names in self._kept().items():
+            self._remains.keep(graph, self._store.whereabouts(names))
         self._store.close()
         self._core.close()
         return ended
@@ -332,6 +337,8 @@ class Incarnation:
                 self._graphs[message.graph].replicas.update(message.assignments)
             case control.Unwanted():
                 self._remains.forget(message.graph, message.assignments)
+                if not self._remains:
+                    self.post(io.Offering(False))
             case control.DropGraph():
                 self._dropped.add(message.graph)
             case wire.ClientEnded():
@@ -524,25 +531,37 @@ class Incarnation:
 
     def _exit(self, _: io.Exit) -> None:
         async def save_and_finish() -> None:
-            await asyncio.wait([self._bequeather.save()], timeout=_LAST_SAVE_SECONDS)
+            await asyncio.wait(saves, timeout=LAST_SAVE_SECONDS)
             self._finished()
 
         self._flush()
-        if self._must_bequeath():
+        if saves := self._bequeath():
             self._start(save_and_finish())
         else:
             self._finished()
+
+    def _bequeath(self) -> list[asyncio.Task[None]]:
+        saves = [self._bequeather.save()] if self._must_bequeath() else []
+        if self.draining and self._remains:
+            saves.append(self.remains_saver.save())
+        return saves
 
     def _must_bequeath(self) -> bool:
         """A scheduler renews no lease while it cannot record what it hears."""
         core = self._core.core
         is_renewed = core.lease_until > clock() + _FRESH_LEASE * core.settings.lease
-        has_heir = self._durable and self._has_storage
-        return self.draining and has_heir and not (is_renewed and self._dialer.connected)
+        return self.draining and self._has_heir() and not (is_renewed and self._dialer.connected)
 
-    def _kept_lanes(self) -> list[Lane]:
+    def _has_heir(self) -> bool:
+        return self._durable and self._has_storage
+
+    def _kept(self) -> dict[int, dict[int, int]]:
         lanes = self._core.core.lanes
-        return [lanes[n] for n, graph in self._graphs.items() if graph.is_kept and n in lanes]
+        return {
+            n: {name: x.size for name, x in lanes[n].owned.items() if x.state >= MEMORY}
+            for n, graph in self._graphs.items()
+            if graph.is_kept and n in lanes
+        }
 
     def _wake(self, wake: WakeAt) -> None:
         # A timer that is early sets itself again, so only an earlier time needs a new one.
@@ -648,8 +667,7 @@ class Incarnation:
         )
         pause = _IDLE_SECONDS if self._dozing else _TICK_SECONDS
         self._ticker = self._loop.call_later(pause, self._tick)
-        if self._must_bequeath():
-            self._bequeather.save()
+        self._bequeath()
         self._slicer.tick(now)
         self._activity.tick(now)
         if quiet:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import signal
 import socket
@@ -41,9 +42,10 @@ from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.worker import descriptors, guarding, own_mounts
+from tidegraph.runtime.worker.bequeathing import Bequeather
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
-from tidegraph.runtime.worker.incarnation import Incarnation
+from tidegraph.runtime.worker.incarnation import LAST_SAVE_SECONDS, Incarnation
 from tidegraph.runtime.worker.log_folder import log_folder
 from tidegraph.runtime.worker.memory import machine_memory
 from tidegraph.runtime.worker.protection import Protection
@@ -62,7 +64,7 @@ GAVE_UP: Final = os.EX_TEMPFAIL
 
 _REJECTED_SECONDS: Final = 2.0  # time for a restarting scheduler to write its new credentials
 _EXIT_SECONDS: Final = 5.0
-_OFFERING_SECONDS: Final = 0.1
+_LEAVING_SECONDS: Final = 0.1  # between looks at whether the grace is over
 
 
 def run_worker(config: WorkerConfig) -> int:
@@ -82,6 +84,8 @@ class _Worker:
         self._config = config
         self._protection = Protection(config)
         self._remains = Remains()
+        self._remains_saver: Bequeather | None = None  # the latest incarnation's, which it outlives
+        self._leave_at = math.inf
         self._policy = Policy()
         self._storage: set[str] = set()  # that is watched
         self._guards: set[asyncio.Task[None]] = set()
@@ -225,24 +229,23 @@ class _Worker:
         self._leave_within(float(self._config.drain_grace))
 
     def _leave_within(self, grace: float) -> None:
-        """Values that it is bringing back get up to half of that, since a drain restores none."""
-
-        def leave() -> None:
-            if self.holdings is None:
-                self._stop()
-            else:
-                self.holdings.notice(min(grace, max(0.0, deadline - clock())))
-
-        async def offer_first() -> None:
-            while self._remains and clock() < deadline - grace / 2:
-                await asyncio.sleep(_OFFERING_SECONDS)
-            leave()
-
-        deadline = clock() + grace
-        if self._remains and not self._status.done():
-            self._guard(offer_first())
+        """A drain outlasts its incarnation: any that joins after this only hands over remains."""
+        self._leave_at = min(self._leave_at, clock() + grace)
+        if self.holdings is not None:
+            self.holdings.notice(grace)
+        elif self._remains and not self._status.done():
+            self._guard(self._leave_unless_joined())
         else:
-            leave()
+            self._stop()
+
+    async def _leave_unless_joined(self) -> None:
+        assert self._remains_saver is not None
+        saving = self._remains_saver.save()
+        while self.holdings is None:
+            if clock() >= self._leave_at + (0.0 if saving.done() else LAST_SAVE_SECONDS):
+                self._stop()
+                return
+            await asyncio.sleep(_LEAVING_SECONDS)
 
     async def _unwind_and_die(self) -> None:
         if self.holdings is not None:
@@ -317,8 +320,9 @@ class _Worker:
             holdings = Incarnation(
                 config, self._dialer, welcome, policy, self._remains, self._drained, self._broke
             )
-        except OSError as error:
-            logger.error("Cannot start a worker: %s", error)
+        except Exception as error:
+            is_bug = not isinstance(error, OSError)
+            logger.error("Cannot start a worker: %s", error, exc_info=is_bug)
             if not self._has_joined:  # one that has worked before tries again when its lease ends
                 self._stop(1)
             return
@@ -327,6 +331,11 @@ class _Worker:
         self._welcome, self._log_folder = welcome, log.folder
         self._adopt(policy)
         self._report_gaps(gaps)
+        if self._remains_saver is not None:
+            self._remains_saver.retire()
+        self._remains_saver = holdings.remains_saver
+        if self._leave_at < math.inf:
+            holdings.notice(max(0.0, self._leave_at - clock()))
 
     def rejoined(self, welcome: Welcome) -> None:
         if self.holdings is None:

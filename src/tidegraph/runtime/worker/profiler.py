@@ -14,6 +14,7 @@ from collections import Counter
 from functools import partial
 from typing import Final
 
+from tidegraph import kernel
 from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.protocol.wire import Profiled
 from tidegraph.runtime.confinement import Policy
@@ -82,7 +83,7 @@ def _program() -> str:
 def _record(pid: int, policy: Policy | None = None) -> str:
     """Collapsed stacks. They go to a file with no name, which no task can open."""
     program = _program()
-    with open(os.memfd_create("stacks"), "rb") as output:
+    with open(kernel.memfd_create("stacks"), "rb") as output:
         command = [program, "record", "--nonblocking", "--idle", "--format=raw", f"--pid={pid}"]
         command += [f"--duration={_SECONDS}", f"--output=/proc/self/fd/{output.fileno()}"]
         if policy is not None:

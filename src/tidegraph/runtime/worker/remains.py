@@ -13,6 +13,7 @@ from tidegraph.protocol.names import CHUNK_ITEMS
 from tidegraph.protocol.wire import PIECE_BYTES
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.worker.spill import Place, free_space
+from tidegraph.runtime.worker.store import pieces_at
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PATIENCE: Final = 10.0  # for one piece to come from the spill disk
@@ -54,11 +55,26 @@ class Remains:
             for start in range(0, len(names), CHUNK_ITEMS):
                 yield Offer(graph, names[start : start + CHUNK_ITEMS])
 
+    def sizes(self) -> dict[int, dict[int, int]]:
+        """By graph, and then by name."""
+        return {
+            graph: {name: x.size if isinstance(x, Place) else len(x) for name, x in kept.items()}
+            for graph, kept in self._graphs.items()
+        }
+
+    def pieces_of(self, name: int) -> Iterator[memoryview]:
+        """As a store's, for another thread."""
+        return pieces_at(self._find(name))
+
+    def _find(self, name: int) -> Stored | Place | None:
+        found = (kept.get(name) for kept in list(self._graphs.values()))
+        return next((value for value in found if value is not None), None)
+
     async def restore(self, names: list[int], pool: SegmentPool) -> dict[int, Stored]:
         """Those of the values that are intact. Raises ``TimeoutError`` if the disk hangs."""
         found: dict[int, Stored] = {}
         for name in names:
-            value = next((kept[name] for kept in self._graphs.values() if name in kept), None)
+            value = self._find(name)
             if isinstance(value, Place):
                 value = await self._load(name, value, pool)
             elif isinstance(value, Segment):  # whose pool has closed

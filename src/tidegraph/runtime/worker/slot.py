@@ -214,12 +214,14 @@ class Slot:
         if generation != self.generation or executor is None or (out and out.interrupted):
             return
         journal, child = executor.journal, executor.child
-        journal.revoke()
-        if out and child.pid and not child.dying and journal.started() > journal.finished():
+        journal.revoke(keep=0)  # or the first could start between this look and the kill
+        if not out or child.dying or journal.started() <= journal.finished():
+            child.kill()
+        elif child.pid:
             out.interrupted = True
             unwinding.request(child.pid)
-        else:
-            child.kill()
+        else:  # it has sent that, and we have yet to read it
+            self._loop.call_later(0.01, self.interrupt, generation)
 
     @property
     def has_batch(self) -> bool:

@@ -77,7 +77,7 @@ def _read(fd: int, room: memoryview, offset: int, flags: int) -> int:
     for pause in (0.0,) if flags else _RETRY_PAUSES:
         if pause:
             time.sleep(pause)
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, NotImplementedError):  # conda's Python takes no flags
             return os.preadv(fd, [room], offset, flags)
     return -1
 

@@ -18,6 +18,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Final
 
+from tidegraph import kernel
 from tidegraph.net.transfer.server import Source
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES
 from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, SpillStalled, WorkerStimulus
@@ -273,17 +274,8 @@ class Store:
     def pieces_of(self, value: int) -> Iterator[memoryview]:
         """For another thread, since it may wait for the disk. Raises ``OSError`` if it has gone."""
         # In this order, because a value is on disk before it leaves memory.
-        if (stored := self.memory.get(value)) is not None:
-            view = view_of(stored)
-            yield from (view[at : at + PIECE_BYTES] for at in range(0, len(view), PIECE_BYTES))
-            return
-        if (place := self._disk.get(value)) is None:
-            raise OSError("a value was released before it could be written")
-        for offset in range(0, place.size, PIECE_BYTES):
-            piece = memoryview(bytearray(min(place.size - offset, PIECE_BYTES)))
-            if not place.read_into(piece, offset):
-                raise OSError("a spilled value cannot be read back")
-            yield piece
+        stored = self.memory.get(value)
+        return pieces_at(self._disk.get(value) if stored is None else stored)
 
     async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
         """See ``Holdings.read``. Serving from disk brings nothing back into the store."""
@@ -303,7 +295,7 @@ class Store:
                 assert place is not None
                 data = memoryview(bytearray(min(size - offset, room)))
                 # What the kernel still caches is read in less time than a thread takes to wake.
-                if not place.read_into(data, offset, os.RWF_NOWAIT):
+                if not place.read_into(data, offset, kernel.NO_WAIT):
                     reads.append((value, place, offset, data))
             parts.append((size, data))
             room -= len(data)
@@ -326,7 +318,7 @@ class Store:
             elif (place := self._disk.get(value)) is not None:
                 for offset in range(start, place.size, PIECE_BYTES):
                     piece = room[: place.size - offset]
-                    if not place.read_into(piece, offset, os.RWF_NOWAIT):
+                    if not place.read_into(piece, offset, kernel.NO_WAIT):
                         return
                     yield piece
 
@@ -357,7 +349,7 @@ class Store:
                 room[start:end] = stored[offset : offset + end - start]  # type: ignore[index]
             elif (place := self._disk.get(value)) is not None:
                 # Once one is not in the kernel's cache, the rest probably are not either.
-                if reads or not place.read_into(room[start:end], offset, os.RWF_NOWAIT):
+                if reads or not place.read_into(room[start:end], offset, kernel.NO_WAIT):
                     reads.append((value, place, offset, room[start:end]))
             else:
                 return None
@@ -402,3 +394,18 @@ def _read_all(reads: list[_Read], step: Callable[[], None]) -> set[int]:
                 damaged.add(value)
                 break
     return damaged
+
+
+def pieces_at(where: Stored | Place | None) -> Iterator[memoryview]:
+    """See ``Store.pieces_of``."""
+    if where is None:
+        raise OSError("a value was released before it could be written")
+    if not isinstance(where, Place):
+        view = view_of(where)
+        yield from (view[at : at + PIECE_BYTES] for at in range(0, len(view), PIECE_BYTES))
+        return
+    for offset in range(0, where.size, PIECE_BYTES):
+        piece = memoryview(bytearray(min(where.size - offset, PIECE_BYTES)))
+        if not where.read_into(piece, offset):
+            raise OSError("a spilled value cannot be read back")
+        yield piece

@@ -33,16 +33,23 @@ def check_drops(scheduler: JudgedScheduler, job: Job, failures: list[GraphFailed
             check(_is_justified(scheduler, job, cause), "an unjustified loss in", job.plan, failure)
 
 
+def check_lack_of_room(scheduler: JudgedScheduler, job: Job) -> None:
+    """A graph that has failures is being cut short, and is to give up what it can make again."""
+    wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
+    check(any(_is_justified(scheduler, job, x) for x in wants), "there is room for", job.plan)
+    job.lacks_room, witness = True, scheduler.witness
+    witness.respites[witness.user(witness.histories[job.graph])] += 1
+
+
 def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
     """With ``keep_going``, each task that depends on none of the failures must have finished."""
     plan, history = job.plan, scheduler.witness.histories[job.graph]
     check(plan.retry_seconds and not history.announced, "a graph should have ended:", plan)
     check_failure(scheduler, job, failure)
+    job.unseen_by_many.clear()
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
-    wants = (GraphFailed(job.graph, ending) for ending in (Ending.OVER_CAP, Ending.NO_SPACE))
-    is_cut_short = job.lacks_room and any(_is_justified(scheduler, job, x) for x in wants)
-    goes_on, job.lacks_room = plan.keep_going and not is_cut_short, False
+    goes_on, job.lacks_room = plan.keep_going and not job.lacks_room, False
     for task, inputs in enumerate(plan.inputs) if goes_on else ():
         if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
             stopped.add(task)
@@ -58,7 +65,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     losses = scheduler.losses(job.graph)
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
-    failures += job.unseen[task] and job.unseen[task] * _many_lack_a_mount(scheduler)
+    if job.unseen[task]:
+        failures += job.unseen[task] * job.unseen_by_many.get(task, many_lack_a_mount(scheduler))
     history = scheduler.witness.histories[job.graph]
     if failure.ending is Ending.SOURCE_LOST and plan.publishes:
         sources = [world.jobs[source.name] for source in plan.publishes]
@@ -130,6 +138,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
             )
+        case Ending.UNREADABLE if task not in plan.imports:
+            return task in job.granted and lossy and scheduler.witness.has_unread_packs(job)
         case Ending.UNREADABLE:
             return scheduler.witness.has_unread_packs(world.jobs[plan.imports[task][0].name])
         case Ending.SOURCE_LOST if failure.cause:
@@ -144,7 +154,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     return False
 
 
-def _many_lack_a_mount(scheduler: JudgedScheduler) -> bool:
+def many_lack_a_mount(scheduler: JudgedScheduler) -> bool:
     witness = scheduler.witness
     staying = [x for x in scheduler.ledgers if witness.statuses.get(x) != Status.DRAINING]
     blind = sum(map(witness.may_be_blind, scheduler.workers))
@@ -160,9 +170,9 @@ def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bo
     tasks = [task for task in range(len(plan.inputs)) if again or task not in history.fingerprints]
     for size in {_input_bytes(plan, task) for task in tasks}:
         able = [w.id for w in workers if size <= w.memory_limit]
-        times = [history.times_full[worker] for worker in able]
-        full = all(witness.statuses.get(worker) == Status.FULL for worker in able)
-        if able and (full or (all(times) and sum(history.times_full.values()) >= _TIMES_FULL)):
+        others = [worker for worker in able if witness.statuses.get(worker) != Status.FULL]
+        often = sum(history.times_full.values()) >= _TIMES_FULL
+        if able and (not others or (often and all(map(history.times_full.get, others)))):
             return True
     return False
 

@@ -78,6 +78,7 @@ class Witness:
         self._unread: set[tuple[int, int]] = set()  # those of them that did not come
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
         self._pings: Counter[int] = Counter()
+        self._weighed_at = -NEVER
         self._blind: dict[int, int] = {}  # each worker's pings, when it last lacked a mount
         self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
         self._offered: set[tuple[int, int]] = set()  # workers, with values in their remains
@@ -174,6 +175,16 @@ class Witness:
             own = [h for h in left if self.user(h) == user]
             capped = failure is not None and failure.ending == jobs.Ending.OVER_CAP
             self.respites[user] += capped or self.bytes_of(own, living=True) <= cap
+
+    def _note_users_within_cap(self) -> None:
+        """At a tick, which is when the scheduler looks. Deadlines are judged at other instants."""
+        world = self._scheduler.world
+        if (cap := world.conditions.memory_cap) and self._weighed_at != world.now:
+            self._weighed_at = world.now
+            left = [h for h in self.histories.values() if not h.job.removed]
+            for user in set(map(self.user, left)):
+                own = [h for h in left if self.user(h) == user]
+                self.respites[user] += self.bytes_of(own, living=True) <= cap
 
     def note_retry(self, job: Job) -> None:
         """Each task has all its tries again."""
@@ -373,6 +384,7 @@ class Witness:
                     self.copies[name].remove(worker)
                     self._released.setdefault(name, set()).add(worker)
         elif type(order) is control.Ping:
+            self._note_users_within_cap()
             self._unanswered[worker] += 1
             self._pings[worker] += 1
             if self._unanswered[worker] == _PAUSE_PINGS:
@@ -432,6 +444,7 @@ class Witness:
                 ).isdisjoint(self.runs[name][1] for name in known)
                 unwanted |= history.job.is_suspended or history.job.has_failed
                 unwanted |= history.job.leaving or self.has_unread_packs(history.job)
+                unwanted |= set() < {self.runs[x][1] for x in known} <= history.job.dropped.keys()
                 self._judge_stopping(order.graph, known, order.manner)
                 check(history.changed or unwanted, "a rollback, but nothing changed:", order)
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
@@ -465,6 +478,7 @@ class Witness:
             if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
                 is_asked = job.closed or job.cancelled
                 is_asked |= job.leaving and not job.has_failed  # it has expired
+                is_asked |= _goes_with_a_reader(self.histories[graph])
                 check(is_asked, "a run that may have effects is stopped unasked:", name)
                 check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
 
@@ -856,7 +870,7 @@ class Witness:
                 continue
             self._judge_hand_over(name, workers)
             remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)
-            if history.job.is_suspended and not self.holders(name):
+            if (history.job.is_suspended or history.job.is_failing) and not self.holders(name):
                 self.write_offs += 1  # it has made way
             elif (
                 ((remote and self._may_speculate(name)) or self._may_make_way(history))
@@ -872,6 +886,16 @@ class Witness:
                 suspect |= self.has_unread_packs(history.job)  # a trial's values go with it
                 excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)
+
+
+def _goes_with_a_reader(history: History) -> bool:
+    """Whether it is dropped data, behind an unfinished reader that is being cancelled."""
+    return history.job.retired and any(
+        ((x.job.closed or x.job.cancelled) and x.job.leaving and not x.announced)
+        or _goes_with_a_reader(x)
+        for x in history.importers
+        if not x.job.removed
+    )
 
 
 def _current_tasks(report: control.TaskReport, runs: dict[int, int]) -> Iterator[int]:

@@ -13,7 +13,13 @@ from tidegraph.protocol.names import NONE_SIZE, split_graph_id
 from tidegraph.sim.checks.audit_scheduler import audit_scheduler
 from tidegraph.sim.checks.audit_views import audit_views
 from tidegraph.sim.checks.deadlines import ROUNDS_PER_LEASE, Deadlines, scheduler_duties
-from tidegraph.sim.checks.failures import check_drops, check_failure, check_suspension
+from tidegraph.sim.checks.failures import (
+    check_drops,
+    check_failure,
+    check_lack_of_room,
+    check_suspension,
+    many_lack_a_mount,
+)
 from tidegraph.sim.checks.judged import JudgedScheduler
 from tidegraph.sim.checks.oracle import Oracle
 from tidegraph.sim.checks.shares import Shares
@@ -288,8 +294,12 @@ class Scheduler(JudgedScheduler):
             job, report = self.jobs[g.id], g.setback.report
             if g.failure is not None and not job.has_failed and g.id in self.core.graphs:
                 failing.append(g)
-            job.has_failed = g.failure is not None
-            job.lacks_room |= g.setback.lacks_room
+            job.has_failed, job.is_failing = g.failure is not None, g.is_failing
+            for task in g.setback.failures:
+                if job.unseen[task] and report is None and task not in job.unseen_by_many:
+                    job.unseen_by_many[task] = many_lack_a_mount(self)
+            if g.setback.lacks_room and not job.lacks_room:
+                check_lack_of_room(self, job)
             for task in job.dropped.keys() - g.lending.dropped.keys():
                 del job.dropped[task]
                 job.reinstated.add(task)

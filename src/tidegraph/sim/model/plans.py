@@ -158,6 +158,8 @@ class Job:
         self.failure: GraphFailed | None = None
         self.dropped: dict[int, GraphFailed] = {}  # persisted, and lost
         self.reinstated: set[int] = set()  # those that then turned up
+        self.unseen_by_many: dict[int, bool] = {}  # as each task failed, before its graph did
+        self.is_failing = False  # and is to be suspended once its runs have ended
         self.lacks_room = False  # the scheduler is suspending it for that
         self.suspensions: list[GraphFailed] = []
         self.is_suspended = False

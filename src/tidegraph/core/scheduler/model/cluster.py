@@ -48,6 +48,7 @@ class Cluster:
     # The simulator substitutes a subclass that counts each move.
     state_column = StateColumn
     must_hold_all = False  # beside ``must_sync``: see ``SyncScope.everything``
+    bequests_unread_at = -NEVER  # the time of the latest step that had a ``BequestsUnread``
     begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 
     def __init__(self, settings: SchedulerSettings) -> None:

@@ -33,6 +33,7 @@ from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
+NO_NEED: Final = -1  # in place of an index in ``Submit.needs``
 
 
 def _ints() -> "array[int]":
@@ -61,6 +62,7 @@ class Copies:
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # See ``safety.reinstating``.
     missing: "dict[int, Missing]" = field(default_factory=dict)  # by task
+    offered_until: dict[int, float] = field(default_factory=dict)  # so its pack is not tried
     absence: int = 0  # ticks left for a worker that was given up to come back, while others work
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
@@ -89,6 +91,7 @@ class Repairs:
     changed: list[tuple[int, int]] = field(default_factory=list)
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
     finishing: dict[int, set[int]] = field(default_factory=dict)  # by ticket: all that it awaits
+    going_on: dict[int, list[int]] = field(default_factory=dict)  # as heard, until a rollback ends
 
     @property
     def pending(self) -> bool:
@@ -118,6 +121,7 @@ class Attempts:
     crashes: dict[int, int] = field(default_factory=dict)
     mismatches: dict[int, int] = field(default_factory=dict)
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
+    own_faults: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and reader
     # By task, and the graph and task of its input: the first reader and holder that fell out.
     accusations: dict[tuple[int, int, int], tuple[int, int]] = field(default_factory=dict)
     bounced_at: dict[tuple[int, int], float] = field(default_factory=dict)  # the first of those
@@ -132,6 +136,9 @@ class Attempts:
     interrupted: set[int] = field(default_factory=set)
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 
+    def wait_anew_for_packs(self) -> None:
+        self.bounced_at = {x: at for x, at in self.bounced_at.items() if x[1] >= 0}
+
 
 @dataclass(eq=False)
 class Setback:
@@ -141,6 +148,7 @@ class Setback:
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
     lacks_room: bool = False  # so it is to make way as it is suspended
+    lacked_library: bool = False  # so it may go on where one has been added
     is_halted: bool = False  # its workers have been told
     is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
@@ -452,6 +460,9 @@ class Graph:
 
     def rests_on_effects(self) -> bool:
         return any(x.has_effects for x in self.lineage())
+
+    def environments_of(self, task: int) -> tuple[int, ...]:
+        return self.queues.environments_for(self.needs.get(task, NO_NEED))
 
     def pack_of(self, task: int) -> int:
         return self.copies.saved[task] if self.copies.saved else 0

@@ -43,6 +43,7 @@ class Worker:
     linked: bool = True
     isolated: bool = False  # it is given nothing; see ``policy.isolating``
     blind_ticks: int = 0  # for so many more it is given nothing; see ``safety.blindness``
+    blamed_at: float = NEVER  # when it was last found blind, or doubted
     blind_to: int = 0  # the graph whose data it could not see
     doubted_ticks: int = 0  # likewise, but only by graphs that name what it seems to lack
     silent_ticks: int = 0

@@ -45,9 +45,14 @@ class Queues:
     emptied: set[int] = field(default_factory=set)  # isolated workers whose values were given up
     environments: tuple[int, ...] = ()  # of the workers that may run them, once it has chosen
     unsuited_ticks: int = 0
+    is_inherited: bool = False  # from a release that pooled its workers' lists of libraries
+    resumed: int = 0  # the latest of its suspensions after which it has been seen to run
     wary_ticks: int = 0  # for which it keeps away from doubted workers; see ``policy.pinning``
     split_ticks: int = 0  # in which a task could run only in another
-    versions: dict[str, str] | None = None  # of every library that it may have used
+    versions: dict[str, str] | None = None  # of every library that those have
+    # The same for each need of resources, by its index. See ``policy.environments``.
+    versions_for: dict[int, dict[str, str]] = field(default_factory=dict)
+    apart: dict[int, tuple[int, ...]] = field(default_factory=dict)  # only where they differ
 
     # By barrier: see ``policy.merges``.
     spreads: dict[int, tuple[Directory, list[int], float]] = field(default_factory=dict)
@@ -63,6 +68,9 @@ class Queues:
     oldest_active: int = 0
     roots_allowed: int = 0  # however far behind the oldest active task is
     weigh_lead_at: float = 0.0
+
+    def environments_for(self, need: int) -> tuple[int, ...]:
+        return self.apart.get(need, self.environments)
 
     def set_aside(self, stretch: range) -> None:
         """List it under a number that is no worker's."""
@@ -263,5 +271,6 @@ class Pool:
     handing_over: bool = False  # values on draining workers wait for ``replication.hand_over``
     held_back: bool = False  # in this step, a worker was refused a task that it may get later
     full_ticks: int = 0
+    vain_endings: int = 0  # of graphs that held nothing, since every worker became full
     share: Share = field(default_factory=Share)  # the front of the users' queue
     relief: int = 0  # slot time that may yet be given out of turn

@@ -114,7 +114,7 @@ def _serve_guests(s: Cluster) -> None:
         graphs = [g for g in s.runnable.values() if g.user.name == user and not g.halted]
         for g in sorted(graphs, key=lambda g: fairness.rank(g, 0.0, 0.0)):
             w = s.accepting.get(worker)
-            if w and s.budget > 0 and w.environment in g.queues.environments:
+            if w and s.budget > 0 and suiting.may_serve(w, g):
                 most = limits.most_guest_runs(s, w, g)
                 if most and blocks.fill(s, w, g, most, most, stealing=True):
                     _classify(s, w)
@@ -156,7 +156,7 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
         queues, is_barren = g.queues, False
         if not queues.environments:
             environments.bind(s, g)
-        if not g.halted and w.environment in queues.environments:
+        if not g.halted and suiting.may_serve(w, g):
             seeds = _fair_part(s, w, g) if sharing else queues.count + stretches.roots_left(g)
             wanted = seeds or w.id in queues.following
             if g.barriers and not newcomers.is_veteran(s, g, w) and _veterans_suffice(s, g):

@@ -247,7 +247,7 @@ class Block:
         s, g, limit = self.s, self.g, self.w.memory_limit
         if task >= g.spooled or g.flags[task] & AT_MOST_ONCE or task in g.attempts.needs_memory:
             return False
-        if task in g.barriers or task in g.needs:
+        if task in g.barriers or task in g.needs or self.w.environment not in g.queues.environments:
             return False
         if self._careful and (self._must_wait(task) or not commands.has_sources(s, g, task)):
             return False
@@ -381,6 +381,11 @@ def fill(
             g.user.share.collector = 0
             block.send()
         return bool(block.tasks)
+    if w.environment not in queues.environments:  # it is wanted only for its resources
+        _take_needy(block)
+        if block.tasks:
+            block.send()
+        return bool(block.tasks)
     if joins := queues.joins.pop(w.id, None):
         queues.count += len(joins)
         block.take_ready(joins)
@@ -422,6 +427,7 @@ def _take_needy(block: Block) -> None:
                 g.queues.count -= 1
                 continue
             fits = g.attempts.needs_memory.get(task, 0) <= w.memory_limit
+            fits = fits and w.environment in g.queues.environments_for(index)
             fits = fits and cores.fits(s, w, g, index, left)
             if fits and cores.allows(s, w, g, task, block.tasks):
                 block.take_ready(only := [task])

@@ -204,6 +204,8 @@ def _consider(s: Cluster, g: Graph) -> None:
     budget = min(
         stake * min(most, (s.now - cuts.taken_at) / interval / 2), most * work - cuts.spent
     )
+    if g.setback.report:  # it will do no more work, by which to earn its last cut
+        budget = most * work
     tasks = replication.held(g, (view(g.state) == DONE).nonzero()[0])
     tasks = tasks[view(g.needed).take(tasks) > view(g.copies.kept).take(tasks)]
     cuts.frontier = len(tasks)

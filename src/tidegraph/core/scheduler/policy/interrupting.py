@@ -126,11 +126,11 @@ def _may_use_a_slot(s: Cluster, g: Graph) -> bool:
 def _would_help(s: Cluster, needy: Graph, victim: _Run) -> bool:
     """Whether this run's slot, or one beside it, would bring the graph nearer to running."""
     w, g, run = victim
-    if w.environment not in needy.queues.environments or w.id in s.pool.vacating:
+    if not suiting.may_serve(w, needy) or w.id in s.pool.vacating:
         return False
     if not (_is_stoppable(victim) or guests.has_room(s, w, needy.user)):
         return False
-    if not suiting.has_only_particular(needy):
+    if w.environment in needy.queues.environments and not suiting.has_only_particular(needy):
         return True
     freed = run.task in g.needs and _is_stoppable(victim)
     held = g.submit.needs[g.needs[run.task]] if freed else {}

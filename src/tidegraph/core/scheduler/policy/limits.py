@@ -33,6 +33,7 @@ from tidegraph.protocol.names import AT_MOST_ONCE, SIDE_EFFECTS
 _FLOWING_SECONDS: Final = 0.5
 _LEAST_COPY_PAUSE: Final = 5.0
 _MOST_COPY_PAUSE: Final = 60.0
+_VAIN_ENDINGS: Final = 3  # of graphs that held nothing, before all that wait for room are ended
 
 
 def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
@@ -138,7 +139,7 @@ def enforce(s: Cluster) -> None:
         held[g.user] += g.tally.held_bytes
         for task in [*g.queues.oversized, *(heap[0] for heap in g.queues.needy.values())]:
             size = g.attempts.needs_memory.get(task, 0)
-            suited = [w for w in s.workers.values() if w.environment in g.queues.environments]
+            suited = [w for w in s.workers.values() if w.environment in g.environments_of(task)]
             if task in g.needs:
                 need = g.submit.needs[g.needs[task]]
                 suited = [w for w in suited if resources.covers(w.resources, need)]
@@ -280,7 +281,7 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     _try_copies_again(s)
     _end_those_with_only_full_workers(s, held, Status.ACTIVE in statuses and not made_room)
     if made_room or Status.FULL not in statuses or Status.ACTIVE in statuses:
-        s.pool.full_ticks = 0
+        s.pool.full_ticks = s.pool.vain_endings = 0
         return
     s.pool.full_ticks += 1
     if s.pool.full_ticks < PATIENT_TICKS:
@@ -291,6 +292,17 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
         s.pool.full_ticks = 0
         if room.make_way(s, graphs):
             return
-        largest = max(graphs, key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes))
-        amount = largest.tally.held_bytes or max(1, held.total())
-        commands.end_for_room(s, largest, Ending.NO_SPACE, amount)
+        for g in _choose_endings(s, s.workers[full[0]], graphs, held):
+            commands.end_for_room(s, g, Ending.NO_SPACE, g.tally.held_bytes or max(1, held.total()))
+
+
+def _choose_endings(s: Cluster, w: Worker, graphs: list[Graph], held: Counter[User]) -> list[Graph]:
+    """After a few that have freed nothing, one that will, or else all that are waiting."""
+    holding = [g for g in graphs if commands.is_real_room(w, g.tally.held_bytes)]
+    if s.pool.vain_endings >= _VAIN_ENDINGS:
+        if not holding:
+            return [g for g in graphs if g.tally.outputs_left]
+        graphs = holding
+    largest = max(graphs, key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes))
+    s.pool.vain_endings += largest not in holding
+    return [largest]

@@ -87,6 +87,7 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     wait = (len(heap) * estimate(g, task) + other.load.micros) / other.slots + stalled * 1e6
     if w.id not in s.pool.idle:
         wait -= (windows.window(s, w) + w.load.micros) / w.slots
+        wait -= (s.now - w.progress_at) * 1e6 * (bool(s.pool.idle) and windows.is_stalled(s, w))
         if w.id in g.crew.members:  # its own part will probably keep it busy
             wait -= tuning.HOT_READERS * g.profile.typical
     if wait < 0 or not g.profile.bulky:

@@ -56,6 +56,9 @@ def _tell_apart(s: Cluster, w: Worker, amounts: dict[str, float]) -> bool:
     for g in s.graphs.values():
         if before in g.queues.environments and w.environment not in g.queues.environments:
             g.queues.environments += (w.environment,)
+        for index, apart in g.queues.apart.items():
+            if before in apart and w.environment not in apart:
+                g.queues.apart[index] += (w.environment,)
     return True
 
 
@@ -74,6 +77,9 @@ def sort_doubted(s: Cluster) -> None:
 def avoid(s: Cluster, g: Graph, refusers: set[int]) -> None:
     sort_doubted(s)
     avoided = {s.workers[x].environment for x in refusers & s.workers.keys()}
+    for index, apart in g.queues.apart.items():
+        if (others := tuple(x for x in apart if x not in avoided)) and others != apart:
+            g.queues.apart[index], g.queues.wary_ticks = others, BLIND_TICKS
     if others := tuple(x for x in g.queues.environments if x not in avoided):
         g.queues.environments, g.queues.wary_ticks = others, BLIND_TICKS
         for w in filter(None, map(s.workers.get, list(g.queues.stretches))):

@@ -145,8 +145,10 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
     if len(s.accepting) < len(s.workers):
         _back_up_again(s, g, values, turn)
     tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
-    if g.copies.missing:  # those wait for an offer
-        tasks = tasks[~np.isin(tasks, [t for t, x in g.copies.missing.items() if x.is_awaited])]
+    if g.copies.missing or g.copies.offered_until:  # those wait for an offer
+        waiting = [t for t, x in g.copies.missing.items() if x.is_awaited]
+        waiting += [t for t, until in g.copies.offered_until.items() if s.now < until]
+        tasks = tasks[~np.isin(tasks, waiting)]
     if len(tasks) and (workers := s.pool.members):
         targets = [_reader(s, g, task, workers) for task in tasks.tolist()]
         for target, part in columns.grouped(columns.ints(targets), tasks):
@@ -161,6 +163,10 @@ def _reader(s: Cluster, g: Graph, task: int, workers: list[Worker]) -> int:
 
 
 def _restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
+    if _was_full(s, target):  # it would drop a large order whole
+        tasks = columns.ints([x for x in tasks.tolist() if not commands.is_only_kept(s, g, x)])
+        sizes = view(g.size).take(tasks)
+        tasks = tasks[sizes.cumsum() - sizes <= target.memory_limit // 10]
     fits = view(g.size).take(tasks) <= target.memory_limit
     if fits.any():
         commands.restore(s, g, target, tasks[fits])

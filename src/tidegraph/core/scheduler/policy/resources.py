@@ -7,7 +7,7 @@ once. For a graph whose tasks all need the same, see ``pinning``.
 from heapq import heappush
 
 from tidegraph.core.scheduler.model.cluster import Cluster
-from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.graph import NO_NEED, Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, READY
 from tidegraph.protocol.resources import covers as covers
@@ -46,9 +46,14 @@ def spare(s: Cluster, w: Worker) -> dict[str, float]:
 
 def unmet(s: Cluster, g: Graph) -> list[dict[str, float]]:
     """The needs of ready tasks that none of the graph's workers could meet."""
-    workers = [w for w in s.workers.values() if w.environment in g.queues.environments]
-    waiting = [x for x, heap in g.queues.needy.items() if any(g.state[y] == READY for y in heap)]
-    needs = [g.submit.needs[index] for index in waiting]
     if g.pin and g.tally.outputs_left:
-        workers, needs = list(s.workers.values()), [g.pin]
-    return [need for need in needs if not any(covers(w.resources, need) for w in workers)]
+        return [] if any(covers(w.resources, g.pin) for w in s.workers.values()) else [g.pin]
+    waiting = [x for x, heap in g.queues.needy.items() if any(g.state[y] == READY for y in heap)]
+    workers = s.workers.values()
+    return [g.submit.needs[x] for x in waiting if not any(meets(w, g, x) for w in workers)]
+
+
+def meets(w: Worker, g: Graph, index: int) -> bool:
+    """Whether it has this one of a graph's needs, and the libraries that those tasks keep to."""
+    is_alike = w.environment in g.queues.environments_for(index)
+    return is_alike and (index == NO_NEED or covers(w.resources, g.submit.needs[index]))

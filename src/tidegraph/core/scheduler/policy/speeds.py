@@ -9,6 +9,7 @@ In a *jam*, as when hundreds of workers all fetch from each other, that evidence
 """
 
 from collections import Counter, defaultdict
+from statistics import median_low
 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -77,6 +78,8 @@ def _laggards(s: Cluster) -> list[tuple[str, int, float, float]]:
     limit = min(SLOW_LINK_RATE, 1e6 * moving.rate(s) / tuning.SLOW_LINK_RATIO)
     # One from which nothing comes at all has stalled, which is another matter.
     rates = {end: max(carried[end], trickled[end]) for end in blamed if trickled[end] > 0}
+    if rates and s.now < s.pool.jammed_until:  # every link carries little then
+        limit = min(limit, median_low(rates.values()) / tuning.SLOW_LINK_RATIO)
     return [
         (end[0], blamed[end], rate, stale_at[end]) for end, rate in rates.items() if rate < limit
     ]

@@ -14,7 +14,7 @@ from tidegraph.core.scheduler.policy import resources
 
 def could_run(w: Worker, g: Graph, task: int) -> bool:
     """If it had nothing else to do."""
-    if w.environment not in g.queues.environments:
+    if w.environment not in g.environments_of(task):
         return False
     equipped = task not in g.needs or resources.covers(w.resources, g.submit.needs[g.needs[task]])
     return equipped and g.attempts.needs_memory.get(task, 0) <= w.memory_limit
@@ -38,6 +38,10 @@ def is_wanted_by(w: Worker, g: Graph) -> bool:
     if not (g.queues.needy or g.queues.oversized):
         return False
     return any(could_run(w, g, task) for task in particular(g))
+
+
+def may_serve(w: Worker, g: Graph) -> bool:
+    return w.environment in g.queues.environments or is_wanted_by(w, g)
 
 
 def lacks_worker(g: Graph, workers: Iterable[Worker]) -> bool:

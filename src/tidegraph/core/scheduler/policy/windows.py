@@ -86,7 +86,7 @@ def observe(s: Cluster, w: Worker) -> None:
     for run in w.running:
         if (g := s.graphs.get(run.graph)) and w.id in g.repairs.stopping.values():
             count -= g.has_effects and not g.is_running(run, w.id)
-        elif run.graph in unwinding:
+        elif run.graph in unwinding or (g is None and w.load.runs and is_stalled(s, w)):
             count -= not (g and g.is_running(run, w.id))
         if run.batch and g and g.running:
             states = [g.state[task] for task in run.batch if 0 <= task < len(g.state)]

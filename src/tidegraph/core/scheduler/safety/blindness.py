@@ -26,6 +26,7 @@ def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: lis
         if can_spare(s, w, g, task, suited):
             s.counters["workers found blind"] += not w.is_blind
             w.doubted_ticks, s.stirred[g.id] = BLIND_TICKS, g
+            w.blamed_at = s.now
             g.attempts.refusers.add(w.id)
         return True
     if unseen in (Unseen.ONLY_HERE, Unseen.ONLY_HERE_MIDWAY):
@@ -58,7 +59,7 @@ def _blames(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker], ag
     is_minority = _is_minority(w, [x for x in suited if not s.leaving[x.id] and x is not w])
     if again and g.failure is None and is_minority and len(machines) <= MOST_BLIND_MACHINES:
         s.counters["workers found blind"] += not w.is_blind
-        w.blind_to = g.id
+        w.blind_to, w.blamed_at = g.id, s.now
         membership.set_blind(s, w, BLIND_TICKS)
         return True
     for other in s.workers.values():
@@ -69,6 +70,8 @@ def _blames(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker], ag
 
 def tick(s: Cluster) -> None:
     for w in s.workers.values():
-        w.doubted_ticks -= w.doubted_ticks > 0
+        # No ticks are counted during a restart, which must not prolong this.
+        is_recent = s.now < w.blamed_at + BLIND_TICKS * s.tick_seconds
+        w.doubted_ticks = max(0, w.doubted_ticks - 1) * is_recent
         if w.blind_ticks:
-            membership.set_blind(s, w, w.blind_ticks - 1)
+            membership.set_blind(s, w, (w.blind_ticks - 1) * is_recent)

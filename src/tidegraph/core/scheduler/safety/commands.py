@@ -28,6 +28,7 @@ from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
     is_fresh,
+    is_real_room,
     may_be_ended,
     may_write_off,
     short_of_room,
@@ -44,7 +45,7 @@ from tidegraph.core.scheduler.safety.orders import (
 from tidegraph.core.scheduler.safety.reports import on_too_big
 from tidegraph.core.scheduler.safety.rollback import begin_again, unrepeatable
 from tidegraph.core.scheduler.safety.shelving import free_workers
-from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs
+from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs, is_only_kept
 from tidegraph.core.scheduler.safety.suspending import free_room, suspended
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
 from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
@@ -65,6 +66,8 @@ __all__ = [
     "has_units",
     "is_confirmed",
     "is_fresh",
+    "is_only_kept",
+    "is_real_room",
     "lacking_copies",
     "make_room",
     "may_be_ended",

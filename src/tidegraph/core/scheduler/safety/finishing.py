@@ -33,6 +33,8 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
     unneeded = counted.unneeded
     if counted.unusual:
         _see_to_unusual(s, g, results, counted.unusual, unneeded)
+    if g.lending.dropped:  # their readers may have been, while they ran
+        unneeded = [task for task in dict.fromkeys(unneeded + tasks) if not g.needed[task]]
     for counts in (g.attempts.failures, g.attempts.crashes, g.attempts.no_room, g.copies.refusals):
         for task in filter(counts.__contains__, tasks) if counts else ():
             del counts[task]  # a recomputation has all its tries again

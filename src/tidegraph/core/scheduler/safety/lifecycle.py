@@ -190,7 +190,7 @@ def _room_will_come(s: Cluster) -> bool:
 def _will_advance(s: Cluster, g: Graph) -> bool:
     """Not if it waits for its client, or for a resource, worker or storage that may never come."""
     if g.setback.is_suspended:
-        return g.failure is not None
+        return g.failure is not None or g.is_failing  # once its runs end, it can make way
     if any(load.runs for load in g.loads.values()):
         return True
     if not g.fully_arrived:
@@ -324,7 +324,8 @@ def _retire(s: Cluster, g: Graph) -> None:
 
 def on_attach(s: Cluster, client: Client, attach: Attach) -> None:
     g, record = s.graphs.get(attach.graph), s.detached.get(attach.graph)
-    if g and g.submit.keep_seconds and g.user is client.user and not g.closed and g.fully_arrived:
+    is_whole = g and (g.fully_arrived or g.failure)  # what comes after a failure is not counted
+    if g and g.submit.keep_seconds and g.user is client.user and not g.closed and is_whole:
         if g.client != client.id:
             s.tell_client(g.client, GraphFailed(g.id, Ending.UNKNOWN))
         g.client, g.request = client.id, 0
@@ -458,7 +459,7 @@ def _remove(s: Cluster, g: Graph) -> None:
         del source.lending.importers[g.id]
         s.changed[source.id] = source
         if is_cancelled and source.lending.retired and not source.lending.importers:
-            source.setback.is_cancelled = True
+            stopping.cancel_with_reader(s, source, g)
         if source.lending.watchers:
             source.lending.watchers = {
                 output: others

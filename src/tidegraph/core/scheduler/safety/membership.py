@@ -27,7 +27,7 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
     )
     w.resources, w.joined_at = joined.resources, s.now
     for g in () if s.accepting else s.graphs.values():  # nobody has been trying their packs
-        g.attempts.bounced_at = {x: at for x, at in g.attempts.bounced_at.items() if x[1] >= 0}
+        g.attempts.wait_anew_for_packs()
     s.changed.update((g.id, g) for g in s.graphs.values() if g.copies.missing)
     s.workers[w.id] = w
     s.note_arrival()
@@ -135,8 +135,15 @@ def _evacuate(s: Cluster, w: Worker) -> None:
         w.drain_ticket = min([w.drain_ticket, *writing])
 
 
+def _expect_values_back(s: Cluster, w: Worker) -> None:
+    for g in [g for g in s.graphs.values() if w.id in g.loads]:
+        g.copies.absence = ABSENCE_TICKS
+
+
 def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     """End an incarnation. Nothing here depends on how much it held."""
+    if s.bequests_unread_at == s.now or (s.settings.storage_away and w.id in s.returning):
+        _expect_values_back(s, w)
     del s.workers[w.id]
     s.returning.pop(w.id, None)
     s.must_hold_all = True
@@ -189,8 +196,7 @@ def tick(s: Cluster) -> None:
         w.silent_ticks += 1
         # The first tick may come just after the worker spoke, so it does not count.
         if w.silent_ticks > TICKS_PER_LEASE + 1:
-            for g in [g for g in s.graphs.values() if w.id in g.loads]:
-                g.copies.absence = ABSENCE_TICKS
+            _expect_values_back(s, w)
             dismiss(s, w, "its lease expired")
             continue
         s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))

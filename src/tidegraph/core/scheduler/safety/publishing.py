@@ -13,7 +13,9 @@ from typing import Final
 from msgspec.structs import replace
 
 from tidegraph.core.scheduler.model.cluster import Cluster, Dataset
+from tidegraph.core.scheduler.model.columns import Ints, ints, view
 from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import imports
 from tidegraph.core.scheduler.safety.ingest import require
 from tidegraph.protocol.jobs import Ending, Publication
@@ -54,8 +56,7 @@ def take_name(
     if any(x.lending.dropped.keys() & tasks for x, tasks in chunks):
         s.fail(g, Ending.SOURCE_LOST)
         return False
-    missing = (x.copies.missing[t] for x, tasks in chunks for t in x.copies.missing.keys() & tasks)
-    if not all(x.old.pack for x in missing):
+    if not all(_are_at_hand(s, x, ints(tasks)) for x, tasks in chunks):
         return False
     if g.lending.is_overtaken:  # as if it had had the name, and then been replaced
         g.submit = replace(g.submit, keep_seconds=s.settings.lease)
@@ -73,6 +74,20 @@ def take_name(
     s.datasets[key] = Dataset(g.id, publication.readers, sum(sizes))
     _overtake(s, g, publication)
     return True
+
+
+def _are_at_hand(s: Cluster, g: Graph, tasks: Ints) -> bool:
+    """Whether each is on a worker that answers, or in a pack that nobody has failed to read."""
+    is_answering = view(s.responsive).take(view(g.holder).take(tasks)) != 0
+    others = tasks[(view(g.state).take(tasks) != DONE) | ~is_answering].tolist()
+    found = ((g.state[x] == DONE and s.sources(g, x)) or _is_saved(g, x) for x in others)
+    return all(found) and not g.is_in_doubt
+
+
+def _is_saved(g: Graph, task: int) -> bool:
+    is_being_tried = g.state[task] != DONE and g.copies.backups[0][task]
+    has_failed = g.attempts.bounces.get((task, -g.pack_of(task)))
+    return bool(g.pack_of(task)) and not (is_being_tried or has_failed)
 
 
 def _overtake(s: Cluster, g: Graph, publication: Publication) -> None:

@@ -7,6 +7,7 @@ read as a pack is, under their old assignments.
 So an irreplaceable value that is lost soon after a silence is only *missing*. It is ``RESTORING``
 for a while, and is then made again. If that fails, it is dropped, and whoever was waiting fails.
 But it is still reinstated when it is offered. The same goes for a call whose pack was unreadable.
+A value whose pack cannot be read is taken from remains too.
 
 A second run may rewrite files that the old value speaks of. So code with effects runs again only
 for a reader, and its old value returns only once a reader has been told of the difference.
@@ -21,7 +22,7 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import Client, Worker
 from tidegraph.core.scheduler.model.tasks import ABSENT, DONE, RESTORING
 from tidegraph.core.scheduler.safety import copies, gate, keeping, repair, storage
 from tidegraph.core.scheduler.safety.moves import TO_ABSENT
@@ -31,8 +32,8 @@ from tidegraph.core.scheduler.tuning import (
     RETURN_LEASES,
     TICKS_PER_LEASE,
 )
-from tidegraph.protocol.control import Offer, Replicate, Unwanted
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.control import Offer, Replicate, Status, Unwanted
+from tidegraph.protocol.jobs import Ending, LossSeen
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT, REMAINS
 
 _STRAGGLING_TICKS: Final = 5  # workers that were cut off together do not join together
@@ -44,13 +45,22 @@ def on_offer(s: Cluster, w: Worker, offer: Offer) -> None:
     if (g := gate.live_graph(s, offer.graph)) is not None and g.running:
         missing = [task for task, x in g.copies.missing.items() if x.old.assignment in names]
         wanted = {g.copies.missing[task].old.assignment for task in missing}
-        wanted.update(g.assignment[task] for task in _out_of_reach(s, g, offer.assignments))
+        wanted.update(old.assignment for old in g.trial.unread.values())
+        distant = _out_of_reach(s, g, offer.assignments)
+        wanted.update(g.assignment[task] for task in distant)
         names = {name: None for name in names if name not in wanted}
-        if w.id in s.accepting:
-            _restore(s, w, g, missing)
+        if w.id in s.accepting or w.status == Status.DRAINING:  # which then hands them over
+            _restore(s, w, g, {*missing, *filter(partial(_has_failing_pack, g), distant)})
     if names:
         s.must_sync = True  # or a restart could find them missing
         s.outbox(w.id).append(Unwanted(offer.graph, list(names)))
+
+
+def on_loss_seen(s: Cluster, client: Client, seen: LossSeen) -> None:
+    """Only its owner's hearing counts, though through any of that user's clients."""
+    if (g := gate.live_graph(s, seen.graph)) is not None and g.user is client.user:
+        for missing in filter(None, map(g.copies.missing.get, seen.tasks)):
+            missing.is_heard |= not missing.is_awaited
 
 
 def _out_of_reach(s: Cluster, g: Graph, names: list[int]) -> list[int]:
@@ -62,24 +72,35 @@ def _out_of_reach(s: Cluster, g: Graph, names: list[int]) -> list[int]:
     return [task for task in tasks.tolist() if keeping.is_worth_taking_back(g, task)]
 
 
-def _restore(s: Cluster, w: Worker, g: Graph, offered: list[int]) -> None:
+def _has_failing_pack(g: Graph, task: int) -> bool:
+    is_tried = g.state[task] == RESTORING and g.pack_of(task)
+    return bool(is_tried) and (task, -g.pack_of(task)) in g.attempts.bounces
+
+
+def _restore(s: Cluster, w: Worker, g: Graph, offered: set[int]) -> None:
     tasks, has_effects = [], bool(offered) and g.rests_on_effects()
     orders = (x for x in s.to_workers.get(w.id, ()) if type(x) is Replicate)
     room = _MEMORY_SHARE * w.memory_limit - sum([sum(x.sizes) for x in orders])
-    for task in sorted(offered, key=partial(storage.is_only_kept, s, g)):
-        missing = g.copies.missing[task]
-        if missing.old.size > w.memory_limit:
+    for task in sorted(offered, key=lambda x: (storage.is_only_kept(s, g, x), x)):
+        missing = g.copies.missing.get(task)
+        if (missing.old.size if missing else g.size[task]) > w.memory_limit:
             continue
-        if task in g.lending.dropped:
+        if missing and task in g.lending.dropped:
             _undrop(s, g, task, has_effects)
-        elif g.state[task] == ABSENT and missing.is_awaited and g.needed[task]:
+        elif missing and g.state[task] == ABSENT and missing.is_awaited and g.needed[task]:
             repair.activate(s, g, task)
-        is_free = g.state[task] == RESTORING and g.copies.backups[0][task] == NO_WORKER
-        if is_free and missing.is_awaited and task not in g.lending.dropped:
+        is_wanted = (missing and missing.is_awaited) or _has_failing_pack(g, task)
+        if not is_wanted or g.state[task] != RESTORING or task in g.lending.dropped:
+            continue
+        is_free = g.copies.backups[0][task] == NO_WORKER
+        if missing and is_free:
             missing.offered_at = s.now
-            if room > 0:
-                room -= missing.old.size
-                tasks.append(task)
+        if is_free and room > 0:
+            g.copies.offered_until.pop(task, None)
+            room -= g.size[task]
+            tasks.append(task)
+        elif g.pack_of(task):  # which is to leave the next turn to this offer
+            g.copies.offered_until[task] = s.now + 2 * s.tick_seconds
     if tasks:
         copies.order(s, g, w, columns.ints(tasks), np.full(len(tasks), -REMAINS))
 

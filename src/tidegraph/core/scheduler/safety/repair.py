@@ -127,13 +127,6 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
     imports.wake_watchers(s, g, list(g.lending.watchers) if was_doubted else [task])
 
 
-def note_heard(g: Graph) -> None:
-    """Its user is told that something behind it could not be made again."""
-    for x in [x for x in g.lineage() if x.user is g.user]:
-        for missing in x.copies.missing.values():
-            missing.is_heard |= not missing.is_awaited
-
-
 def _may_be_reinstated(g: Graph, task: int) -> bool:
     """Not a receipt for files that one of Dask's writers may since have written otherwise."""
     failure, flags = g.lending.dropped[task], g.flags[task]
@@ -275,10 +268,6 @@ def _park_for_imports(s: Cluster, g: Graph, task: int) -> bool:
     for source, x in reversed(g.imported_inputs(task)):
         if source.running and source.flags[x] & (OUTPUT | INLINE) != OUTPUT:
             failure = source.lending.dropped.get(x)
-            is_awaited = g.flags[task] & INLINE if g.submit.separate else not g.submit.persist
-            lost = source.copies.missing.get(x)
-            if lost and not lost.is_heard and is_awaited and not g.closed:
-                note_heard(g)
             s.fail(g, Ending.SOURCE_LOST, task, cause=failure and failure.origin)
         elif source.running and source.state[x] == DONE and source.holder[x] not in s.workers:
             review(s, source, x)

@@ -69,7 +69,12 @@ def _fail_for_room(s: Cluster, g: Graph, task: int, amount: int) -> None:
                 s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=amount)
         elif g not in seen:
             seen.add(g)
+            if not (g.submit.persist or g.submit.publication):  # its collector may try again
+                s.tell_client(g.client, GraphFailed(g.id, Ending.NO_SPACE, amount=amount))
             pending += [watcher for some in g.lending.watchers.values() for watcher in some]
+            for x in g.lending.importers.values():
+                if x.submit.publication and not x.reported:
+                    s.fail(x, Ending.NO_SPACE, amount=amount)
 
 
 def _has_room(s: Cluster, g: Graph, task: int) -> bool:
@@ -81,7 +86,7 @@ def _has_room(s: Cluster, g: Graph, task: int) -> bool:
 
 def _suited(s: Cluster, g: Graph, task: int) -> list[Worker]:
     need = g.submit.needs[g.needs[task]] if task in g.needs else {}
-    alike = [x for x in s.workers.values() if x.environment in g.queues.environments]
+    alike = [x for x in s.workers.values() if x.environment in g.environments_of(task)]
     return [x for x in alike if all(x.resources.get(k, 0) >= n for k, n in need.items())]
 
 
@@ -106,9 +111,10 @@ def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
 
 def _count_own_fault(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     """This reader cannot take in the task's inputs, and their holders are not to blame."""
-    g.attempts.bounces[task, w.id] = strikes = g.attempts.bounces.get((task, w.id), 0) + 1
+    faults = g.attempts.own_faults
+    faults[task, w.id] = strikes = faults.get((task, w.id), 0) + 1
     able = [x.id for x in _suited(s, g, task) if not s.leaving[x.id]]
-    tried = (g.attempts.bounces.get((task, x), 0) >= MAX_STRIKES for x in able)
+    tried = (faults.get((task, x), 0) >= MAX_STRIKES for x in able)
     if strikes >= PRECIOUS_STRIKES and all(tried) and g.failure is None:
         s.fail(g, Ending.UNFETCHABLE, task, amount=w.id)
 

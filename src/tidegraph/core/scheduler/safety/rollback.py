@@ -14,7 +14,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, RESTORING
-from tidegraph.core.scheduler.safety import copies, imports, repair
+from tidegraph.core.scheduler.safety import copies, imports, repair, stopping
 from tidegraph.core.scheduler.tuning import MAX_MISMATCHES
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import BARRIER, NONE_SIZE, SIDE_EFFECTS
@@ -142,6 +142,10 @@ def walk(s: Cluster, g: Graph, budget: int) -> int:
 
 def reconsider_fence(s: Cluster, g: Graph) -> None:
     """If a rollback has just ended, resume everything that it held up."""
+    for ticket in [] if g.repairs.rollback else list(g.repairs.going_on):
+        tasks = g.repairs.going_on.pop(ticket)
+        if ticket in g.repairs.stopping:
+            stopping.hold_back(s, g, ticket, tasks)
     for ticket in sorted(g.repairs.finishing.keys() - g.repairs.stopping.keys()):
         for task in sorted(g.repairs.finishing.pop(ticket)):
             s.schedule_review(g, task)

@@ -77,14 +77,10 @@ def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
 
     So do those behind them that must run again, since they may prepare what those runs write to.
     """
-    if g.failure or g.repairs.rollback or not all(0 <= task < g.spooled for task in tasks):
+    if g.failure or not all(0 <= task < g.spooled for task in tasks):
         return
     before = g.repairs.finishing.get(ticket, set())
-    held = g.repairs.finishing[ticket] = set(pending := list(tasks))
-    while pending:
-        behind = [x for x in g.inputs_of(pending.pop()) if g.state[x] != DONE and x not in held]
-        held.update(behind)
-        pending += behind
+    held = g.repairs.finishing[ticket] = _unfinished_behind(g, tasks)
     for task in sorted(before - held):
         s.schedule_review(g, task)
     for task in sorted(held - before):
@@ -119,6 +115,39 @@ def cancel(s: Cluster, g: Graph) -> None:
     """As its user or an operator asks, even if it is already failing."""
     s.fail(g, Ending.CANCELLED)
     g.setback.is_cancelled, s.changed[g.id] = True, g
+
+
+def cancel_with_reader(s: Cluster, source: Graph, reader: Graph) -> None:
+    """Dropped data is about to end with its last reader. Stop only what that was waiting for."""
+    read = {output for x, output in reader.lending.imports.values() if x is source}
+    unread = (x for x in source.outputs if x not in read and source.state[x] < DONE)
+    if not source.running or (next(unread, None) is None and not source.repairs.stopping):
+        source.setback.is_cancelled = True
+        return
+    ending, imported = set[int](), {source.id: read}
+    for g in sorted(source.lineage(), key=lambda x: -x.id):  # readers before their sources
+        is_last = g.lending.retired and g.lending.importers.keys() <= ending
+        if not (is_last and g.running and g.failure is None):
+            continue
+        behind = _unfinished_behind(g, [x for x in imported.get(g.id, ()) if g.state[x] < DONE])
+        for task in sorted(behind):
+            for further, output in g.imported_inputs(task):
+                imported.setdefault(further.id, set()).add(output)
+            if not g.harmless and g.may_be_having_effects(task) and g.holder[task] in s.workers:
+                s.cancel(g.holder[task], g, [g.assignment[task]], Manner.UNWIND)
+                repair.unassign(s, g, task)
+        if not has_effects_under_way(g):  # or it stays, and its sources would repeat what stopped
+            ending.add(g.id)
+
+
+def _unfinished_behind(g: Graph, tasks: list[int]) -> set[int]:
+    """With those tasks."""
+    found = set(pending := list(tasks))
+    while pending:
+        behind = [x for x in g.inputs_of(pending.pop()) if g.state[x] != DONE and x not in found]
+        found.update(behind)
+        pending += behind
+    return found
 
 
 def interrupt(s: Cluster, g: Graph) -> None:

@@ -26,6 +26,7 @@ from tidegraph.core.scheduler.safety import (
     imports,
     keeping,
     repair,
+    suspending,
     trials,
 )
 from tidegraph.core.scheduler.safety.moves import TO_DONE
@@ -36,7 +37,7 @@ from tidegraph.core.scheduler.tuning import (
     RETURN_LEASES,
 )
 from tidegraph.protocol.control import Save, Saved, Status
-from tidegraph.protocol.jobs import KEPT, Made
+from tidegraph.protocol.jobs import KEPT, Ending, GraphFailed, Made
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT
 from tidegraph.protocol.scheduler_io import Bequeathed, DeletePacks
 
@@ -224,7 +225,7 @@ def is_only_kept(s: Cluster, g: Graph, task: int) -> bool:
 def _has_reader(g: Graph, task: int) -> bool:
     """Datasets claim an output too, and so do failed graphs that may be retried."""
     importers = g.lending.importers.values()
-    if task in g.copies.missing and not g.pack_of(task):
+    if not g.pack_of(task) or g.attempts.bounces.get((task, -g.pack_of(task))):
         pending = (x.submit.publication for x in importers if not x.reported)
         if any(task in x.outputs[g.id] for x in pending if x):
             return True
@@ -238,6 +239,10 @@ def _has_reader(g: Graph, task: int) -> bool:
 def give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
     g.copies.sought.pop(task, None)
+    may_turn_up = g.pack_of(task) or g.setback.count
+    if g.flags[task] & AT_MOST_ONCE and may_turn_up and suspending.may_be_kept(g):
+        _keep_for_a_retry(s, g, task)
+        return
     if (old := g.as_unread(task)).pack:
         trials.begin(g, task)
     missing = repair.unsave(s, g, task)
@@ -247,3 +252,13 @@ def give_up(s: Cluster, g: Graph, task: int) -> None:
         s.drop(g, missing.failure)
     elif g.needed[task] > g.copies.kept[task]:
         repair.activate(s, g, task)
+
+
+def _keep_for_a_retry(s: Cluster, g: Graph, task: int) -> None:
+    """It cannot be made again. So its graph fails for now, and it is still to be restored."""
+    ending = Ending.UNREADABLE if g.pack_of(task) else Ending.NOT_REPEATABLE
+    suspending.on_failure(s, g, task, GraphFailed(g.id, ending, task))
+    g.setback.is_suspended = True
+    g.attempts.wait_anew_for_packs()
+    g.copies.pack_lost_at = -NEVER  # so that a retry waits as long
+    copies.release_backups(s, g, task)

@@ -41,10 +41,14 @@ _MOST_SUSPENDED: Final = 256  # of one client; each is looked at every tick
 _UNDER_WAY: Final = (ROOT, READY, UNCHECKED, AHEAD, ASSIGNED, RESTORING)
 
 
+def may_be_kept(g: Graph) -> bool:
+    return bool(g.submit.retry_seconds) and not (g.submit.separate or g.reported or g.closed)
+
+
 def on_failure(s: Cluster, g: Graph, task: int, failure: GraphFailed) -> None:
     """The task is not to run again unasked."""
     setback = g.setback
-    if not g.submit.retry_seconds or g.submit.separate or g.reported or g.closed:
+    if not may_be_kept(g):
         s.fail(g, failure.ending, failure.task, failure.assignment, failure.amount)
     elif not setback.is_suspended:
         setback.is_final |= task in g.attempts.granted
@@ -64,6 +68,8 @@ def settle(s: Cluster, g: Graph) -> None:
         elif not setback.is_halted:
             setback.is_halted = True
             stopping.halt(s, g)
+            if setback.lacks_room:
+                free_room(s, g)
     if setback.report is not None and g.failure is None:
         for importer in g.lending.importers.values():
             fail_readers(s, importer, g, partial(_is_unfinished, g), Ending.SOURCE_LOST)
@@ -129,7 +135,7 @@ def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
     g.attempts.failures.clear()
     g.attempts.crashes.clear()
     setback.failures, setback.report, setback.is_suspended = {}, None, False
-    setback.is_halted = False
+    setback.is_halted, setback.lacked_library = False, retry.lacked_library
     s.unblocked[g.id] = g
 
 

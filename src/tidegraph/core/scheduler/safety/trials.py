@@ -57,5 +57,8 @@ def _undo(s: Cluster, g: Graph, cause: GraphFailed) -> None:
     lacking = {task for task in unread if state[task] != DONE}
     for importer in g.lending.importers.values():
         suspending.fail_readers(s, importer, g, lacking.__contains__, Ending.UNREADABLE)
+        publication = None if importer.reported else importer.submit.publication
+        if publication and not lacking.isdisjoint(publication.outputs[g.id]):
+            s.fail(importer, Ending.SOURCE_LOST)
     s.repairing[g.id] = g
     rollback.reconsider_fence(s, g)

@@ -66,13 +66,15 @@ class Causes:
     ) -> float:
         wanted = min(survey.slots, watch.runnable(graph.ready))
         own = len(survey.running.get(graph.graph, ()))
-        if graph.busy_seconds > 5 * _TINY_SECONDS * graph.done:
-            self._contested += seconds * min(own, max(0, survey.assigned - watch.runnable(0)))
         unmet = max(0, wanted - own)
         if cap := watch.slot_cap():
             self._cap = cap
         denied = min(unmet, survey.busy - own + (max(0, survey.slots - cap) if cap else 0))
         paused = min(unmet - denied, survey.paused)
+        if graph.busy_seconds >= 5 * _TINY_SECONDS * graph.done:
+            # The last pongs may be older than the other jobs' runs, and show idle slots.
+            others = max(0, survey.assigned - watch.runnable(0))
+            self._contested += seconds * min(own + unmet - denied - paused, others)
         self._idle[SHARE] += seconds * denied
         self._idle[SPILLING] += seconds * paused
         rest = seconds * (unmet - denied - paused)

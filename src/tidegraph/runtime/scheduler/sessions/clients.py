@@ -133,11 +133,11 @@ class ClientSession(Party):
                     self._spool(message)
                 case Close() | Marks() | Retry() if self._is_anothers(message.graph):
                     pass
-                case Start() | Close() | Locate() | Retire() | Marks() | Pause() | LossSeen():
+                case Start() | Close() | Locate() | Retire() | Marks() | Pause():
                     self._tell_core(message)
                 case Retry():
                     self._retry_graph(message)
-                case Find() | Forget() | Withdraw():
+                case Find() | Forget() | Withdraw() | LossSeen():
                     self._tell_core(message, MESSAGE_COST + len(message.tasks))
                 case Attach():
                     self._attach(message)

@@ -43,6 +43,7 @@ class Context:
     status: Callable[[], StatusReport]
     save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log
     client_left: Callable[[int], None]  # called once the core has heard
+    drain: Callable[[int, float], None]  # a worker, within so many seconds
     mounts: MountTables = field(default_factory=MountTables)
     writable: WritableFolders = field(default_factory=WritableFolders)
     analysts: dict[str, int] = field(default_factory=dict)  # each one's ``Principal.serial``

@@ -27,9 +27,9 @@ async def _recipes(assign: Assign, data: GraphData) -> list[Record]:
 
 
 class DiskWait:
-    def __init__(self, graphs: Graphs) -> None:
+    def __init__(self, graphs: Graphs, refuse: Callable[[Assign], None]) -> None:
         self.taken: asyncio.Task[None] | None = None  # for as long as anything waits
-        self._graphs = graphs
+        self._graphs, self._refuse = graphs, refuse
         self._waiting: list[tuple[Record, GraphData | None]] = []
 
     def add(self, messages: list[Record]) -> None:
@@ -52,6 +52,7 @@ class DiskWait:
                         outgoing += await _recipes(message, data)
                     except OSError as error:
                         self._graphs.spool_failed(data.id, error)
+                        self._refuse(message)
                         continue
                 outgoing.append(message)
             if outgoing:

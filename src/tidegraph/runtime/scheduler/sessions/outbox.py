@@ -30,6 +30,8 @@ _TURN_SECONDS = 0.005
 _AT_ONCE_BYTES = 32 << 10  # uploads this small skip the rotation
 _UPLOAD_BYTES = 256 << 10
 _MOST_PULLS = 1 << 16
+_LONG_BYTES = 8 << 20  # left of a blob, which will take several more round trips
+_PULL_SECONDS = 2.0  # within which its next piece is asked for, unless the link is the limit
 
 
 class Party(Session):
@@ -98,7 +100,10 @@ class Party(Session):
 
     def _answer_pull(self) -> None:
         try:
-            self.send([self._outbox.graphs.piece(self._pulls[0], self.asker_of(self._pulls[0]))])
+            piece = self._outbox.graphs.piece(self._pulls[0], self.asker_of(self._pulls[0]))
+            self.send([piece])
+            if piece.size > piece.offset + _LONG_BYTES:
+                self._outbox.expects_more_until = time.monotonic() + _PULL_SECONDS
         except OSError as error:
             self._read_errors += 1
             if self._read_errors < READ_TRIES:
@@ -192,8 +197,12 @@ class Outbox:
         self._waiting: dict[Party, None] = {}
         self.behind: Callable[[], bool] = lambda: False  # while true, nobody is served
         self.pieces = 0  # large frames that have been sent
+        self.expects_more_until = 0.0
         self._due = False
         self._loop = asyncio.get_running_loop()
+
+    def expects_more(self) -> bool:
+        return time.monotonic() < self.expects_more_until
 
     def join(self, party: Party) -> None:
         self._waiting[party] = None

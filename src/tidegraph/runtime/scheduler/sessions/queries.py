@@ -8,7 +8,7 @@ from tidegraph.core.scheduler import views
 from tidegraph.net.auth.credentials import Role
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.reports import Explanation, History, JobReport
-from tidegraph.protocol.scheduler_io import CancelRequested, DrainOrdered
+from tidegraph.protocol.scheduler_io import CancelRequested
 from tidegraph.protocol.views import GraphView, TaskView
 from tidegraph.protocol.wire import (
     Answer,
@@ -72,7 +72,7 @@ class _Reply:
         self._snapshots = 0
         self._context, self._client, self._query = context, client, query
         self._call_off: Callable[[], None] = lambda: None
-        if isinstance(query, AskStatus) or self._new_job():
+        if isinstance(query, AskStatus | AskDrain) or self._new_job():
             self._call_off = context.state.if_standing_still(self._out_of_turn)
 
     def _new_job(self) -> GraphData | None:
@@ -134,7 +134,7 @@ def _order(context: Context, client: Party, query: Query) -> None:
                 raise _Refused(f"there is no worker {worker}")
             if not 0 <= grace < math.inf:
                 raise _Refused(f"a grace period cannot be {grace} seconds")
-            context.inbox.post(DrainOrdered(worker, grace))
+            context.drain(worker, grace)
 
 
 def _answer(context: Context, client: Party, query: Query, reply: _Reply) -> None:

@@ -36,7 +36,13 @@ from tidegraph.protocol.control import (
 )
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.resources import checked_resources
-from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, SpoolFailed, WorkerExited
+from tidegraph.protocol.scheduler_io import (
+    DrainOrdered,
+    FromWorker,
+    LinkChanged,
+    SpoolFailed,
+    WorkerExited,
+)
 from tidegraph.protocol.wire import (
     FINGERPRINTS_BLOB,
     Activity,
@@ -130,7 +136,7 @@ class WorkerSession(Party):
             hello.address, ticket, identity, lambda: self.stream.link is not None, pace, doubt_until
         )
         self._looking: asyncio.Task[None] | None = None
-        self._disk_wait = DiskWait(context.graphs)
+        self._disk_wait = DiskWait(context.graphs, self._refuse)
         # As it was last told, unless that was by a predecessor.
         self._doubts: list[str] | None = None if self.id in context.core.returning else []
         context.mounts.note(self.id, hello.mounts)
@@ -140,6 +146,16 @@ class WorkerSession(Party):
         known = self._context.core.workers.get(self.id)
         is_leaving = self._is_leaving or (known is not None and known.status == Status.DRAINING)
         return is_leaving and not self._has_drained and self.stream.link is not None
+
+    def drain(self, grace: float) -> None:
+        self._is_leaving = True
+        self._context.inbox.post(DrainOrdered(self.id, grace))
+        self._context.inbox.wake()  # even if it stands still
+
+    def is_here(self) -> bool:
+        """A core that stands still does not hear that a drain has ended."""
+        has_left = self._has_drained and self.stream.link is None
+        return not (has_left and self._context.state.stands_still())
 
     # From the worker.
 
@@ -254,7 +270,7 @@ class WorkerSession(Party):
 
     def unreadable(self, pull: PullBlob, error: OSError) -> None:
         self._context.graphs.spool_failed(pull.graph, error)
-        self.send([missing_piece(pull)])
+        self._context.inbox.post(partial(self._refuse_pull, pull))
 
     def link_changed(self, up: bool) -> None:
         self._context.inbox.post(LinkChanged(self.id, up))

@@ -31,11 +31,15 @@ class Marks:
         self._mirror = mirror or NoMirror()
         self._file = private_folder(cluster_file) / "mark"
         self._outer = Path(f"{real_name(cluster_file)}.mark")
-        self._key = cluster.credential.key
+        # Seals outlast a change of credentials. Earlier releases signed with the last of these.
+        self._keys = *cluster.seals.shelves, cluster.credential.key
 
     def sign(self, epoch: int, steps: int) -> Mark:
-        proof = hmac.digest(self._key, f"mark {epoch} {steps}".encode(), "sha256")
-        return Mark(epoch, steps, proof[:16])
+        return Mark(epoch, steps, _proof(self._keys[0], epoch, steps))
+
+    def _is_signed(self, mark: Mark) -> bool:
+        proofs = (_proof(key, mark.epoch, mark.steps) for key in self._keys)
+        return any(hmac.compare_digest(mark.proof, proof) for proof in proofs)
 
     def outdates(self, mark: Mark | None, ledger: Ledger) -> bool:
         """Whether this mark is of a step that the state should have, and lacks."""
@@ -43,7 +47,7 @@ class Marks:
             mark is not None
             and mark.epoch >= ledger.origin
             and mark.steps > ledger.steps.get(mark.epoch, -1)
-            and hmac.compare_digest(mark.proof, self.sign(mark.epoch, mark.steps).proof)
+            and self._is_signed(mark)
         )
 
     def leave(self, mark: Mark) -> None:
@@ -63,10 +67,14 @@ class Marks:
         with contextlib.suppress(OSError, msgspec.DecodeError):
             if self._outer.is_file() and self._outer.stat().st_size <= _FILE_BYTES:
                 outer = msgspec.json.decode(self._outer.read_bytes(), type=Mark)
-                marks += [outer] * (outer == self.sign(outer.epoch, outer.steps))  # or forged
+                marks += [outer] * self._is_signed(outer)  # or forged
         return max(filter(None, marks), key=lambda mark: (mark.epoch, mark.steps), default=None)
 
     def in_mirror(self) -> Mark | None:
         with contextlib.suppress(OSError, msgspec.DecodeError):  # a mirror that fails stops nothing
             return msgspec.json.decode(self._mirror.last_mark(), type=Mark)
         return None
+
+
+def _proof(key: bytes, epoch: int, steps: int) -> bytes:
+    return hmac.digest(key, f"mark {epoch} {steps}".encode(), "sha256")[:16]

@@ -16,6 +16,7 @@ from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.protocol.control import (
     Assign,
     Cancel,
+    Drain,
     DropGraph,
     Grant,
     Halt,
@@ -33,6 +34,8 @@ from tidegraph.protocol.scheduler_io import SchedulerInstruction, ToWorker
 # An order waits for any that has claimed what it touches: these, a graph, or a value's name.
 _RUNS: Final = "runs"
 _GRANTS: Final = "grants"
+
+_FOR_DRAINS: Final = Ping, Peers, Replicate, Save, Drain
 
 Instructions = list[SchedulerInstruction]
 
@@ -83,7 +86,7 @@ class Overtaking:
         for orders in _to_workers(x for late, _ in self._steps for x in late):
             going, left, claims = ToWorker(orders.worker, []), [], destroyed[orders.worker]
             for order in orders.messages:
-                if type(order) in (Ping, Peers, Replicate, Save) and not _is_behind(order, claims):
+                if type(order) in _FOR_DRAINS and not _is_behind(order, claims):
                     going.messages.append(order)
                     continue
                 left.append(order)

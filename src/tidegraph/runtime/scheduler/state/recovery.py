@@ -283,6 +283,8 @@ def _read(path: Path, about: About) -> tuple[Recovered, int]:
         format_3.fill(core)
         for step in steps:
             _replay(state, step, about)
+        for g in core.graphs.values():  # some of which only the log has
+            g.queues.is_inherited |= about.is_format_3
     return state, saved[-1] + len(logs)
 
 

@@ -53,6 +53,11 @@ def unkept_calls(core: SchedulerCore, graph: int) -> list[int]:
     return [task for task in g.outputs if g.flags[task] & INLINE] if g.submit.separate else []
 
 
+def calls_from(core: SchedulerCore, graph: int, first: int) -> list[int]:
+    g = core.graphs[graph]
+    return [task for task in g.outputs if task >= first]
+
+
 def runs_on(core: SchedulerCore, graph: int, worker: int) -> list[int]:
     if (g := core.graphs.get(graph)) is None:
         return []

@@ -182,7 +182,7 @@ class Disk:
 class Spool:
     """Once it has failed the rest stays in memory, so reads are right while its graph ends."""
 
-    def __init__(self, disk: Disk, on_failure: Callable[[OSError], None]) -> None:
+    def __init__(self, disk: Disk, on_failure: Callable[[OSError], bool]) -> None:
         self.size = 0
         self.file = -1
         self.no_wait = 0
@@ -261,9 +261,10 @@ class Spool:
 
     def _claim_memory(self, refusal: OSError) -> None:
         if not self._disk.has_room_in_memory():
-            self.failed, self._disk.failure = True, refusal
-            self._disk.forget(self)  # its memory is about to be freed, so no other need fail
-            self._on_failure(refusal)
+            self._disk.failure = refusal
+            if not self._on_failure(refusal):  # or else its graph lives on, and adds no more
+                self.failed = True
+                self._disk.forget(self)  # its memory is about to be freed, so no other need fail
 
     def read(self, start: int, end: int, wait: bool = True) -> bytes:
         """Unless it may ``wait`` for the disk, it raises ``BlockingIOError`` instead."""

@@ -15,7 +15,6 @@ from tidegraph.graph.recipes.blobs import names_blob_id
 from tidegraph.net.auth.credentials import Principal
 from tidegraph.net.failures import ProtocolError
 from tidegraph.protocol.names import client_of
-from tidegraph.protocol.scheduler_io import SpoolFailed
 from tidegraph.protocol.wire import (
     ITEM_BYTES,
     LONGEST_PREFIX,
@@ -63,7 +62,7 @@ class GraphData:
         self._readers: list[Callable[[], UserData] | None] = []
         self.unconfirmed = False  # it is new, and its client has not been told that it is kept
         self.broken = False  # a spool has failed, and the core has been told
-        self.is_bare = False  # a restart has lost all this, but not the graph's values
+        self.is_bare = False  # all this may be lost, but the graph's values are not
 
     @property
     def size(self) -> int:
@@ -116,11 +115,11 @@ class GraphData:
 
 class Graphs:
     def __init__(
-        self, disk: Disk, post: Callable[[SpoolFailed], None], folders: Folders | None = None
+        self, disk: Disk, broke: Callable[[GraphData], None], folders: Folders | None = None
     ) -> None:
         self.folders = folders
         self._disk = disk
-        self._post = post
+        self._broke = broke
         self._graphs: dict[int, GraphData] = {}
         self._by_client: Counter[int] = Counter()
         self._draws: dict[str, OrderedDict[int, Draw]] = {}  # by user, and then by name
@@ -164,8 +163,10 @@ class Graphs:
         data = self.visible(pull.graph, principal)
         return missing_piece(pull) if data is None else data.blobs.piece(pull)
 
-    def spool_failed(self, graph: int, error: OSError) -> None:
+    def spool_failed(self, graph: int, error: OSError) -> bool:
+        """Gives whether the graph lives on, for the sake of its values."""
         if (data := self._graphs.get(graph)) is not None and not data.broken:
             data.broken = True
             logger.error("the spool of graph %d failed: %s", data.id, error)
-            self._post(SpoolFailed(data.id))
+            self._broke(data)
+        return data is not None and data.is_bare

@@ -1,0 +1,43 @@
+"""Calls that Python's ``os`` module lacks, if only in a build for old systems, as conda's is."""
+
+import ctypes
+import fcntl
+import os
+from typing import Final
+
+NO_WAIT: Final = 8  # RWF_NOWAIT
+
+_CLOSE_ON_EXEC, _ALLOW_SEALING = 1, 2
+_ADD_SEALS, _SEAL_SEALS, _SEAL_SHRINK = 1033, 1, 2
+_PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
+
+_libc: Final = ctypes.CDLL(None, use_errno=True)
+
+
+def call(function: str, *arguments: int | bytes | None) -> int:
+    """Call a function of the C library that sets ``errno``. Bytes are passed by their address."""
+    words = [ctypes.c_long(word) if isinstance(word, int) else word for word in arguments]
+    result: int = getattr(_libc, function)(*words)
+    if result == -1:
+        number = ctypes.get_errno()
+        raise OSError(number, f"{function}: {os.strerror(number)}")
+    return result
+
+
+def memfd_create(name: str) -> int:
+    return call("memfd_create", name.encode(), _CLOSE_ON_EXEC)
+
+
+def unshrinkable_memory(name: str) -> int:
+    """An empty memfd that nobody can shorten, or seal any further."""
+    fd = call("memfd_create", name.encode(), _CLOSE_ON_EXEC | _ALLOW_SEALING)
+    fcntl.fcntl(fd, _ADD_SEALS, _SEAL_SHRINK | _SEAL_SEALS)
+    return fd
+
+
+def pidfd_open(pid: int) -> int:
+    return call("syscall", _PIDFD_OPEN, pid, 0)
+
+
+def pidfd_send_signal(process: int, number: int) -> None:
+    call("syscall", _PIDFD_SEND_SIGNAL, process, number, None, 0)
