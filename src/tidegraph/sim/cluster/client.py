@@ -64,15 +64,6 @@ class Client(ClientNode):
         job.graph = graph_id(self.id, len(self.submitted))
         self.scheduler.jobs[job.graph] = job
         subscription = self.subscriptions[job.graph] = Subscription(job, pieces, upload_seconds)
-        imports = [
-            jobs.Imports(
-                self.world.jobs[source.name].graph,
-                [task for task, (other, _) in plan.imports.items() if other is source],
-                [output for other, output in plan.imports.values() if other is source],
-            )
-            for source in plan.sources()
-            if not plan.publishes
-        ]
         submit = jobs.Submit(
             job.graph,
             len(plan.inputs),
@@ -81,7 +72,7 @@ class Client(ClientNode):
             plan.priority,
             plan.retries,
             list(plan.task_retries.items()),
-            imports,
+            self._imports(plan),
             plan.persist,
             plan.keep_seconds,
             task_timeouts=list(plan.timeouts.items()),
@@ -103,6 +94,17 @@ class Client(ClientNode):
         if plan.is_small:
             self._upload(subscription)
         return job
+
+    def _imports(self, plan: Plan) -> list[jobs.Imports]:
+        return [
+            jobs.Imports(
+                self.world.jobs[source.name].graph,
+                [task for task, (other, _) in plan.imports.items() if other is source],
+                [output for other, output in plan.imports.values() if other is source],
+            )
+            for source in plan.sources()
+            if not plan.publishes
+        ]
 
     def attach(self, job: Job) -> None:
         job.outcome = ""
@@ -225,6 +227,9 @@ class Client(ClientNode):
         else:
             check(failure == job.failure, "a client was told of the wrong failure:", failure)
         self._conclude(job, f"failed: {failure.ending.name.lower()}")
+        if failure.ending == jobs.Ending.SOURCE_LOST:  # which its user reads at once
+            for read in self._imports(job.plan):
+                self.up.send([jobs.LossSeen(read.source, read.source_tasks)])
         if self.scheduler.core.settings.durable and not job.plan.keep_seconds:
             self.up.send([jobs.Close(job.graph)])
 
