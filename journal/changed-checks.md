@@ -1672,7 +1672,26 @@ Four independent testers judged these by reading.
 | The three loose excuses of `tests/outside`, and its dates of deaths | Above | Stricter. Any earlier detached job still counts as at stake |
 | The tests of T155, T159, V83, V88, N117, Icechunk's sync, and a program's unwinding | Fixes | Stricter, or as strict |
 
-These came later, and **have no verdict:** the witness lets dropped data's runs stop with their cancelled reader (T170, seeds 2299 and 3737); T151's expected failure goes through the exit hook; and the cases of T56, T161, T168, T171 and N135 are split into fixed and open parts.
+An independent reviewer, a model that wrote none of these changes, judged the rest by reading.
 
-The drivers' witness lets `Drain` pass a sync, for H102, which is looser. The outside checker's three loose excuses are [tightened](outside-checker.md#with-tighter-excuses-for-the-states-disk). Neither change has a verdict yet.
-Nor has J61's script, which now tries its removal again if the scheduler writes into the folder meanwhile.
+| Change | Why | Verdict |
+|---|---|---|
+| `witness._goes_with_a_reader` | T170; seeds 2299 and 3737 | The old check forbade a stop that the user had asked for. The new one is **wider than the rule:** it excuses every run of the dropped graph, also a sibling that the reader never needed, which is T170 itself |
+| T151's expected failure goes through the exit hook | `close` now waits 22 s | Stricter for an outage of 3 s, which must pass. **Narrower** for the open part: it shows the exit, but no longer a `close` that the outage outlasts |
+| T56's backdated copy of the same size must pass, and an unpacked one is expected to fail | A partial fix | Stricter |
+| J61's script tries its removal again | The scheduler may write there meanwhile | As strict. Only the set-up changes, and it raises if the folder stays |
+| H91's script takes its way of keeping as an argument | A second script shares it | As strict: the same workload, fault and limits |
+
+The reviewer then read the changed and removed lines of the tests, scenarios, chaos and the simulator's checks, except `catches.toml`. No file was deleted. These had not been listed:
+
+| Change | Verdict |
+|---|---|
+| V89's script waits 60 s, and not 30, for a path to be made again | As strict. That wait only decides whether the scene was set |
+| T74's test has two more cases, and the old ones copy their file first | Stricter. The copy has a new birth time, so they are still decided by the date |
+| More scripts are skipped without namespaces or mounts, and V113's without Zarr 2 | All are new. V113's proves nothing under Zarr 3 |
+| `test_overtaking.py`, `test_reflection.py`, `test_sharing_slots.py`, `test_seeded_cluster.py`, `test_old_seeds.py` and two scripts of drains gain cases or assertions | Stricter |
+| `test_units.py` lets a harmless task start twice | That case is new. The old one still allows one start |
+| Only a scripted run need bequeath a pack | A new path, which no random run is required to reach |
+| The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
+| The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
+| The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |

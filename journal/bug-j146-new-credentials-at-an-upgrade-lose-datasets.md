@@ -1,0 +1,15 @@
+# J146: new credentials at an upgrade lose datasets and jobs
+
+**Found by:** An independent tester.
+
+**How it showed.** A cluster of af1c33f2 was drained and stopped, and its cluster file deleted, which the changelog's steps say only replaces the credentials. The new scheduler logged an error, set the state aside and started. Both datasets raised `KeyError`, and both detached jobs `GraphLost`. If the new release had run once before, all were kept.
+
+**Promise.** B8, and that a detached job is not lost however the scheduler ends.
+
+**Cause.** `renewal.inherit` needs `seals.json` in the private folder, which only this release writes. Without it the state passes for another cluster's.
+
+**In af1c33f2.** It kept no such note. The step in the changelog is new, and does not say that it holds only after a first start.
+
+**Fix.** None yet.
+
+**Test.** `tests/bugs/operating/new_credentials_at_an_upgrade_lose_datasets.py`. It runs one release, and leaves the files as af1c33f2 did.
