@@ -259,6 +259,10 @@ ROOM_SECONDS: Final = 0.1
 
 HEAD_START_MICROS: Final = 200_000
 """For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
+SEAT_SECONDS: Final = 0.02
+"""For so long a graph keeps slots that it has left. Its next tasks may wait for a peer's block."""
+SEAT_RATIO: Final = 4
+"""It keeps them only from tasks that are so many times longer than its own."""
 LINEUP_FROM: Final = 2000
 """Graphs times slots. With fewer, ranking every graph for every worker costs little."""
 OFFERS: Final = 4

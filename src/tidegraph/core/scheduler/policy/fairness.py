@@ -81,7 +81,11 @@ def settle(s: Cluster, g: Graph) -> None:
     micros, user = commands.take_bill(g), g.user.share
     if user.relieved_at > user.served_at:
         s.pool.relief -= micros
-    user.clock += micros / g.user.weight
+    bill(s, g, micros)
+
+
+def bill(s: Cluster, g: Graph, micros: int) -> None:
+    g.user.share.clock += micros / g.user.weight
     g.share.clock += micros / _seniority(s, g)
 
 
