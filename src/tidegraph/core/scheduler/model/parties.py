@@ -87,9 +87,9 @@ class Share:
     clock: float = 0.0  # slot time received, over weight
     front: float = 0.0  # where the clock of its last-served member stood
     served_at: float = 0.0
-    # The rest is only for users.
     starved: bool = False  # it has long had no slot, so it goes out of turn
     allowance: int = 0  # for this much slot time
+    # The rest is only for users.
     relieved_at: float = 0.0  # when it last did
     had_slot_at: float = NEVER  # or wanted none
     had_share_at: float = NEVER  # to within a machine, or wanted no more

@@ -61,10 +61,7 @@ class Block:
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
         self._most = min(s.pool.runs_per_slot * w.slots - load.runs, s.budget, most)
-        # Another graph's run fills no more than its own slot's part, however long it is.
-        own = g.loads.get(w.id) or Load()
-        others = max(0, load.runs - own.runs) * window // w.slots
-        self._window = window - min(load.micros, own.micros + others)
+        self._window = windows.left_for(w, g, load, window)
         if s.pool.unit_micros:
             window = min(window, windows.largest_block(s, w, g))
             self._window = min(self._window, window)
@@ -312,7 +309,7 @@ class Block:
             starts = g.input_start
             edges += sum([starts[x + 1] - starts[x] for x in g.wide.intersection(self.tasks)])
         s.budget -= 12 + count + edges // 16  # a message costs as much as twelve tasks
-        fairness.charge(s, g, self._micros + tuning.MESSAGE_MICROS)
+        fairness.charge(s, g, self._micros + tuning.MESSAGE_MICROS, bool(self._extra))
         seats.take(s, self.w, g)
 
 

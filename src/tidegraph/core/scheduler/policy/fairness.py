@@ -29,12 +29,13 @@ from tidegraph.core.scheduler.tuning import (
     YOUTH_SECONDS,
 )
 
-Rank = tuple[bool, float, int, float]
+Rank = tuple[bool, float, int, bool, float]
 
 
 def rank(g: Graph, user_toll: float, graph_toll: float) -> Rank:
     """The lowest goes first. See ``crews`` for the tolls."""
-    share, within_user = g.user.share, (-g.submit.priority, g.share.clock + graph_toll)
+    share = g.user.share
+    within_user = -g.submit.priority, not g.share.starved, g.share.clock + graph_toll
     # By turns, or the deepest debtor would wait behind the others.
     if share.starved or share.waiting:
         return False, share.relieved_at, *within_user
@@ -46,7 +47,7 @@ def floor(s: Cluster) -> float:
     return s.pool.share.front - HEAD_START_MICROS * s.slots
 
 
-def charge(s: Cluster, g: Graph, micros: int) -> None:
+def charge(s: Cluster, g: Graph, micros: int, is_guest: bool) -> None:
     """Bill an estimate when work is assigned, so that the very next choice takes it in."""
     users, user, weight = s.pool.share, g.user.share, g.user.weight
     head_start = HEAD_START_MICROS * s.slots
@@ -61,6 +62,8 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
         user.starved, user.waiting = user.starved and user.allowance > 0, False
         user.relieved_at = user.had_slot_at = s.now
         s.pool.relief -= micros
+    elif is_guest:  # nobody else could have had that slot, so nobody has been passed
+        user.served_at = s.now
     else:
         # A long task must not carry the front past users who wait, and so erase their credit.
         users.front = max(users.front + min(user_part, HEAD_START_MICROS) / weight, user.clock)
@@ -71,7 +74,11 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     for payer in payers:
         payer.user.share.clock += micros / len(payers) / payer.user.weight
     g.share.clock = max(g.share.clock, user.front - head_start)
-    user.front = max(user.front + graph_part, g.share.clock)
+    if g.share.starved:
+        g.share.allowance -= micros
+        g.share.starved = g.share.allowance > 0
+    else:
+        user.front = max(user.front + graph_part, g.share.clock)
     g.share.clock += micros / _seniority(s, g)
     g.share.served_at = s.now
 
@@ -143,6 +150,13 @@ def _is_short_of_slots(s: Cluster, g: Graph) -> bool:
     return True
 
 
+def most_runs(g: Graph) -> int:
+    """How many tasks a graph may have before it must be ranked again."""
+    if not g.share.starved:
+        return 1 << 30
+    return max(1, g.share.allowance // max(1, g.profile.typical))
+
+
 def is_neglected(s: Cluster, g: Graph) -> bool:
     """Whether it has long run nothing. The workers that its tasks wait for may never serve it."""
     is_long = s.now > max(g.share.served_at, g.submitted_at) + 2 * STARVED_SECONDS
@@ -152,9 +166,8 @@ def is_neglected(s: Cluster, g: Graph) -> bool:
 def find_starved(s: Cluster) -> None:
     """At each tick, help whoever has ready tasks but has long had no slot at all.
 
-    A graph is forgiven what it owes to its own user's other graphs. A debt to other users stands,
-    or hiding the length of one's tasks would pay. But the debtor may go first for a slot or two,
-    while the cluster has relief to give.
+    A debt stands, or long tasks would pay. But a graph may go before its user's others for a slot
+    or two, and so may a user before the rest, while the cluster has relief to give.
     """
     pool, tick = s.pool, int(s.tick_seconds * 1e6)
     for user in s.users.values():
@@ -165,8 +178,10 @@ def find_starved(s: Cluster) -> None:
     since = s.now - STARVED_SECONDS
     for g in s.runnable.values():
         share = g.user.share
-        if g.share.served_at < since and not any(load.runs for load in g.loads.values()):
-            g.share.clock = min(g.share.clock, share.front)
+        patience = min(g.profile.typical / 1e6 / RESERVED_SHARE, OVERDRAFT_SECONDS)
+        is_long = g.share.served_at < min(since, s.now - patience) and g.share.clock > share.front
+        if is_long and not any(load.runs for load in g.loads.values()):
+            g.share.starved, g.share.allowance = True, 2 * tick
         indebted = share.served_at < since and share.clock > pool.share.front
         if indebted and pool.relief > 0 and not (g.user.runs or share.starved):
             s.counters["allowances for starved users"] += 1
