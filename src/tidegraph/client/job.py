@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, is_want_of_library, together
+from tidegraph.client.endings import explain, together
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -166,12 +166,15 @@ class Job:
             finishing.await_unwinding(self._connection, remote)
         return self.cancelled()
 
-    def retry(self) -> Self:
+    def retry(self, *, mix_libraries: bool = False) -> Self:
         """After a failure, run only what is missing, as it was submitted. Returns this job.
 
         Failed persisted collections that it reads are retried too. It does nothing unless the job
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
         It first waits for those of this process's unfinished writes that the job names.
+
+        If the workers have gained libraries meanwhile, the job begins again, or fails anew if that
+        could repeat an effect. With ``mix_libraries`` it keeps the results that it made without.
         """
         self._connection.refuse_forks()
         jobs: list[Job] = [self] if self._has_failed() else []
@@ -182,7 +185,7 @@ class Job:
             with job._retrying:
                 if job._has_failed():
                     job._await_writers()
-                    job._go_on(job._suspension())
+                    job._go_on(job._suspension(), mix_libraries)
                     job._on_retry(job)
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
@@ -229,15 +232,14 @@ class Job:
             raise found if isinstance(found, CannotRetry) else why
         return found
 
-    def _go_on(self, failed: GraphFailed) -> None:
+    def _go_on(self, failed: GraphFailed, mix_libraries: bool) -> None:
         old, own = self._remote, [] if self._plan.claims is None else [self._plan.claims]
         amendment = pack_amendment(reads.unfinished(besides=own))
-        lacked_library = is_want_of_library(self._failure())
 
         async def send(session: Session) -> None:
             remote = RemoteGraph.attached(session, old.graph) if old.detached else old
             remote.session.send(Preamble(old.graph, amendment, retried=failed.suspension))
-            remote.retry(failed.suspension, lacked_library=lacked_library)
+            remote.retry(failed.suspension, mix_libraries=mix_libraries)
             if self._done is old.settled:
                 self._done = remote.settled
             if remote.failure is None:

@@ -244,14 +244,14 @@ class RemoteGraph:
         if self._is_disowned:
             self.cancel()
 
-    def retry(self, suspension: int, *, lacked_library: bool) -> None:
+    def retry(self, suspension: int, *, mix_libraries: bool) -> None:
         """A detached one has ended with its failure, so this is another that has just attached."""
         self._retried, self.ticks_failing = suspension, 0
         if self.is_kept:
             self.settled.clear()
             self.failure, self.is_kept = None, False
         if self.failure is None:
-            self.session.send(Retry(self.graph, suspension, lacked_library))
+            self.session.send(Retry(self.graph, suspension, mix_libraries))
 
     def disown(self) -> None:
         """Nobody is left who could retry it."""

@@ -106,6 +106,9 @@ class Seat:
     """A graph's place on a worker. See ``policy.seats``."""
 
     slots: int
+    taken_at: float
+    micros: int  # of its runs there, then
+    is_wanted: bool = False  # it has kept somebody out
     left_at: float = NEVER  # when its last run there ended, once somebody has wanted the slots
 
 

@@ -9,7 +9,7 @@ those who come later in the fair order, and its owner is billed while it stands 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import NEVER, Worker
+from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.plan import Seat
 from tidegraph.core.scheduler.policy import fairness, windows
 
@@ -20,7 +20,7 @@ def take(s: Cluster, w: Worker, g: Graph) -> None:
         seats, load = s.pool.seats.setdefault(w.id, {}), g.loads[w.id]
         if seat := seats.get(g.id):
             _bill(s, w, g, seat)
-        seats[g.id] = Seat(min(w.slots, load.runs - load.ahead))
+        seats[g.id] = Seat(min(w.slots, load.runs - load.ahead), s.now, load.micros)
 
 
 def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
@@ -33,6 +33,7 @@ def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
         if not (owner := s.graphs.get(graph)) or not _lasts(s, w, owner, seat):
             del seats[graph]
         elif _is_kept_from(owner, g):
+            seat.is_wanted = True
             kept, runs = kept + seat.slots, runs + owner.loads[w.id].runs
     if not kept:
         return 1 << 30
@@ -62,8 +63,10 @@ def _patience(w: Worker) -> float:
 
 
 def _bill(s: Cluster, w: Worker, g: Graph, seat: Seat) -> None:
-    if seat.left_at != NEVER:
-        fairness.bill(s, g, int(1e6 * seat.slots * min(s.now - seat.left_at, _patience(w))))
+    """For the time that its runs did not fill. Any more than a gap's, they spent in a queue."""
+    if seat.is_wanted:
+        empty = s.now - seat.taken_at - seat.micros / 1e6 / max(1, seat.slots)
+        fairness.bill(s, g, int(1e6 * seat.slots * min(max(0.0, empty), _patience(w))))
 
 
 def tick(s: Cluster) -> None:

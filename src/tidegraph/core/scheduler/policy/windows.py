@@ -66,7 +66,7 @@ def window(s: Cluster, w: Worker) -> int:
 
 
 def left_for(w: Worker, g: Graph, load: Load, window: int) -> int:
-    """What a load leaves of a window. Others' long runs take only their slots' parts, and not all."""
+    """What a load leaves of a window. Others' long runs take a slot's part each, but never all."""
     own, part = g.loads.get(w.id) or Load(), window // w.slots
     runs, micros = load.runs - own.runs, load.micros - own.micros
     if 0 < runs * part < micros:
