@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE, Rig
-from tests.upgrade.make_states import CASES, HERE, HOME, KEY, collections
+from tests.upgrade.make_states import CASES, HERE, HOME, KEY, archive_of, collections
 from tidegraph import Client, GraphLost
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import check
@@ -31,9 +31,16 @@ same_python = pytest.mark.skipif(
 )
 
 
+def for_this_python(*cases: str) -> list:
+    reason = "a job is collected by the Python that submitted it"
+    lacks = {x: pytest.mark.skipif(not archive_of(x).exists(), reason=reason) for x in cases}
+    return [pytest.param(case, marks=mark) for case, mark in lacks.items()]
+
+
 def unpack(case: str, folder: Path) -> dict[str, str]:
     """Gives the ids of its jobs."""
-    with tarfile.open(HERE / f"{case}.tar.xz") as archive:
+    own = archive_of(case)
+    with tarfile.open(own if own.exists() else HERE / f"{case}.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # from Python 3.11.4
         archive.extractall(folder)
     for note in (folder / "cluster.json.private").glob("state-*.json"):
@@ -121,18 +128,19 @@ def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
     assert contents() == before
 
 
+def recover(home: Path, epoch: int = 1 << 40) -> recovery.Recovered:
+    cluster = ClusterFile.read(home / "cluster.json")
+    with contextlib.closing(StateFolder(home / "cluster.json.private/state")) as folder:
+        marks = Marks(home / "cluster.json", cluster)
+        return recovery.claim_and_recover(folder, epoch, About.of(cluster), marks, None)
+
+
 @pytest.mark.parametrize("step", ["write_private", "finish"], ids=["before", "after"])
 def test_a_crash_on_either_side_of_the_deciding_step_loses_nothing(tmp_path, monkeypatch, step):
-    def recover(epoch: int) -> recovery.Recovered:
-        with contextlib.closing(StateFolder(tmp_path / "cluster.json.private/state")) as folder:
-            marks = Marks(tmp_path / "cluster.json", cluster)
-            return recovery.claim_and_recover(folder, epoch, About.of(cluster), marks, None)
-
     jobs = unpack("killed", tmp_path)
-    cluster = ClusterFile.read(tmp_path / "cluster.json")
     with monkeypatch.context() as patch, pytest.raises(SystemExit):
         patch.setattr(upgrade, step, lambda *_, **__: sys.exit())
-        recover(1 << 40)
-    state = recover(1 << 41)
+        recover(tmp_path)
+    state = recover(tmp_path, 1 << 41)
     assert len(state.core.detached) == len(jobs) - 2  # which were freed
     assert {message.graph for message in state.user_data()} == set(state.core.detached)
