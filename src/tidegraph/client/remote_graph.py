@@ -135,7 +135,7 @@ class RemoteGraph:
             session.send(*opening, *self.upload.first_frame(), self._question())
         except ValueError as error:
             self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
-        self.upload.pump()
+        self.upload.begin(self.graph)
         if self.work.words and (alike := forerunners.admit(self)):
             self._is_held = True
             session.spawn(self._start_after(alike))

@@ -106,6 +106,19 @@ def client_of(graph: int) -> int:
     return graph >> _JOB_BITS
 
 
+FIRST_STORED: Final = 1 << 61
+"""Above every graph. From here on, numbers are those of stored blobs."""
+
+
+def stored_id(client: int, message: int) -> int:
+    """Name the blob that begins with a client's ``message``-th, as any successor would too."""
+    return FIRST_STORED + graph_id(client, message)
+
+
+def uploader_of(stored: int) -> int:
+    return client_of(stored - FIRST_STORED)
+
+
 def fencing_token(origin: int, assignment: int) -> int:
     """A number that is larger for every later run, across scheduler restarts too."""
     return origin << 48 | assignment

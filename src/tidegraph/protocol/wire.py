@@ -5,6 +5,7 @@ data. Whatever can be large travels in pieces, so that nothing waits long behind
 
 A client submits a graph as ``Submit``, ``Description``, ``Preamble``, ``Structure`` chunks and
 ``RecipeChunk``s. It sends every piece of a blob before the first recipe that needs the blob.
+That includes those of the stored blobs in its ``Description`` which ``AskStored`` finds lacking.
 """
 
 from typing import Annotated, Final, NamedTuple
@@ -31,6 +32,9 @@ DATASET_BLOB: Final = 3
 
 FINGERPRINTS_BLOB: Final = 4
 """The blob that the scheduler makes itself, of the fingerprints that it has for a graph."""
+
+MOST_STORED: Final = 4096
+"""Stored blobs that one graph may name."""
 
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
@@ -189,6 +193,7 @@ class Preamble(Record):
     retried: int = 0  # times. It is sent again after each, and executors then open it afresh
     prefix: str = ""  # of the analyst's own environment, if its tasks run in one
     is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
+    stored: dict[bytes, int] = {}  # for a worker: by digest, the "graph" whose blob 0 each is
 
 
 class RecipeChunk(Record):
@@ -222,6 +227,18 @@ class BlobPiece(Record):
     size: int
     data: bytes
     key_names: bool = False
+
+
+class StoredPiece(Record):
+    """Part of a blob that is kept once for all of a user's graphs, in order.
+
+    It is dropped unless one of those names it. Its digest is that of ``xxh3_128``.
+    """
+
+    digest: bytes
+    offset: int
+    size: int
+    data: bytes
 
 
 class PullBlob(Record):
@@ -315,6 +332,7 @@ class Description(Record):
     compile_seconds: float
     turn: str = ""  # if it writes: see ``AskTurn``
     targets: Targets | None = None  # of that turn, if a retry could have it again
+    stored: list[bytes] = []  # the digests of the stored blobs that its tasks may pull
 
 
 class SampledRun(NamedTuple):
@@ -421,6 +439,12 @@ class AskSaved(Query):
     That includes the persisted graphs that it reads. A ``GraphView`` in the answer promises
     nothing: it is that of one which is still arriving, or the graph's own if it has failed.
     """
+
+    graph: int
+
+
+class AskStored(Query):
+    """Answered at once with what is ``Lacking`` of the asker's own graph's stored blobs."""
 
     graph: int
 
@@ -555,6 +579,10 @@ class KeyBlobs(msgspec.Struct, tag=True):
     blobs: list[int]
 
 
+class Lacking(msgspec.Struct, tag=True):
+    digests: list[bytes]
+
+
 class Datasets(msgspec.Struct, tag=True):
     """Those that the asker may open."""
 
@@ -589,6 +617,7 @@ class DriverView(msgspec.Struct):
     origin: int = 0  # the epoch in which its state began
     state_dir: str = ""
     state_error: str = ""  # why the state is not being kept as it should be
+    stored: int = 0  # bytes of the blobs that are kept by their digests
 
 
 class StatusReport(msgspec.Struct, tag=True):
@@ -603,6 +632,7 @@ class Answer(Record):
         | GraphView
         | TaskView
         | KeyBlobs
+        | Lacking
         | Datasets
         | Recipe
         | TurnView
@@ -663,7 +693,7 @@ SchedulerToWorker = (
     | RelayRefused
 )
 
-Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece
+Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece | StoredPiece
 """What a client sends that takes effect exactly once, even across a restart."""
 
 ClientToScheduler = (
@@ -675,6 +705,7 @@ ClientToScheduler = (
     | AskProgress
     | AskUnwinding
     | AskSaved
+    | AskStored
     | AskStatus
     | AskDatasets
     | AskWhy

@@ -306,6 +306,7 @@ class Incarnation:
                 self._executors.meet(message)
                 known = self._graphs.setdefault(message.graph, Graph(message))
                 known.late |= message.late
+                self._blobs.name(message)
                 if message.retried > known.retried:  # its user may have mended what it reads
                     known.retried, known.preamble = message.retried, message.data
                     self._executors.drop_graph(message.graph)

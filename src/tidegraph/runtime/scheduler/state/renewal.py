@@ -28,7 +28,7 @@ def inherit(cluster_file: Path, cluster: ClusterFile, *, is_new: bool) -> Cluste
 
 def settle(cluster_file: Path, cluster: ClusterFile, ledger: Ledger | None) -> ClusterFile:
     """Former keys may have leaked, so they go once no graph is old enough to need them."""
-    graphs = ledger.graphs.values() if ledger else ()
+    graphs = ledger.jobs() if ledger else ()
     seals = cluster.seals
     if seals.packs[1:] and all(graph.epoch >= seals.renewed for graph in graphs):
         cluster = replace(cluster, inherited=seals.without_former_keys())
