@@ -66,4 +66,4 @@ In one run of CI, on a machine that lost up to a fifth of its time, a job of two
 
 A replay of the scheduler's log ruled out the first guesses. The core used under a quarter of a processor, and the job never stood still. The cluster was full. In each 4 s, the job's tasks had 1.5 to 4.5 s of slots, while three users with longer tasks had 3.5 to 11.6 s each. Its tasks took about 39 s in all, which the check counts as none.
 
-So this is the same fault: a graph gets less than its share. Why tiny tasks do was not traced, and nothing was fixed. The check is unchanged, and can fail again on a slow machine.
+So this is the same fault: a graph gets less than its share. [Keeping slots](keeping-slots.md) has the causes and their fixes, also for the three seeds above. The check is unchanged.

@@ -1695,3 +1695,12 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
 | The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
 | The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
+
+## Sharing and retries in 0.4.0
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_busy_clusters.py`: among 60 users on four slots, a graph of 10 s of work ends in 70 s (an expected failure) | It ends within 1.1 times its work over its share, 165 s, and must pass | Each of the 59 others has more work, so an exactly fair share needs 150 s. The guarantee allows 210 s. With one user the bound is as it was |
+| `test_bounded_waits.py`: 41 seeds pass, and three are expected to fail | All 160 pass | K15 |
+| `test_environments.py`: a retry on workers with an added library goes on after an `ImportError`, and fails for good after another error | After either it is refused twice with its work kept, then goes on with `mix_libraries=True`, and its first task has run once | V123. The old demand mixed two lists of libraries unasked |
+| The scripts of N145, and of J141 without a GPU, call `retry()` | They call `retry(mix_libraries=True)`, and want the same answer from the same `at_most_once` result | V123 |

@@ -25,6 +25,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.changed": lambda _: [],
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
+    "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),
     "Queues.versions_for": lambda _: {},
@@ -34,7 +35,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
 }
 """The core's new fields, unless their classes have defaults. Each is given the old attributes."""
 
-DROPPED: Final[set[str]] = set()
+DROPPED: Final[set[str]] = {"Setback.lacked_library"}
 """The core's fields that are gone, as ``Class.field``, and its classes, as ``Class``."""
 
 RECORDS: Final[dict[str, Callable[..., object]]] = {}
