@@ -89,6 +89,7 @@ class Share:
     served_at: float = 0.0
     starved: bool = False  # it has long had no slot, so it goes out of turn
     allowance: int = 0  # for this much slot time
+    unforeseen: float = 0.0  # of a graph: what it has used beyond its estimates
     # The rest is only for users.
     relieved_at: float = 0.0  # when it last did
     had_slot_at: float = NEVER  # or wanted none

@@ -89,6 +89,7 @@ def settle(s: Cluster, g: Graph) -> None:
     if user.relieved_at > user.served_at:
         s.pool.relief -= micros
     bill(s, g, micros)
+    g.share.unforeseen += micros
 
 
 def bill(s: Cluster, g: Graph, micros: int) -> None:
@@ -166,8 +167,9 @@ def is_neglected(s: Cluster, g: Graph) -> bool:
 def find_starved(s: Cluster) -> None:
     """At each tick, help whoever has ready tasks but has long had no slot at all.
 
-    A debt stands, or long tasks would pay. But a graph may go before its user's others for a slot
-    or two, and so may a user before the rest, while the cluster has relief to give.
+    A graph is forgiven what it owes its own user's others for wrong estimates. Any other debt
+    stands, or long tasks would pay. But a graph may go before those others for a slot or two, and
+    so may a user before the rest, while the cluster has relief to give.
     """
     pool, tick = s.pool, int(s.tick_seconds * 1e6)
     for user in s.users.values():
@@ -178,11 +180,18 @@ def find_starved(s: Cluster) -> None:
     since = s.now - STARVED_SECONDS
     for g in s.runnable.values():
         share = g.user.share
-        patience = min(g.profile.typical / 1e6 / RESERVED_SHARE, OVERDRAFT_SECONDS)
-        is_long = g.share.served_at < min(since, s.now - patience) and g.share.clock > share.front
-        if is_long and not any(load.runs for load in g.loads.values()):
-            g.share.starved, g.share.allowance = True, 2 * tick
+        if g.share.served_at < since and not any(load.runs for load in g.loads.values()):
+            _relieve_graph(s, g)
         indebted = share.served_at < since and share.clock > pool.share.front
         if indebted and pool.relief > 0 and not (g.user.runs or share.starved):
             s.counters["allowances for starved users"] += 1
             share.starved, share.allowance = True, 2 * tick
+
+
+def _relieve_graph(s: Cluster, g: Graph) -> None:
+    own, front = g.share, g.user.share.front
+    own.clock = min(own.clock, max(front, own.clock - max(0.0, own.unforeseen)))
+    own.unforeseen = 0.0
+    patience = min(g.profile.typical / 1e6 / RESERVED_SHARE, OVERDRAFT_SECONDS)
+    if own.clock > front and own.served_at < s.now - patience:
+        own.starved, own.allowance = True, int(2e6 * s.tick_seconds)
