@@ -261,6 +261,8 @@ HEAD_START_MICROS: Final = 200_000
 """For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
 SEAT_SECONDS: Final = 0.02
 """For so long a graph keeps slots that it has left. Its next tasks may wait for a peer's block."""
+IDLE_SEAT_SECONDS: Final = 0.5
+"""After a block, it may for so long keep slots that its runs leave idle, as when they fetch."""
 SEAT_RATIO: Final = 4
 """It keeps them only from tasks that are so many times longer than its own."""
 LINEUP_FROM: Final = 2000

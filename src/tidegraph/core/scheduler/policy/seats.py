@@ -34,11 +34,13 @@ def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
             del seats[graph]
         elif _is_kept_from(owner, g):
             seat.is_wanted = True
-            kept, runs = kept + seat.slots, runs + owner.loads[w.id].runs
+            load = owner.loads[w.id]
+            kept, runs = kept + seat.slots, runs + load.runs - load.ahead
     if not kept:
         return 1 << 30
     s.pool.held_back = True
-    return max(0, w.slots - kept - (windows.load_of(s, w, g.user).runs - runs))
+    load = windows.load_of(s, w, g.user)
+    return max(0, w.slots - kept - (load.runs - load.ahead - runs))
 
 
 def _is_kept_from(owner: Graph, g: Graph) -> bool:
@@ -50,7 +52,7 @@ def _lasts(s: Cluster, w: Worker, g: Graph, seat: Seat) -> bool:
     if g.halted or not g.has_work or w.id not in g.loads:
         return False
     if g.loads[w.id].runs:
-        return True
+        return len(w.running) >= w.slots or s.now < seat.taken_at + tuning.IDLE_SEAT_SECONDS
     seat.left_at = min(seat.left_at, w.progress_at)
     if s.now < seat.left_at + _patience(w):
         return True
