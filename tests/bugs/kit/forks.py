@@ -28,8 +28,9 @@ import tempfile
 from pathlib import Path
 
 IMPORTS = {
-    "scheduler": "tidegraph.runtime.scheduler",
+    "scheduler": "tidegraph.runtime.scheduler.process",
     "worker": "tidegraph.runtime.worker.launcher",
+    "up": "tidegraph.cli.local_workers",  # it forks its workers before it imports the scheduler
 }
 CONSOLE_SCRIPT = str(Path(sys.executable).with_name("tidegraph"))
 _READ_LATER = "TIDEGRAPH_", "TMPDIR", "BUG_", "PYTEST_CURRENT_TEST", "PWD", "OLDPWD", "SHLVL", "_"
