@@ -8,8 +8,8 @@ from typing import NamedTuple
 from tests.runner.costs import Cost, unrecorded
 from tests.runner.stages import QUIET, STAGES, Command
 
-LONG_SECONDS = 15
-SHORTEST_BATCH, LONGEST_BATCH = 40, 150  # in seconds. Each imports anew, and may start a cluster
+LONG_SECONDS = 40
+SHORTEST_BATCH, LONGEST_BATCH = 40, 200  # in seconds. Each imports anew, and may start a cluster
 BATCHES_PER_CORE = 8
 UNRECORDED_COMMAND_SECONDS = 300
 

@@ -24,8 +24,8 @@ class Command:
 
 
 QUIET = (
-    *("lint", "dask"),
-    *(f"tests/{x}/" for x in ("sim", "scenarios", "scheduler", "graph", "rewrites", "values")),
+    "lint",
+    *(f"tests/{x}/" for x in ("sim", "scenarios", "graph", "rewrites", "values", "fuzz")),
 )
 """How the names begin of jobs that write next to nothing."""
 
