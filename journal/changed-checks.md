@@ -1695,3 +1695,15 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
 | The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
 | The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
+
+## CI in fifteen minutes
+
+| Test | Old demand | New demand | Why |
+|---|---|---|---|
+| `witness._going_with_a_reader` | Any run of dropped data may stop with a cancelled reader, or as its graph is removed | Only a run that leads to what that reader imports. A dropped graph's removal excuses nothing, unless its client has been missing since a restart | It excused T170 itself. `test_only_what_leads_to_a_cancelled_reader_may_stop_with_it` plants that bug |
+| T151's expected failure | Only an exit in an outage | Also a `close` that the outage outlasts, as at first. Its lease is 90 s, since a worker with one of 15 s ends the task before `close` gives up | It had been narrowed |
+| The soak stage and `test_a_longer_soak…` | 30 million transitions from seed 0 pass. Separately, the first 20 million pass and reach everything, within 900 s | One run of 30 million, whose first 20 million must reach everything. Like the stage, it has no time limit | They were the same seeds |
+| `test_bundles_hold_the_pieces_of_their_parts` | Each example takes under 200 ms, by Hypothesis's default | The same examples and assertions, with no clock | Tests do not assert speed |
+| `test_only_quiet_jobs_run_beside_chaos…` | Which jobs are in the second round | When each starts. Playing all of CI also checks that only quiet jobs run beside chaos | There is one queue |
+| `test_a_worker_that_takes_no_copies_holds_up_no_job` | Its set-up removes the spill folder once | It tries until a file is in the folder's place. The fault and the assertions are the same | The worker was making a file in it |
+| Scripts and `Rig` | Each scheduler and worker is a new Python | A cluster's first scheduler and its workers are forked from a parent with their imports, where nothing else that they inherit differs | [Processor time](ci-in-fifteen-minutes.md). Restarts, limits and workloads are as they were |
