@@ -86,7 +86,13 @@ def check_keywords(keywords: Mapping[str, Any]) -> None:
 def show_printed(notices: deque[Printed]) -> None:
     for notice in _drain(notices):
         if notice.stream == "warning":
-            warnings.warn(notice.text, _category(notice.category), stacklevel=_user_level())
+            try:
+                warnings.warn(notice.text, _category(notice.category), stacklevel=_user_level())
+            except Warning as warning:
+                if notice.task < 0:
+                    raise
+                # The filters let it pass in its task, where they knew which module it came from.
+                warnings.showwarning(warning, type(warning), "a task", 0)
         elif notice.stream == "log":
             record = logging.makeLogRecord(json.loads(notice.category) | {"msg": notice.text})
             logging.getLogger(record.name).handle(record)

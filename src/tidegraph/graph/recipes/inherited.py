@@ -1,0 +1,169 @@
+"""The environment variables that a script has from its shell, of which many hold credentials.
+
+One travels if the analyst's own code has its name. The values of the rest stay in the client, and
+own code that asks a task for one of those raises unless the worker has the same. So a name that
+is missed here costs an error, and never an answer.
+"""
+
+import contextlib
+import fnmatch
+import functools
+import hashlib
+import os
+import re
+import sys
+import threading
+from collections.abc import Iterator
+from types import CodeType, FrameType, FunctionType, ModuleType
+from typing import Any, Final
+
+from tidegraph.errors import GraphError
+from tidegraph.values import authors
+
+MACHINES_OWN: Final = (
+    "_ CONDA_* CPATH *_VISIBLE_DEVICES DBUS_* DISPLAY HOME HOST HOSTNAME KRB5* LD_* LOGNAME "
+    "LIBRARY_PATH OLDPWD PATH PBS_* PWD PYTHON* SHELL SHLVL SLURM* SSH_* TEMP TERM TMP TMPDIR USER "
+    "VIRTUAL_ENV* XAUTHORITY XDG_* *_PROXY *_proxy"
+)
+"""Tasks have the worker's, unless the script sets them. The manual lists them too."""
+
+PARAMETERS: Final = "SLURM_ARRAY_", "PBS_ARRAY"
+"""How those begin that look like a machine's, but tell a script which part of a job it is."""
+
+_IS_MACHINES: Final = re.compile("|".join(map(fnmatch.translate, MACHINES_OWN.split()))).match
+_WITHIN_TEXT: Final = re.compile(r"""(?:\$\{?|["'](?=\w+["']))(\w+)""")  # a command, or a cell
+_LONGEST_TEXT: Final = 100_000
+_GO_BETWEENS: Final = frozenset({"os", "collections.abc", "posixpath", "string", __name__})
+
+_texts: Final[set[str]] = set()  # that own code has had so far, and that could be names
+_searched: Final[dict[int, object]] = {}  # by id
+
+
+def is_machines(name: str) -> bool:
+    return bool(_IS_MACHINES(name)) and not name.startswith(PARAMETERS)
+
+
+def check_of(name: str, value: str) -> bytes:
+    """Enough to tell that a worker has another value, and too little to give a key away."""
+    return hashlib.blake2b(os.fsencode(f"{name}={value}"), digest_size=2).digest()
+
+
+def named() -> set[str]:
+    """In a client: the script, a notebook's cells, and the own modules that are imported."""
+    main = sys._current_frames().get(threading.main_thread().ident or 0)
+    for frame in (sys._getframe(), main):
+        while frame is not None:
+            if id(frame.f_code) not in _searched and authors.are_analysts(frame.f_globals):
+                _search(frame.f_code)
+            frame = frame.f_back
+    script = authors.script_globals()
+    for value in list(script.values()):
+        for part in list(vars(value).values()) if type(value) is type else (value,):
+            if type(part) is FunctionType and part.__globals__ is script:
+                _search(part.__code__)
+    for cell in script.get("_ih", ()):  # IPython's history
+        _search(cell)
+    modules = list(sys.modules)
+    for module in _own_modules(len(modules), modules[-1]):
+        if id(spec := vars(module).get("__spec__")) not in _searched:
+            _searched[id(spec)] = spec
+            with contextlib.suppress(Exception):  # it has no source any longer
+                _add(spec.loader.get_code(spec.name))  # type: ignore[union-attr]
+    return _texts
+
+
+@functools.lru_cache(maxsize=1)
+def _own_modules(_count: int, _last: str) -> list[ModuleType]:
+    modules = (x for x in list(sys.modules.values()) if type(x) is ModuleType)
+    return [x for x in modules if vars(x).get("__file__") and authors.are_analysts(vars(x))]
+
+
+def _search(part: object) -> None:
+    if id(part) not in _searched:
+        _searched[id(part)] = part
+        _add(part)
+
+
+def _add(whole: object) -> None:
+    parts: list[Any] = [whole]
+    for part in parts:  # which grows
+        if type(part) is CodeType:
+            parts += part.co_consts
+        elif type(part) in (tuple, frozenset):
+            parts += part
+        elif type(part) is bytes and len(part) < _LONGEST_TEXT:
+            parts.append(os.fsdecode(part))
+        elif type(part) is str and len(part) < _LONGEST_TEXT:
+            _texts.update(_WITHIN_TEXT.findall(part), [part] * (" " not in part))
+
+
+@contextlib.contextmanager
+def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
+    """In an executor. ``withheld`` has a check for each variable that stayed in the client."""
+    found = {name: os.environ.get(name) for name in withheld}
+    _Guarded.doubtful = {
+        os.fsencode(name): None if value is None else os.fsencode(value)
+        for name, value in found.items()
+        if value is None or check_of(name, value) != withheld[name]
+    }
+    if _Guarded.doubtful:
+        os.environ.__class__ = os.environb.__class__ = _Guarded
+    try:
+        yield
+    finally:
+        os.environ.__class__ = os.environb.__class__ = os._Environ
+
+
+class _Guarded(os._Environ):  # type: ignore[type-arg]
+    doubtful: dict[bytes, bytes | None] = {}  # with the worker's values
+    _data: dict[bytes, bytes]
+    _listed: Final[dict[Any, Any]] = {}  # the very names that listing gives
+
+    def __getitem__(self, name: Any) -> Any:
+        """A copy of all the variables, as for a subprocess, asks for none in particular."""
+        is_doubtful = self._is_doubtful(key := self.encodekey(name))
+        if is_doubtful and self._listed.get(name) is not name and _asker():
+            raise self._refusal(key)
+        return super().__getitem__(name)
+
+    def __iter__(self) -> Iterator[Any]:
+        """Code that picks names by how they begin has that beginning among its constants."""
+        if asker := _asker():
+            starts = tuple(os.fsencode(x) for x in _constants(asker) if x.endswith("_"))
+            for key in filter(self._is_doubtful, self.doubtful):
+                if key.startswith(starts):
+                    raise self._refusal(key)
+        return (self._listed.setdefault(x, x) for x in super().__iter__())
+
+    def _is_doubtful(self, key: bytes) -> bool:
+        """Not once a task has set it."""
+        return key in self.doubtful and self._data.get(key) == self.doubtful[key]
+
+    def _refusal(self, key: bytes) -> GraphError:
+        name, state = os.fsdecode(key), "has another value" if key in self._data else "lacks it"
+        return GraphError(
+            f"your script has the environment variable {name}, and this worker {state}. It was "
+            f'not sent, since your code does not spell out its name. Put "{name}" in your script'
+        )
+
+
+def _asker() -> FrameType | None:
+    """Unless it is a library, which rightly takes the worker's variables."""
+    frame, called = sys._getframe(), ""
+    while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
+        frame, called = frame.f_back, frame.f_code.co_name
+    is_runner = str(frame.f_globals.get("__name__")).startswith(("tidegraph.", "dask."))
+    is_the_task = is_runner and called == "getenv" and called not in frame.f_code.co_names
+    return frame if is_the_task or authors.are_analysts(frame.f_globals) else None
+
+
+def _constants(frame: FrameType) -> Iterator[str]:
+    code = frame.f_code
+    parts = [*code.co_consts, *map(frame.f_globals.get, code.co_names), *frame.f_locals.values()]
+    for part in parts:  # which grows
+        if type(part) is CodeType:
+            parts += part.co_consts
+        elif type(part) is tuple:
+            parts += (x for x in part if type(x) is str)
+        elif type(part) is str and part.isidentifier() and len(part) > 1:
+            yield part
