@@ -143,16 +143,16 @@ def test_values_reach_no_log_page_or_other_user(lab, tmp_path):
         size = eve.get_dataset("size", owner="ada")
         everything = dask.delayed(lambda x: (x, dict(os.environ)))(size).compute()
     assert everything[0] == len(named)
-    said = repr(everything) + json.dumps(lab.status()) + lab.messages()
+    shown, said = "", repr(everything) + json.dumps(lab.status()) + lab.messages()
     site = lab.status()["scheduler"]["dashboard"].rstrip("/")
     pages = ["metrics", "api/overview", "api/history", *(f"api/job?job={x}" for x in jobs)]
     for file, page in itertools.product(("cluster.json", "ada.json"), pages):
         credential = ClusterFile.read(lab.folder / file).credential
         headers = {"Authorization": f"Bearer {http_token(credential.principal, credential.key)}"}
         with urllib.request.urlopen(urllib.request.Request(f"{site}/{page}", None, headers)) as got:
-            said += got.read().decode()
+            shown += got.read().decode()
     logs = eventually(lambda: held_in(lab.log_dir))
-    assert ("ZeroDivisionError" in said, named in said) == (True, False)
+    assert ("divmod" in shown, named in shown, named in said) == (True, False, False)
     assert named.encode() not in logs
 
 

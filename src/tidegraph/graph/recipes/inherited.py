@@ -18,7 +18,6 @@ from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
-from tidegraph.values import authors
 
 MACHINES_OWN: Final = (
     "_ CONDA_* CPATH *_VISIBLE_DEVICES DBUS_* DISPLAY HOME HOST HOSTNAME KRB5* LD_* LOGNAME "
@@ -39,6 +38,12 @@ _texts: Final[set[str]] = set()  # that own code has had so far, and that could 
 _searched: Final[dict[int, object]] = {}  # by id
 
 
+def _is_own(named: dict[str, Any]) -> bool:
+    from tidegraph.values import authors  # which ``import tidegraph`` is not to load
+
+    return authors.are_analysts(named)
+
+
 def is_machines(name: str) -> bool:
     return bool(_IS_MACHINES(name)) and not name.startswith(PARAMETERS)
 
@@ -50,13 +55,15 @@ def check_of(name: str, value: str) -> bytes:
 
 def named() -> set[str]:
     """In a client: the script, a notebook's cells, and the own modules that are imported."""
-    main = sys._current_frames().get(threading.main_thread().ident or 0)
-    for frame in (sys._getframe(), main):
+    main = threading.main_thread().ident or 0
+    # To hold this function's own frame would keep its callers' variables alive.
+    other = None if main == threading.get_ident() else sys._current_frames().get(main)
+    for frame in (sys._getframe(1), other):
         while frame is not None:
-            if id(frame.f_code) not in _searched and authors.are_analysts(frame.f_globals):
+            if id(frame.f_code) not in _searched and _is_own(frame.f_globals):
                 _search(frame.f_code)
             frame = frame.f_back
-    script = authors.script_globals()
+    script = vars(sys.modules["__main__"])
     for value in list(script.values()):
         for part in list(vars(value).values()) if type(value) is type else (value,):
             if type(part) is FunctionType and part.__globals__ is script:
@@ -75,7 +82,7 @@ def named() -> set[str]:
 @functools.lru_cache(maxsize=1)
 def _own_modules(_count: int, _last: str) -> list[ModuleType]:
     modules = (x for x in list(sys.modules.values()) if type(x) is ModuleType)
-    return [x for x in modules if vars(x).get("__file__") and authors.are_analysts(vars(x))]
+    return [x for x in modules if vars(x).get("__file__") and _is_own(vars(x))]
 
 
 def _search(part: object) -> None:
@@ -100,6 +107,7 @@ def _add(whole: object) -> None:
 @contextlib.contextmanager
 def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
     """In an executor. ``withheld`` has a check for each variable that stayed in the client."""
+    kind, before = type(os.environ), _Guarded.doubtful
     found = {name: os.environ.get(name) for name in withheld}
     _Guarded.doubtful = {
         os.fsencode(name): None if value is None else os.fsencode(value)
@@ -111,7 +119,8 @@ def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
     try:
         yield
     finally:
-        os.environ.__class__ = os.environb.__class__ = os._Environ
+        os.environ.__class__ = os.environb.__class__ = kind
+        _Guarded.doubtful = before
 
 
 class _Guarded(os._Environ):  # type: ignore[type-arg]
@@ -149,12 +158,12 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
 
 def _asker() -> FrameType | None:
     """Unless it is a library, which rightly takes the worker's variables."""
-    frame, called = sys._getframe(), ""
+    frame, called = sys._getframe(1), ""
     while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
         frame, called = frame.f_back, frame.f_code.co_name
     is_runner = str(frame.f_globals.get("__name__")).startswith(("tidegraph.", "dask."))
     is_the_task = is_runner and called == "getenv" and called not in frame.f_code.co_names
-    return frame if is_the_task or authors.are_analysts(frame.f_globals) else None
+    return frame if is_the_task or _is_own(frame.f_globals) else None
 
 
 def _constants(frame: FrameType) -> Iterator[str]:

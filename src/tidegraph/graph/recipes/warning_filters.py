@@ -39,7 +39,7 @@ class _Filters(list[Any]):
 
 
 def _is_executors_own(imported: frozenset[str]) -> bool:
-    frame: FrameType | None = sys._getframe()
+    frame: FrameType | None = sys._getframe(1)
     while frame is not None:
         module, function = frame.f_globals.get("__name__"), frame.f_code.co_name
         if (
