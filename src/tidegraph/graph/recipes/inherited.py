@@ -107,7 +107,8 @@ def _add(whole: object) -> None:
 @contextlib.contextmanager
 def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
     """In an executor. ``withheld`` has a check for each variable that stayed in the client."""
-    kind, before = type(os.environ), _Guarded.doubtful
+    kind: Any = type(os.environ)
+    before = _Guarded.doubtful
     found = {name: os.environ.get(name) for name in withheld}
     _Guarded.doubtful = {
         os.fsencode(name): None if value is None else os.fsencode(value)
