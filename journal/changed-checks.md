@@ -1715,3 +1715,8 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | `test_only_quiet_jobs_run_beside_chaos…` | Which jobs are in the second round | When each starts. Playing all of CI also checks that only quiet jobs run beside chaos | There is one queue |
 | `test_a_worker_that_takes_no_copies_holds_up_no_job` | Its set-up removes the spill folder once | It tries until a file is in the folder's place. The fault and the assertions are the same | The worker was making a file in it |
 | Scripts and `Rig` | Each scheduler and worker is a new Python | A cluster's first scheduler and its workers are forked from a parent with their imports, where nothing else that they inherit differs | [Processor time](ci-in-fifteen-minutes.md). Restarts, limits and workloads are as they were |
+## Settings and variables
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
