@@ -1,0 +1,43 @@
+# Keeping slots: why a graph got less than its share
+
+[K15](bug-k15-turns-and-hung-checkpoint-storage.md) was known as three bad seeds of 160 and a chaos run that missed its bound now and then. Then an independent tester showed it with no fault: a stencil of 100,000 instant tasks took 2 s alone, and 31 to 46 s beside one user whose tasks take 1 s.
+
+It had four causes. The first two were found with a matrix of shapes and rivals in the simulator, and the others by printing who held each slot in the bad seeds.
+
+| Cause | Fix |
+|---|---|
+| A deep graph has nothing ready for a moment after each block, and a long task took the slot in each gap | `policy/seats.py` keeps the slot for 20 ms and two round trips |
+| One long run filled its worker's whole window, so the quick graph's blocks had one task each | `windows.left_for`: others' long runs count for a slot's part each, and never for all |
+| A run of 3,000 s kept a whole slot, where its user's share was 0.4 or 0.8 (seeds 66 and 76) | `interrupting._lend_beside_debtors` lends a slot beside it |
+| A user's graph of 4 s tasks was forgiven its debt every 10 s, and then took a whole worker again (seed 69) | Only what came of wrong estimates is forgiven. Otherwise it gets one task out of turn |
+
+## What it gained
+
+Seconds in the simulator, for 16,000 tasks of 0.4 ms (3,000 for the chain) on four workers of one slot, beside one user. An exactly fair share gives 3.2 s, and 1.2 for the chain.
+
+| The other's tasks take | 0.02 s | 0.1 s | 1 s | 5 s |
+|---|---|---|---|---|
+| Stencil: before; after | 3.3; 3.3 | 3.8; 3.4 | 10.7; 5.6 | 20.0; 5.0 |
+| 160 chains | 3.4; 3.4 | 8.6; 3.3 | 9.9; 5.6 | 15.0; 10.0 |
+| One chain | 4.0; 4.0 | over 60; 1.4 | over 60; 3.0 | over 60; 8.0 |
+
+All of that gain is from the first two fixes, which were measured together. The other two act only after 10 s. With them the worst of the 160 seeds takes 0.80 of its bound, where it took 1.47.
+
+On real processes, on a busy machine, the tester's stencil took 4.0 s beside tasks of 1 s and 8.7 s beside tasks of 5 s, and its chains 3.2 and 7.7 s. Each was run once.
+
+## What failed
+
+- **A first sketch** held any worker that the graph had ever used, while the graph was served anywhere. By reading, a single chain would have kept them all idle. So a seat is for one worker, and for as many slots as its last block could fill.
+- **Billing only the gaps** let a graph that mostly waits for round trips keep 87% of a slot, since its runs were nearly always on their way. A seat that has kept somebody out is now billed for all the time that its runs did not fill. The rival then had 60%.
+- **A seat that lasted as long as any run** kept a second slot empty for seconds. The soak found that, at seed 480.
+- **Lending at first made two seeds worse,** 66 from 1.47 to 1.93 and 6 from 0.76 to 1.67. Serving a guest moved the front of the fair queue, which brought every other user up to the guest's clock, so they shared turns and not time. Work in an extra slot no longer moves the front. One guest also kept the whole extra slot (1.09), so the loan passes on.
+- **Letting every starved graph go first** left a graph without debts no turn at all (seed 115: over 3). A debtor now waits ten of its tasks' lengths, up to 25 s.
+- **Forgiving nothing** failed `test_debts.py`: a graph whose first run paid for imports had one task each 25 s.
+
+The earlier note on K15 rejected lending, since it "would give nobody more time". That was wrong: the kernel takes the guest's time from the long run, which is the one that is over its share. But the simulators' processors are free, so they overstate the gain. On a worker of one core the guest has half a slot.
+
+## What is left
+
+- A block can still be queued behind a long run that has just begun. That is most of the 10 s beside tasks of 5 s.
+- Tasks shorter than a window (40 ms) are not kept out, and a worker's lanes take turns by batch and not by time. So one chain beside tasks of 20 ms takes 4.0 s for 1.2 s of work.
+- This adds two mechanisms to the many that share slots. One rule of slots for each user, which workers honour, should replace them all.
