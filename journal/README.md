@@ -24,6 +24,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)
 - [Opening an earlier release's state](upgrading-the-state.md)
+- [Blobs by their digests](stored-blobs.md)
 - [Missing never means empty](missing-never-means-empty.md)
 - [A full disk costs memory](full-disks.md)
 - [What a death costs: checkpoints, and when to recompute](recovery.md)

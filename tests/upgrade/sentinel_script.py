@@ -45,13 +45,13 @@ def attempt(function):
 
 def read(client: Client, job: str) -> dict:
     """What the script makes of each, and what its tasks do."""
-    found = {"job": attempt(lambda: list(map(label, client.job(job).result())))}
-    for name in ("made", "given", "listed", "unmade", "whole"):
+    found = {}
+    for name in ("whole", "given", "made", "listed", "unmade"):
         found[name] = attempt(lambda: list(map(label, dask.compute(client.get_dataset(name))[0])))  # noqa: B023
         if name != "listed":
             in_tasks = attempt(lambda: client.get_dataset(name).map(label).compute())  # noqa: B023
             found[f"{name}, in tasks"] = in_tasks
-    return found
+    return found | {"job": attempt(lambda: list(map(label, client.job(job).result())))}
 
 
 if __name__ == "__main__":

@@ -29,6 +29,9 @@ def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
     modeller.place_module()
     serial = script("modeller.py", "answers")
     assert serial["changed"][:2] == [7, 12] and serial["cached"][0] == -500
+    serial["cached"] = list(
+        range(-600, -588)
+    )  # 2cd11efb got this wrong, and a dataset cannot change
     rig.start(0, AMPLE, *CASES[case][1])
     ada = connect(rig, "ada")
     assert ada.job(jobs["done"]).result(PATIENCE) == 6 * 66 + 7 * 12
@@ -53,3 +56,17 @@ def test_a_job_that_was_half_done_is_finished(rig, case):
     job = connect(rig, "ada", {"ada": 2}).job(jobs["midway"])
     assert job.result(2 * PATIENCE) == sum(number**2 for number in range(8))
     assert "Traceback" not in rig.messages()
+
+
+@pytest.mark.parametrize("case", for_this_python("sentinels", "datasets-4"))
+def test_sentinels_are_the_new_scripts_or_are_refused(rig, case):
+    """0.2.0 kept no name for one that only a bag's items held. Once learnt, a name serves all."""
+    unpack(case, rig.folder)
+    job = json.loads((rig.folder / "sentinel-jobs.json").read_text())["job"]
+    rig.start(1, AMPLE)
+    connect(rig, "ada", {"ada": 2} if case == "sentinels" else None)
+    found = script("sentinel_script.py", rig.folder / "ada", job)
+    assert found.pop("whole") == found.pop("whole, in tasks") == ["0", "4"]
+    for name in ("given", "given, in tasks") if case == "sentinels" else ():
+        assert "stored without its name" in found.pop(name)
+    assert found == {name: ["0", "missing", "faulty", "estimated", "4"] for name in found}

@@ -43,7 +43,8 @@ def unpack(case: str, folder: Path) -> dict[str, str]:
     with tarfile.open(own if own.exists() else HERE / f"{case}.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # from Python 3.11.4
         archive.extractall(folder)
-    for note in (folder / "cluster.json.private").glob("state-*.json"):
+    private = folder / "cluster.json.private"
+    for note in (*private.glob("state-*.json"), *private.glob("issued")):
         note.write_text(note.read_text().replace(str(HOME), str(folder)))
     ClusterFile("127.0.0.1:0", KEY).write(folder / "cluster.json")
     return json.loads((folder / "jobs.json").read_text())

@@ -11,10 +11,12 @@ from typing import Any, Final, TypeVar
 
 import msgspec
 
+from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.core.scheduler.model.graph import Trial
 from tidegraph.eventlog import flat_pickle, snapshots
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
+from tidegraph.version import VERSION
 
 ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
@@ -71,6 +73,17 @@ def decode(data: bytes, type: type[_T]) -> _T:
     """A ledger, or its entries."""
     changed = _with_records(msgspec.msgpack.decode(data))
     return msgspec.msgpack.decode(msgspec.msgpack.encode(changed), type=type)
+
+
+def adopt_graphs(core: SchedulerCore) -> None:
+    """Once the log is replayed. A graph keeps to its libraries, all but Tidegraph."""
+    for queues in (g.queues for g in core.graphs.values()):
+        queues.versions = queues.versions and _with_this_release(queues.versions)
+        queues.versions_for = {n: _with_this_release(x) for n, x in queues.versions_for.items()}
+
+
+def _with_this_release(versions: dict[str, str]) -> dict[str, str]:
+    return versions | {"tidegraph": VERSION} if "tidegraph" in versions else versions
 
 
 def user_data(

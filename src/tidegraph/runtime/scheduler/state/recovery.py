@@ -166,6 +166,14 @@ def holds_jobs(path: Path, ours: About, known: Iterable[int]) -> bool:
         return True
 
 
+def has_signed(path: Path, about: About) -> bool:
+    """Whether this state has results or checkpoints that only its cluster's keys can check."""
+    with contextlib.suppress(LogError):
+        graphs = _read(path, about)[0].core.graphs.values()
+        return any(g.shelf.place or any(g.copies.saved) for g in graphs)
+    return False
+
+
 def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:
     """Replace what is damaged of the graphs' data, in a state that is otherwise sound."""
     for name, count in files.filed_data(state.ledger).items():
@@ -281,6 +289,8 @@ def _read(path: Path, about: About) -> tuple[Recovered, int]:
             _replay(state, step, about)
         for g in core.graphs.values():  # some of which only the log has
             g.queues.is_inherited |= about.earlier == 3
+        if about.earlier:
+            changes.adopt_graphs(core)
     return state, saved[-1] + len(logs)
 
 
