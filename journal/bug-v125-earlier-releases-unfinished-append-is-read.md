@@ -10,6 +10,7 @@
 
 **In af1c33f2.** It reads fill values too. The fix for that missed the stores which it has left.
 
-**Fix.** None yet.
+**Fix.** A reader also looks in the other arrays of its group, once in each process, since no release makes such a record any more. On a local disk that costs one more `stat` for each read. In a bucket it takes a listing for each array, so it is done only when a read meets a step that is all fill values.
+Copying the old records at the upgrade was no option: the scheduler does not know the stores.
 
-**Test.** `tests/bugs/operating/earlier_releases_unfinished_append_is_read.py`. It runs one release, and leaves the files as af1c33f2 did.
+**Test.** `tests/bugs/operating/earlier_releases_unfinished_append_is_read.py`. It runs one release, and leaves the files as af1c33f2 did. `tests/client/test_zarr_appends.py` does so for both formats of Zarr, on a disk and in a bucket.

@@ -69,7 +69,7 @@ async def scheduler(
         sock = stack.enter_context(_listen(config, previous))
         claimed = state_folder.latest() if state_folder else None
         cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)
-        cluster = renewal.inherit(config.cluster_file, cluster, is_new=previous is None)
+        cluster = renewal.inherit(config.cluster_file, cluster, state_folder, is_new=not previous)
         roll = RollCall(config, cluster, has_run=bool(previous and previous.epoch))
         cluster = await roll.look()
         roll.before_reading()
