@@ -1695,3 +1695,11 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
 | The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
 | The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
+
+## Partitions whose ends are unknown
+
+| Old demand | New demand | Why |
+|---|---|---|
+| A loop over all partitions of a sort in doubt is not refused (three tests in `test_admitted_differences.py`, one of them open, and one in `test_call_sites.py`) | Such loops raise, and ask for `divisions=` (`test_unknown_ends.py`) | They see where partitions end, which was a silent difference |
+| `map_partitions(len)` after such a sort gives the serial lengths (open) | It raises (`test_unknown_ends.py`) | The serial ends cannot be known |
+| V114's script: the sample is the serial one (open) | It is that, or is refused with `npartitions=`. Its control must not be refused | The same |

@@ -73,9 +73,11 @@ class Arguments:
             *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep_with_tokens
         )
         for place, optimized in frames.items():
-            from tidegraph.graph.dask.serial_names import note_persisted  # which needs pandas
+            from tidegraph.graph.dask import serial_names, unknown_divisions  # which need pandas
 
-            note_persisted(self._collections[place].expr, optimized, persisted[place].expr)
+            given, kept = self._collections[place].expr, persisted[place].expr
+            serial_names.note_persisted(given, optimized, kept)
+            unknown_divisions.note_persisted(given, kept)
         return self.restore(persisted)
 
     def _frames_optimized(self) -> dict[int, Any]:
