@@ -51,7 +51,7 @@ def keeps_keys(task: Any) -> bool:
     return are_nodes and all(type(x) is TaskRef for x in given)
 
 
-def _steps_of(key: Hashable, task: Any) -> _Steps:
+def _steps_of(key: Any, task: Any) -> _Steps:
     """With those of the fused tasks within it, and in terms of the graph's own keys."""
     if not keeps_keys(task):
         return {key: task}

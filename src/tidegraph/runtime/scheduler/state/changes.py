@@ -83,7 +83,9 @@ def adopt_graphs(core: SchedulerCore) -> None:
 
 
 def _with_this_release(versions: dict[str, str]) -> dict[str, str]:
-    return versions | {"tidegraph": VERSION} if "tidegraph" in versions else versions
+    """Earlier ones also listed their plugin for Dask."""
+    kept = (name for name in versions if name != "tidegraph_dask_plugin")
+    return {name: VERSION if name == "tidegraph" else versions[name] for name in kept}
 
 
 def user_data(
