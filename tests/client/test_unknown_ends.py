@@ -65,7 +65,6 @@ SEEING = {
     "reduction": lambda x: x.reduction(len, aggregate=max, meta=int).compute(),
     "reset_index": lambda x: x.reset_index().compute(),
     "reset twice": lambda x: x.reset_index(drop=True).reset_index()["index"].sum().compute(),
-    "idxmax": lambda x: x.reset_index().groupby("k").v.idxmax().compute(),
     "broadcast merge": lambda x: x.merge(NAMES, on="k").compute(),
     "sample": lambda x: x.sample(frac=0.1, random_state=0).compute(),
     "partition": lambda x: x.partitions[1].compute(),
@@ -92,7 +91,7 @@ BLIND = {
     "apply": lambda x: x.v.apply(abs, meta=("v", int)).compute(),
     "cumsum": lambda x: x.v.cumsum().compute(),
     "shift": lambda x: x.v.shift(1).compute(),
-    "rolling": lambda x: x.v.rolling(3).max().compute(),
+    "diff": lambda x: x.v.diff().compute(),
     "groupby": lambda x: x.groupby("k").v.sum().compute(),
     "reset and group": lambda x: x.reset_index().groupby("k").agg({"v": "max"}).compute(),
     "reset and count": lambda x: len((y := x.reset_index())[y.k > 2]),
@@ -135,7 +134,9 @@ def test_so_do_those_that_only_a_sort_puts_in_doubt(client):
         with pytest.raises(GraphError, match="divisions="):
             use(sorted_in_doubt()).compute()
     with pytest.raises(GraphError, match="starts again in each partition"):
-        unnamed().sort_values("t", ignore_index=True).compute()
+        sorted_in_doubt().reset_index().groupby("k").v.idxmax().compute()
+    with pytest.raises(GraphError, match="starts again in each partition"):
+        unnamed().sort_values("t", ignore_index=True).persist()
     assert unnamed().sort_values("t").t.compute().tolist() == list(range(ROWS))
 
 
@@ -143,7 +144,9 @@ def test_so_do_those_that_only_a_sort_puts_in_doubt(client):
 def test_every_row_can_be_written(client, tmp_path, build):
     build().to_csv(tmp_path / "*.csv")
     build().reset_index(drop=True).to_parquet(tmp_path / "table", write_index=False)
-    for found in (dd.read_csv(tmp_path / "*.csv"), dd.read_parquet(tmp_path / "table")):
+    build().to_parquet(tmp_path / "indexed")
+    tables = [dd.read_parquet(tmp_path / name) for name in ("table", "indexed")]
+    for found in (dd.read_csv(tmp_path / "*.csv"), *tables):
         assert sorted(found.v.compute()) == list(range(ROWS))
 
 
@@ -175,16 +178,16 @@ def test_the_serial_sizes_lie_within_the_bounds_and_a_clear_cut_is_allowed(
     client, tmp_path, source
 ):
     def sizes():
-        return _repartition._get_mem_usages(SOURCES[source](tmp_path).expr)
+        return _repartition._get_mem_usages(SOURCES[source](tmp_path).optimize().expr)
 
     def lengths():
-        frame = SOURCES[source](tmp_path).repartition(partition_size=int(2.7 * serial.max()))
+        frame = SOURCES[source](tmp_path).repartition(partition_size=int(2.5 * serial.mean()))
         return frame.map_partitions(len).compute().tolist()
 
     serially(lambda: dd.from_pandas(with_text(), 8).to_parquet(tmp_path))
     serial = serially(sizes)
     expected, ours = serially(lengths), sizes()
-    least, most = ours.attrs.get(serial_sizes._BOUNDS, (ours, ours))
+    least, most = map(np.array, ours.attrs.get(serial_sizes._BOUNDS, (ours, ours)))
     assert all(least <= serial) and all(serial <= most)
     assert (list(least) == list(most)) == (source in ("numbers", "files"))
     if source != "categories":  # whose table is most of each partition

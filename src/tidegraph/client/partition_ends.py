@@ -91,7 +91,8 @@ def _measure(original: Any, frame: Any) -> Any:
     from tidegraph.graph.dask import serial_sizes, unknown_divisions
 
     with unknown_divisions.choosing_ends():
-        return original(frame) if serial_sizes.are_exact(frame) else serial_sizes.measure(frame)
+        part = serial_sizes.measured_part(frame)
+        return original(frame) if serial_sizes.are_exact(part) else serial_sizes.measure(part)
 
 
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {

@@ -13,6 +13,8 @@ import numpy as np
 import pandas as pd
 from dask.dataframe.dask_expr._collection import new_collection
 from dask.dataframe.dask_expr._expr import Fused
+from dask.dataframe.dask_expr._reductions import TotalMemoryUsageFrame
+from dask.dataframe.dask_expr._repartition import RepartitionSize
 from dask.dataframe.dask_expr.io.io import BlockwiseIO, FromPandas, FromPandasDivisions
 from dask.utils import iter_chunks
 
@@ -20,6 +22,11 @@ _BOUNDS: Final = "tidegraph bounds"  # in ``attrs``, so that Dask remembers them
 _TABLE_BYTES: Final = 48  # the most for a category: 16 for each slot, of which 38% are used
 _LEAST_TABLE_BYTES: Final = 256
 _FIXED: Final = int, float, bool, bytes, type(None)
+
+
+def measured_part(frame: Any) -> Any:
+    """Dask leaves out steps that it takes to change no size, such as a shuffle."""
+    return TotalMemoryUsageFrame(frame, deep=True).simplify().frame
 
 
 def are_exact(frame: Any) -> bool:
@@ -43,8 +50,9 @@ def measure(frame: Any) -> pd.Series:
     return sizes
 
 
-def possible_cuts(repartition: Any) -> dict[tuple[Any, ...], int]:
+def possible_cuts(optimized: Any) -> dict[tuple[Any, ...], int]:
     """With how many partitions each gives. Any sizes between two that agree give the same cut."""
+    repartition = next(optimized.find_operations(RepartitionSize))
     cuts, limit = {}, repartition._size
     for sizes in map(np.array, repartition._mem_usage.attrs.get(_BOUNDS, ())):
         splits = 1 + sizes // limit

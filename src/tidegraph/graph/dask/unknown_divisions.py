@@ -19,6 +19,7 @@ from dask.dataframe.dask_expr._merge import Merge
 from dask.dataframe.dask_expr._quantile import SeriesQuantile
 from dask.dataframe.dask_expr._repartition import Repartition
 from dask.dataframe.dask_expr._shuffle import SetIndex, Shuffle, SortValues, _get_divisions
+from dask.dataframe.dask_expr.io.parquet import ToParquet
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.dask import serial_sizes
@@ -36,13 +37,14 @@ _HASHING: Final = Merge, Shuffle, _reductions.Unique, _groupby.GroupByBase
 _KEEPING_THE_INDEX: Final = (
     *(_expr.Projection, _expr.Filter, _expr.Assign, _expr.Binop, _expr.Unaryop, _expr.AsType),
     *(_expr.RenameFrame, _expr.Drop, _expr.Fillna, _expr.DropnaFrame, _accessor.PropertyMap),
-    *(_accessor.FunctionMap, Repartition, SortValues),
+    *(_accessor.FunctionMap, _expr.RenameAxis, _expr.RenameSeries, Repartition, SortValues),
 )
 _IGNORING_THE_INDEX: Final = (
     *(_reductions.Sum, _reductions.Max, _reductions.Mean, _reductions.Var, _reductions.Count),
     *(_reductions.Len, _reductions.Size, _reductions.ValueCounts, _reductions.Any, _reductions.All),
     *(_groupby.Sum, _groupby.Prod, _groupby.Min, _groupby.Max, _groupby.Count, _groupby.Size),
     *(_groupby.First, _groupby.Last, _groupby.GroupByReduction, _groupby.GroupbyAggregation),
+    ToParquet,  # whose caller has made a column of any index that is wanted
 )
 
 _is_dasks_own: Final = ContextVar("is_dasks_own", default=False)
@@ -148,11 +150,17 @@ def _raised_by(step: Any) -> Doubt | None:
         if (origin := doubt_about(step, may_read=True)) and _is_sampled(step):
             remedy = "Do that before sorting, or give set_index its divisions="
             return Doubt(f"a frame that {origin} cannot be given the same divisions. {remedy}")
-    elif _is_by_size(step) and len(cuts := serial_sizes.possible_cuts(step._lower())) > 1:
+    elif _is_by_size(step) and len(cuts := _possible_cuts(step)) > 1:
         why = "its partitions take slightly other amounts of memory there, and may be cut elsewhere"
         remedy = "Give repartition its npartitions=, and not partition_size="
         return Doubt(f"{why}. {remedy}", len(set(cuts.values())) > 1)
     return None
+
+
+def _possible_cuts(step: Any) -> dict[Any, int]:
+    """Dask measures its input again as it optimises that, and cuts by the last measure."""
+    with choosing_ends():
+        return serial_sizes.possible_cuts(step.optimize(fuse=False))
 
 
 def _passed_on(step: Any, known: dict[str, Doubt | None]) -> Doubt | None:
@@ -187,24 +195,32 @@ def _shows_index(step: Any, readers: dict[str, list[Any]]) -> bool:
         if not readers[holder._name]:
             return True
         for reader in readers[holder._name]:
-            if not (_drops_index(reader) or isinstance(reader, _KEEPING_THE_INDEX)):
+            if reader._name in met or _drops_index(reader, readers):
+                continue
+            if not isinstance(reader, _KEEPING_THE_INDEX):
                 return True
-            if not _drops_index(reader) and reader._name not in met:
-                met.add(reader._name)
-                holders.append(reader)
+            met.add(reader._name)
+            holders.append(reader)
     return False
 
 
-def _drops_index(step: Any) -> bool:
+def _drops_index(step: Any, readers: dict[str, list[Any]]) -> bool:
     if isinstance(step, Merge):
         return not (step.left_index or step.right_index)
     if isinstance(step, SetIndex):
         return not step.append
     if isinstance(step, _expr.ResetIndex):
         return bool(step.drop)
-    if _operand(step, "write_index") is False:  # as Parquet
-        return True
+    if isinstance(step, _expr.Index):  # as Dask counts rows
+        return _is_only_counted(step, readers)
     return isinstance(step, _IGNORING_THE_INDEX)
+
+
+def _is_only_counted(step: Any, readers: dict[str, list[Any]]) -> bool:
+    return bool(readers[step._name]) and all(
+        isinstance(x, _reductions.Len) or (type(x) is _expr.Filter and _is_only_counted(x, readers))
+        for x in readers[step._name]
+    )
 
 
 def _is_sampled(step: Any) -> bool:
