@@ -34,4 +34,4 @@ Formats 3 and 4 are now rewritten at the first start, as format 2 was. The draft
 
 2cd11efb gave a cached function's result from a global's later value, and one fixture has a dataset with that wrong answer. The test demands it unchanged, since a dataset cannot change.
 
-A fixture serves only the Python that made it, so those of 2cd11efb were made with both 3.11 and 3.13. A job that goes on also needs the libraries that it began with, so those tests hold only while the pins are the fixtures'.
+A fixture serves only the Python that made it, so those of 2cd11efb were made with both 3.11 and 3.13. A job that goes on also needs the libraries that it began with, so those tests give it today's list once the state has been upgraded.

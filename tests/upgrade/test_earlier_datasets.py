@@ -12,7 +12,12 @@ import pytest
 from tests.faults.rig import AMPLE, PATIENCE, Rig
 from tests.upgrade import publisher
 from tests.upgrade.make_states import CASES
-from tests.upgrade.test_earlier_states import assert_collectable, for_this_python, unpack
+from tests.upgrade.test_earlier_states import (
+    assert_collectable,
+    for_this_python,
+    restart_with_todays_libraries,
+    unpack,
+)
 from tidegraph import Client
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.users import list_users
@@ -70,6 +75,8 @@ def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     history = {job["job"]: job["state"] for job in json.loads(capfd.readouterr().out)}
     assert (history[jobs["done"]], history[jobs["failed"]]) == ("done", "failed")
 
+    if CASES[case][0] == "2cd11efb":  # an earlier release's job may gain libraries
+        restart_with_todays_libraries(rig)
     rig.add_worker("--resources=GPU=1")
     assert_datasets_are_whole(rig, serial)
     assert ada.job(jobs["waiting"]).result(PATIENCE) == 274

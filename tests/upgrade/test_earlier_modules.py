@@ -13,7 +13,7 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.upgrade import modeller
 from tests.upgrade.make_states import CASES, HERE
 from tests.upgrade.test_earlier_datasets import connect
-from tests.upgrade.test_earlier_states import for_this_python, unpack
+from tests.upgrade.test_earlier_states import for_this_python, restart_with_todays_libraries, unpack
 
 
 def script(name: str, *arguments: object):
@@ -35,6 +35,7 @@ def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
     rig.start(0, AMPLE, *CASES[case][1])
     ada = connect(rig, "ada")
     assert ada.job(jobs["done"]).result(PATIENCE) == 6 * 66 + 7 * 12
+    restart_with_todays_libraries(rig)
     rig.add_worker("--resources=GPU=1")
     assert script("modeller.py", "read", rig.folder / "ada", *serial) == serial
     assert ada.job(jobs["waiting"]).result(PATIENCE) == 6 + 7
@@ -52,6 +53,7 @@ def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
 def test_a_job_that_was_half_done_is_finished(rig, case):
     jobs = unpack(case, rig.folder)
     rig.start(0, AMPLE)
+    restart_with_todays_libraries(rig)
     rig.add_worker()
     job = connect(rig, "ada", {"ada": 2}).job(jobs["midway"])
     assert job.result(2 * PATIENCE) == sum(number**2 for number in range(8))

@@ -17,6 +17,7 @@ import pytest
 from tests.faults.rig import AMPLE, PATIENCE, Rig
 from tests.upgrade.make_states import CASES, HERE, HOME, KEY, archive_of, collections
 from tidegraph import Client, GraphLost
+from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import check
 from tidegraph.net.auth.clusterfile import ClusterFile
@@ -25,6 +26,7 @@ from tidegraph.runtime.scheduler.state import recovery, upgrade
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateFolder
 from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.version import environment_of, library_versions
 
 same_python = pytest.mark.skipif(
     sys.version_info[:2] != (3, 11), reason="a job is collected by the Python that submitted it"
@@ -48,6 +50,25 @@ def unpack(case: str, folder: Path) -> dict[str, str]:
         note.write_text(note.read_text().replace(str(HOME), str(folder)))
     ClusterFile("127.0.0.1:0", KEY).write(folder / "cluster.json")
     return json.loads((folder / "jobs.json").read_text())
+
+
+def restart_with_todays_libraries(rig: Rig) -> None:
+    """A job goes on only with the libraries that began it, and the tests' pins move."""
+
+    def todays(listed: dict) -> dict:
+        own = {name: version for name, version in listed.items() if name.startswith("tidegraph")}
+        return environment_of(library_versions()) | own
+
+    rig.scheduler.process.terminate()
+    rig.scheduler.process.wait(PATIENCE)
+    (path,) = rig.folder.glob("cluster.json.private/state/*/snapshot-*")
+    core, ledger = snapshots.load(path, trusted=True)
+    for queues in (g.queues for g in core.graphs.values()):
+        queues.versions = queues.versions and todays(queues.versions)
+        queues.versions_for = {need: todays(x) for need, x in queues.versions_for.items()}
+    path.unlink()
+    snapshots.wait(snapshots.start((core, ledger), path))
+    rig.start_scheduler()
 
 
 def as_ada(rig: Rig) -> Client:
