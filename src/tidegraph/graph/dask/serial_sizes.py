@@ -11,7 +11,7 @@ from typing import Any, Final
 
 import numpy as np
 import pandas as pd
-from dask.dataframe.dask_expr._collection import new_collection
+from dask._collections import new_collection
 from dask.dataframe.dask_expr._expr import Fused
 from dask.dataframe.dask_expr._reductions import TotalMemoryUsageFrame
 from dask.dataframe.dask_expr._repartition import RepartitionSize
