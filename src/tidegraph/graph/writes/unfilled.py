@@ -6,7 +6,9 @@ The rest of the array can be read, and so can each step of a chunk that has been
 import contextlib
 import math
 import os
+import sys
 import time
+from contextvars import ContextVar
 from typing import Any, Final
 
 import numpy as np
@@ -19,6 +21,8 @@ from tidegraph.graph.writes.append_records import Record, exempting, is_exempt, 
 
 _REMEMBERED_SECONDS: Final = 10.0
 _UNLISTED: Final = ("http", "https", "reference")
+
+_is_checked: Final = ContextVar("is_checked", default=False)
 
 
 class UnfilledError(GraphError):
@@ -114,8 +118,30 @@ def _blank_steps(cell: Any, array: Any, axis: int) -> Any:
     return blanks
 
 
+async def select_by_method(original: Any, *args: Any, **named: Any) -> Any:
+    token = _is_checked.set(True)
+    try:
+        return await select(original, *args, **named)
+    finally:
+        _is_checked.reset(token)
+
+
+async def select_by_function(
+    original: Any, place: Any, metadata: Any, *args: Any, **named: Any
+) -> Any:
+    """In newer releases that method calls this function, and asynchronous reads call only this."""
+    if _is_checked.get() or is_exempt.get() or not may_have_records(place):
+        return await original(place, metadata, *args, **named)
+    array = sys.modules["zarr"].AsyncArray(metadata, place)
+    indexer = named["indexer"] if "indexer" in named else args[-1]
+    return await select(lambda *_: original(place, metadata, *args, **named), array, indexer)
+
+
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
-    "zarr.core.array": {"AsyncArray._get_selection": select},
+    "zarr.core.array": {
+        "AsyncArray._get_selection": select_by_method,
+        "_get_selection": select_by_function,
+    },
     # As it opens a store, xarray reads a variable's last time, to learn its type.
     "xarray.coding.times": {"_decode_cf_datetime_dtype": exempting},
 }
