@@ -3,6 +3,7 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
+PINS ?= -c constraints.txt
 # Tests start clusters of their own, so each test process is given about two cores.
 JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, len(os.sched_getaffinity(0)) // 2)))')
 CORES ?= $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)))')
@@ -11,11 +12,14 @@ TRANSITIONS ?= 1000000000
 EXAMPLES ?= 100
 SEED ?= 0
 MODELS ?= medium small
+# What a release of another library is most likely to break: writers, hooks and compiling.
+LIBRARY_TESTS := tests/graph tests/rewrites tests/upgrade tests/compat/test_compat_writes.py tests/faults/test_writers.py \
+	$(patsubst %,tests/client/test_%.py,building exchanges kept_marks library_releases named_caches single_files zarr_appends zarr_sources)
 
-.PHONY: help demo test check lint format test-slow test-bugs test-dask fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
+.PHONY: help demo test check lint format test-slow test-bugs test-dask test-libraries test-oldest test-newest pins fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
 
 help: ## List these targets
-	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 13
+	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 14
 
 demo: $(VENV)/.demo ## Compute a climatology on a local cluster, and kill a worker midway
 	$(BIN)/python examples/demo.py
@@ -44,6 +48,21 @@ test-bugs: $(VENV)/.dev ## Show that each known bug is still open, or still fixe
 
 test-dask: $(VENV)/.dev ## Run Dask's own array, bag and dataframe tests (ARGS=--quick for a part)
 	$(BIN)/python -m tests.compat.dask_suites $(ARGS)
+
+test-libraries: $(VENV)/.dev
+	$(BIN)/pytest -q -n $(JOBS) -m 'not slow' $(LIBRARY_TESTS) $(ARGS)
+
+test-oldest: ## Test writers, hooks and compiling on Python 3.11, with its older libraries
+	python=$$(bash .ci/python 3.11) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-3.11
+
+test-newest: ## The same on the newest Python here, with whatever libraries are newest today
+	rm -rf .venv-newest
+	python=$$(bash .ci/python) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-newest PINS=
+
+pins: | $(BIN)/uv ## Pin today's newest libraries in constraints.txt, for Python 3.12 and later
+	newest=$$(echo uv | $(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.13 --all-extras pyproject.toml -) && \
+	sed -i '/>= "3.12"$$/d' constraints.txt && \
+	echo "$$newest" | sed 's/$$/ ; python_version >= "3.12"/' >>constraints.txt
 
 fuzz: $(VENV)/.dev ## Compare generated programs with their serial runs (SEED= and EXAMPLES= for others)
 	FUZZ_EXAMPLES=$(EXAMPLES) FUZZ_SEED=$(SEED) $(BIN)/pytest -n $(JOBS) --timeout $$(( 600 + $(EXAMPLES) )) tests/fuzz $(ARGS)
@@ -77,17 +96,17 @@ docs: $(VENV)/.docs ## Build the documentation in site/
 smoke: ## Run a graph from a wheel, in a clean environment of each Python from 3.11 to 3.13
 	bash .ci/smoke $(ARGS)
 
-clean: ## Remove the environment and the caches
-	rm -rf $(VENV) build site src/*.egg-info .mypy_cache .pytest_cache .ruff_cache .import_linter_cache
+clean: ## Remove the environments and the caches
+	rm -rf $(VENV) .venv-* build site src/*.egg-info .mypy_cache .pytest_cache .ruff_cache .import_linter_cache
 
 $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11+ is needed")'
 	$(PYTHON) -m venv $(VENV)
 
 $(BIN)/uv: | $(BIN)/python
-	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt uv
+	$(BIN)/pip install --quiet --disable-pip-version-check $(PINS) uv
 
 # One stamp for each extra in pyproject.toml.
 $(VENV)/.demo $(VENV)/.dev $(VENV)/.docs $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/uv
-	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode -c constraints.txt -e '.[$*]'
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode $(PINS) -e '.[$*]'
 	@touch $@

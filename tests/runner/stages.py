@@ -36,6 +36,7 @@ STAGES: dict[str, Tests | Command] = {
     "fuzz": Tests(60, ("--timeout=700",), {"FUZZ_EXAMPLES": "100", "FUZZ_SEED": "0"}),
     "dask": Command("make test-dask ARGS=--quick"),
     "dask-versions": Command("bash .ci/dask-versions"),
+    "oldest": Command("make test-oldest JOBS=4"),
     "smoke": Command("make smoke"),
     "soak": Command("make soak TRANSITIONS=30000000 CORES=18", fills_slack=True),
     "core-mutants": Command("make core-mutants CORES=8"),
