@@ -1695,3 +1695,12 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
 | The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
 | The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
+
+## With the newest libraries
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_an_open_file_is_read_whatever_has_its_name`: three files that are opened through one name read 1, 2 and 3 | The same, and the serial run must agree. With an xarray that shares handles, netCDF4's and h5netcdf's default must read 1, 1, 1, and a new unlocked case must still read 1, 2, 3 | xarray 2026.12 gives a name that is still open the same handle, in a serial run too |
+| T34's script first checks that the serial run gives 1, 2, 3 | That may be 1, 1, 1, and a new unlocked case must give 1, 2, 3. Tidegraph must equal the serial run in each, as before | The same |
+| `test_a_copy_of_a_spline_is_smoothed_again_like_the_original`: both have the same values | Both have the same status, and the same values unless that is 10 | SciPy 1.18 refuses three of the 16 cases with that status, and the original's values are then unwritten memory |
+| `.ci/dask-versions` tries the oldest Dask and the newest known | It tries the oldest | The main run now has the newest |

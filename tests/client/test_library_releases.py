@@ -4,17 +4,22 @@ import asyncio
 import gzip
 import os
 import signal
+import sys
+from pathlib import Path
 
 import dask
 import dask.array as da
 import dask.dataframe as dd
+import fsspec
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
 import zarr
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 
-from tidegraph import GraphError, TaskError
+from tidegraph import Client, GraphError, LocalCluster, TaskError
+from tidegraph.graph.recipes import cached_copies
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
@@ -86,3 +91,44 @@ def test_an_asynchronous_read_does_not_take_a_failed_append_for_data(client, tmp
     for steps in (slice(None), [0, 5], xr.DataArray([0, 5], dims="point")):
         with pytest.raises(GraphError, match="did not finish"):
             run(steps)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_a_file_that_was_closed_and_replaced_is_not_read_by_an_old_handle(tmp_path, engine):
+    """xarray 2026.12 shares handles by name, and an executor may still have the earlier graph's."""
+
+    def opened(value):
+        xr.Dataset({"v": ("x", np.full(4, value))}).to_netcdf(tmp_path / "new", engine=engine)
+        (tmp_path / "new").replace(tmp_path / "a.nc")
+        return xr.open_dataset(tmp_path / "a.nc", engine=engine, cache=False)
+
+    def remember(dataset):
+        sys.last_read = dataset  # as a cache or a traceback would
+        return float(dataset.v.mean())
+
+    with LocalCluster(workers=1, slots=1) as cluster, Client(cluster) as client:
+        with opened(1.0) as old:
+            assert client.submit(remember, old.v.to_dataset()).result() == 1
+        with opened(2.0) as new:
+            assert new.v.chunk().mean().compute() == 2
+
+
+@pytest.mark.parametrize("kind", ["filecache", "simplecache"])
+@pytest.mark.parametrize("way", ["open", "cat", "_cat_file", "_cat_ranges"])
+def test_each_fetch_into_a_cache_is_seen_under_its_final_name(
+    client, monkeypatch, tmp_path, kind, way
+):
+    """fsspec 2027.1 fetches to names of its own, and has a new method for asynchronous fetches."""
+    Path(path := str(tmp_path / "a")).write_bytes(b"data")
+    source = AsyncFileSystemWrapper(fsspec.filesystem("file"))
+    cache = fsspec.filesystem(kind, fs=source, cache_storage=str(tmp_path / "cache"))
+    seen, fetched = [], cached_copies.fetched
+    monkeypatch.setattr(cached_copies, "fetched", lambda *x: seen.extend(x[2]) or fetched(*x))
+    reads = {
+        "open": lambda: cache.open(path).read(),
+        "cat": lambda: cache.cat(path),
+        "_cat_file": lambda: asyncio.run(cache._cat_file(path)),
+        "_cat_ranges": lambda: asyncio.run(cache._cat_ranges([path], [0], [4]))[0],
+    }
+    assert reads[way]() == b"data"
+    assert [Path(copy).read_bytes() for copy in seen] == [b"data"]

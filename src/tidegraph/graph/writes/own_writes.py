@@ -249,7 +249,7 @@ def _of_store(kind: str) -> dict[str, Hook]:
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "zarr.storage": _of_store("LocalStore") | _of_store("FsspecStore") | _of_store("ObjectStore"),
-    "zarr.core.buffer.core": {"NDBuffer.all_equal": _is_fill},
+    **{f"zarr.core.buffer.{x}": {"NDBuffer.all_equal": _is_fill} for x in ("core", "cpu")},
     "fsspec.spec": {"AbstractFileSystem.rm": _checked},
     "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
     "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},
