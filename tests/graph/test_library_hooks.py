@@ -51,6 +51,14 @@ def test_a_lazy_module_is_not_loaded_by_the_search(hooked, monkeypatch, tmp_path
     assert library.one() == importer.one() == 2
 
 
+@pytest.mark.parametrize("member", [staticmethod(abs), abs])
+def test_a_member_that_is_not_given_its_object_stays_so(hooked, member):
+    library, _ = hooked
+    library.Kind = type("Kind", (), {"size": member})
+    Hooks({"a_library": {"Kind.size": lambda size, x: size(x) + 1}}).activate(True)
+    assert library.Kind().size(-1) == library.Kind.size(-1) == 2
+
+
 @pytest.fixture
 def diverted(hooked):
     library, _ = hooked

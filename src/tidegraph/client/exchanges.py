@@ -7,6 +7,8 @@ imports Dask's arrays or dataframes, which is slow.
 The rewrites of arrays and dataframes copy what Dask's own code does, so a release of Dask that we
 do not know builds its own tasks instead. They must leave a dataframe's expression as it is, since
 its name seeds the sample from which ``set_index`` and ``sort_values`` choose their divisions.
+
+What keeps those divisions the serial ones acts in any release, and ``graph.safeguards`` checks it.
 """
 
 import functools
@@ -127,16 +129,14 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
 
 
 def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
-    if installed_is_known():
-        from tidegraph.graph.dask.serial_names import as_named_serially
+    from tidegraph.graph.dask.serial_names import as_named_serially
 
-        column = as_named_serially(column)
-    return original(frame, column, *others, **named)
+    return original(frame, as_named_serially(column), *others, **named)
 
 
 def _draw_rows(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> Any:
     given = inspect.signature(original).bind(frame, *arguments, **keywords).arguments
-    if given.get("random_state") is not None and installed_is_known():
+    if given.get("random_state") is not None:
         from tidegraph.graph.dask.unknown_divisions import require_serial_partitions
 
         require_serial_partitions(frame.expr)
@@ -145,7 +145,7 @@ def _draw_rows(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> A
 
 def _choose_partitions(original: Any, frame: Any, index: Any) -> Any:
     chosen = original(frame, index)
-    if chosen.npartitions < frame.npartitions and installed_is_known():
+    if chosen.npartitions < frame.npartitions:
         from tidegraph.graph.dask.unknown_divisions import require_serial_ends
 
         try:
@@ -164,12 +164,10 @@ def _choose_partitions(original: Any, frame: Any, index: Any) -> Any:
 def _from_dask_array(
     original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
 ) -> Any:
-    frame = original(x, columns, index, meta)
-    if installed_is_known():
-        from tidegraph.graph.dask.serial_names import note_made_from
+    from tidegraph.graph.dask.serial_names import note_made_from
 
-        build = functools.partial(original, columns=columns, meta=meta)
-        note_made_from(x, build, frame.expr, index)
+    frame = original(x, columns, index, meta)
+    note_made_from(x, functools.partial(original, columns=columns, meta=meta), frame.expr, index)
     return frame
 
 
@@ -177,7 +175,7 @@ def _to_dataframe(
     original: Any, bag: Any, meta: Any = None, columns: Any = None, optimize_graph: bool = True
 ) -> Any:
     frame = original(bag, meta, columns, optimize_graph)
-    if optimize_graph and installed_is_known():
+    if optimize_graph:
         from tidegraph.graph.dask.serial_names import Named, note_made_from
 
         meta = frame._meta  # which may have been inferred from an item, and then keeps it
@@ -194,7 +192,7 @@ def _to_dataframe(
 
 def _optimize(original: Any, *arguments: Any, **keywords: Any) -> Any:
     results = original(*arguments, **keywords)
-    if len(arguments) == 1 and is_frame(arguments[0]) and installed_is_known():
+    if len(arguments) == 1 and is_frame(arguments[0]):
         from tidegraph.graph.dask.serial_names import note_optimized
 
         kind = type(arguments[0])

@@ -15,7 +15,7 @@ import time
 import traceback
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
 from tidegraph.graph.recipes import permits
@@ -48,6 +48,7 @@ class EarlyReads:
         self.refused: str | None = None  # in this run, which may have caught the error
         self._by_target: dict[str, list[tuple[Unfinished, Box]]] = {}
         self._by_folder = defaultdict[str, list[str]](list)
+        _globs.activate(True)
 
     def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
         self.refused = None
@@ -122,6 +123,7 @@ class EarlyReads:
         looks: dict[str, dict[str, Callable[..., None]]] = {
             **{module: dict.fromkeys(names, opens) for module, names in OPENERS.items()},
             "os": {"listdir": lists, "scandir": lists, "system": runs},
+            "glob": {"_StringGlobber.scandir": lists},  # by which Python 3.13's pathlib searches
             "genericpath": {"exists": tests, "isfile": tests},
             "pathlib": {"Path.exists": tests, "Path.is_file": tests},
             "subprocess": {"Popen.__init__": runs},
@@ -155,8 +157,21 @@ def sought() -> str | None:
     """The pattern of the names that a listing is made for. An import wants none of ours."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         module = str(frame.f_globals.get("__name__")).partition(".")[0]
-        if module in ("glob", "pathlib") and type(pattern := frame.f_locals.get("pattern")) is str:
+        is_search = module in ("glob", "pathlib") or frame.f_code is _searching.__code__
+        if is_search and type(pattern := frame.f_locals.get("pattern")) is str:
             return posixpath.basename(pattern)
         if module == "importlib":
             return None
     return "*"
+
+
+def _glob(original: Any, path: Any, pattern: Any, **named: Any) -> Iterator[Any]:
+    return _searching(original(path, pattern, **named), str(pattern))
+
+
+def _searching(found: Iterator[Any], pattern: str) -> Iterator[Any]:
+    """Since Python 3.13, no frame of pathlib's own has the pattern while it searches."""
+    yield from found
+
+
+_globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})

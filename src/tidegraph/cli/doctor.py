@@ -1,0 +1,27 @@
+"""``tidegraph doctor``: what this environment's libraries leave guarded, slowed or refused."""
+
+import click
+
+from tidegraph.cli.messages import printable
+from tidegraph.version import PYTHON, VERSION
+
+
+@click.command()
+def doctor() -> None:
+    """Try every safeguard with the installed libraries, on a small cluster of its own.
+
+    The status is 1 if anything is refused.
+    """
+    from tidegraph.client.client import Client
+    from tidegraph.graph.safeguards import findings
+
+    click.echo(f"Tidegraph {VERSION}, on {PYTHON}")
+    with Client(n_workers=1, progress=False) as client:
+        in_task = client.submit(findings.in_task)
+        found = findings.in_client() + in_task.result()
+    width = max(len(finding.subject) for finding in found)
+    for state, subject, detail in sorted(found, key=lambda finding: finding.state):
+        line = detail if state == "refused" else f"{subject:{width}}  {detail}"
+        click.echo(f"{state:7}  {printable(line)}")
+    if refused := sum(finding.state == "refused" for finding in found):
+        raise click.ClickException(f"operations that are refused here: {refused}")
