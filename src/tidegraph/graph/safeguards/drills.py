@@ -191,7 +191,7 @@ def zarr_reads(folder: Path) -> Steps:
         zarr.open_array(str(folder / "b"), shape=())[()]
         yield ["zarr.Array._get_basic_selection_zd"]
         return
-    array, other = (zarr.create_array(store, **_PAIR) for store in _stores(folder))
+    array, *others = (zarr.create_array(store, **_PAIR) for store in _stores(folder))
     yield []
     for read in (array.__getitem__, array.oindex.__getitem__):
         read(slice(None))
@@ -201,17 +201,21 @@ def zarr_reads(folder: Path) -> Steps:
     inner = getattr(array, "async_array", None) or array._async_array
     _import("zarr.core.sync").sync(inner.getitem(slice(None)))
     yield ["zarr.AsyncArray.getitem", "zarr.AsyncArray._get_selection | zarr._get_selection"]
-    other[:]
-    yield [_GETS, "zarr.FsspecStore.get"]
+    for other in others:
+        other[:]
+        yield [_GETS, "zarr.FsspecStore.get"]
 
 
 def _stores(folder: Path) -> list[Any]:
-    """A local store, and one that takes the way of remote ones."""
-    stores = _import("zarr.storage")
-    local = _import("fsspec.implementations.local").LocalFileSystem(auto_mkdir=True)
-    wrapper = _import("fsspec.implementations.asyn_wrapper").AsyncFileSystemWrapper(local)
-    wrapper.asynchronous = True
-    return [stores.LocalStore(folder / "a"), stores.FsspecStore(wrapper, path=str(folder / "b"))]
+    """A local store, and one that takes the way of remote ones, if fsspec can make that."""
+    kinds = _import("zarr.storage")
+    stores = [kinds.LocalStore(folder / "a")]
+    with contextlib.suppress(ImportError):
+        local = _import("fsspec.implementations.local").LocalFileSystem(auto_mkdir=True)
+        wrapper = _import("fsspec.implementations.asyn_wrapper").AsyncFileSystemWrapper(local)
+        wrapper.asynchronous = True
+        stores.append(kinds.FsspecStore(wrapper, path=str(folder / "b")))
+    return stores
 
 
 def zarr_writes(folder: Path) -> Steps:

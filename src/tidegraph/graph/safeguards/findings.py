@@ -1,5 +1,6 @@
 """Say what is guarded, slowed or refused with the libraries of this process."""
 
+import contextlib
 from collections.abc import Collection, Iterator
 from typing import Literal, NamedTuple
 
@@ -23,7 +24,7 @@ def in_client() -> list[Finding]:
 
 
 def in_task() -> list[Finding]:
-    if checks.version_of("zarr"):
+    with contextlib.suppress(ImportError):
         zarr_fences.install()  # as a graph that writes would have
     found = [*_of_safeguards("task"), *_of_speedups()]
     return [x._replace(subject=f"{x.subject}, in a task") for x in found]
@@ -64,7 +65,7 @@ def _of_releases() -> Iterator[Finding]:
         detail = f"flox {flox} is not {releases.KNOWN_FLOX}*"
         yield Finding("slowed", "building flox's reductions", detail)
     try:
-        if checks.version_of("zarr"):
+        with contextlib.suppress(ImportError):
             older_zarr.require_fences()
     except GraphError as error:
         yield Finding("refused", "saving lazy data to Zarr", str(error))
