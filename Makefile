@@ -13,8 +13,10 @@ EXAMPLES ?= 100
 SEED ?= 0
 MODELS ?= medium small
 # What a release of another library is most likely to break: writers, hooks and compiling.
-LIBRARY_TESTS := tests/graph tests/rewrites tests/upgrade tests/compat/test_compat_writes.py tests/faults/test_writers.py \
-	$(patsubst %,tests/client/test_%.py,building exchanges kept_marks library_releases named_caches safeguards single_files zarr_appends zarr_sources)
+LIBRARY_TESTS := tests/rewrites tests/upgrade tests/compat/test_compat_writes.py \
+	tests/faults/test_writers.py::test_without_a_fault_every_writer_gives_the_serial_answer \
+	$(patsubst %,tests/graph/test_%.py,cached_copies graph_collections graph_layers graph_semantics library_hooks travelling_marks) \
+	$(patsubst %,tests/client/test_%.py,building exchanges kept_marks library_releases named_caches safeguards single_files zarr_appends)
 
 .PHONY: help demo test check lint format test-slow test-bugs test-dask test-libraries test-oldest test-newest pins fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
 

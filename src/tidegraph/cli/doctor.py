@@ -1,5 +1,7 @@
 """``tidegraph doctor``: what this environment's libraries leave guarded, slowed or refused."""
 
+import os
+
 import click
 
 from tidegraph.cli.messages import printable
@@ -15,6 +17,7 @@ def doctor() -> None:
     from tidegraph.client.client import Client
     from tidegraph.graph.safeguards import findings
 
+    os.environ.setdefault("ICECHUNK_NO_LOGS", "1")  # it would warn of the drill's local repository
     click.echo(f"Tidegraph {VERSION}, on {PYTHON}")
     with Client(n_workers=1, progress=False) as client:
         in_task = client.submit(findings.in_task)
