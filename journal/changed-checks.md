@@ -1703,3 +1703,11 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A loop over all partitions of a sort in doubt is not refused (three tests in `test_admitted_differences.py`, one of them open, and one in `test_call_sites.py`) | Such loops raise, and ask for `divisions=` (`test_unknown_ends.py`) | They see where partitions end, which was a silent difference |
 | `map_partitions(len)` after such a sort gives the serial lengths (open) | It raises (`test_unknown_ends.py`) | The serial ends cannot be known |
 | V114's script: the sample is the serial one (open) | It is that, or is refused with `npartitions=`. Its control must not be refused | The same |
+## With the newest libraries
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_an_open_file_is_read_whatever_has_its_name`: three files that are opened through one name read 1, 2 and 3 | The same, and the serial run must agree. With an xarray that shares handles, netCDF4's and h5netcdf's default must read 1, 1, 1, and a new unlocked case must still read 1, 2, 3 | xarray 2026.12 gives a name that is still open the same handle, in a serial run too |
+| T34's script first checks that the serial run gives 1, 2, 3 | That may be 1, 1, 1, and a new unlocked case must give 1, 2, 3. Tidegraph must equal the serial run in each, as before | The same |
+| `test_a_copy_of_a_spline_is_smoothed_again_like_the_original`: both have the same values | Both have the same status, and the same values unless that is 10 | SciPy 1.18 refuses three of the 16 cases with that status, and the original's values are then unwritten memory |
+| `.ci/dask-versions` tries the oldest Dask and the newest known | It tries the oldest | The main run now has the newest |

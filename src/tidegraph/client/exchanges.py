@@ -7,6 +7,8 @@ imports Dask's arrays or dataframes, which is slow.
 The rewrites of arrays and dataframes copy what Dask's own code does, so a release of Dask that we
 do not know builds its own tasks instead. They must leave a dataframe's expression as it is, since
 its name seeds the sample from which ``set_index`` and ``sort_values`` choose their divisions.
+
+What keeps those divisions the serial ones acts in any release, and ``graph.safeguards`` checks it.
 """
 
 import functools
@@ -135,12 +137,10 @@ def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, *
 def _from_dask_array(
     original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
 ) -> Any:
-    frame = original(x, columns, index, meta)
-    if installed_is_known():
-        from tidegraph.graph.dask.serial_names import note_made_from
+    from tidegraph.graph.dask.serial_names import note_made_from
 
-        build = functools.partial(original, columns=columns, meta=meta)
-        note_made_from(x, build, frame.expr, index)
+    frame = original(x, columns, index, meta)
+    note_made_from(x, functools.partial(original, columns=columns, meta=meta), frame.expr, index)
     return frame
 
 
@@ -148,7 +148,7 @@ def _to_dataframe(
     original: Any, bag: Any, meta: Any = None, columns: Any = None, optimize_graph: bool = True
 ) -> Any:
     frame = original(bag, meta, columns, optimize_graph)
-    if optimize_graph and installed_is_known():
+    if optimize_graph:
         from tidegraph.graph.dask.serial_names import Named, note_made_from
 
         meta = frame._meta  # which may have been inferred from an item, and then keeps it
@@ -165,7 +165,7 @@ def _to_dataframe(
 
 def _optimize(original: Any, *arguments: Any, **keywords: Any) -> Any:
     results = original(*arguments, **keywords)
-    if len(arguments) == 1 and is_frame(arguments[0]) and installed_is_known():
+    if len(arguments) == 1 and is_frame(arguments[0]):
         from tidegraph.graph.dask.serial_names import note_optimized
 
         kind = type(arguments[0])
