@@ -142,6 +142,12 @@ def give_away(path: str, like: os.stat_result) -> None:
             os.chown(path, *owner)
 
 
+def access_lists(path: str) -> list[bytes]:
+    """Of any kind, but for those that only say what new files get."""
+    lists = _attributes(path).items()
+    return [x for name, x in lists if name.startswith("system.") and "default" not in name]
+
+
 def _attributes(path: str) -> dict[str, bytes]:
     found = {}
     with contextlib.suppress(OSError, AttributeError):  # not every system has them
