@@ -27,6 +27,7 @@ from dask._task_spec import Task, convert_legacy_graph
 
 from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
+from tests.support import folders
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, LocalCluster, SchedulerUnavailable
@@ -541,7 +542,7 @@ def test_a_folder_that_a_task_renames_keeps_no_fence(client, tmp_path):
     two = days(5, 1).assign(w=days(5, 2).v)
     write = two.to_zarr(tmp_path / "a", compute=False, consolidated=False)
     dask.delayed(lambda _: os.rename(tmp_path / "a", tmp_path / "b"))(write).compute()
-    assert not list(tmp_path.rglob(".tidegraph-*"))
+    assert not folders.leftovers(tmp_path)
 
 
 def test_a_file_that_is_open_here_can_be_read_by_a_task_but_not_written(client, tmp_path):

@@ -629,6 +629,7 @@ class Client(Publishing):
                     return self._start(dsk, keys, options, restore)
             finally:
                 files.give_up()
+        plan = plan._replace(fences=tuple(files.claims.own_folders))
         with files.beginning():
             remote = self._launch(compiled, plan, options)
         if remote.detached:

@@ -58,16 +58,15 @@ class Plan(NamedTuple):
     at_most_once: frozenset[int]
     fusion: Fusion
     restore: Callable[[Any], Any] | None
-    fences: tuple[str, ...]  # for whoever sees it end to remove
+    fences: tuple[str, ...]  # for whoever sees it end to remove, once it has its turn
     writes: bool = False
     futures: Mapping[tuple[int, int], Hashable] = {}  # that it reads, by their graphs and tasks
     claims: Claims | None = None  # if it writes, and could go on after a failure
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
-        fences = tuple(graph.files.claims.fences) if graph.files else ()
         once, fusion = graph.at_most_once, graph.fusion
-        rest = once, fusion, restore, fences, graph.files is not None
+        rest = once, fusion, restore, (), graph.files is not None
         futures = {(x.graph.graph, x.task): x.name for x in graph.owners if isinstance(x, Held)}
         claims = graph.files.claims if graph.files and graph.files.can_go_on else None
         return cls(graph.tasks, graph.outputs, graph.answer, *rest, futures, claims)

@@ -128,6 +128,7 @@ class Writable(Record):
     account: int
     data: tuple[str, ...] | None  # None if they are not confined
     closed: tuple[str, ...] = ()
+    tops: tuple[str, ...] = ()  # out of which they cannot rename a file
 
 
 class Mounts(Record):
@@ -519,6 +520,17 @@ class AskWriters(Query):
     folders: Annotated[list[str], msgspec.Meta(max_length=2)]
 
 
+class AskTops(Query):
+    """Out of which of these, or of those above, can some worker's tasks not rename a file?"""
+
+    folders: list[bytes]
+
+
+class Tops(msgspec.Struct, tag=True):
+    workers: int
+    tops: list[bytes] | None  # None if no worker has ever said
+
+
 class WritersView(msgspec.Struct, tag=True):
     """With no workers, all but the first field are of those that there last were."""
 
@@ -607,6 +619,7 @@ class Answer(Record):
         | Recipe
         | TurnView
         | WritersView
+        | Tops
         | JobReport
         | History
         | Explanation
@@ -689,6 +702,7 @@ ClientToScheduler = (
     | EndTurn
     | AskRelease
     | AskWriters
+    | AskTops
     | AskTurnHeld
 )
 

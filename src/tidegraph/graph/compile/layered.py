@@ -141,6 +141,6 @@ def _may_be_listed(scan: LayeredScan, needed: NDArray[np.bool_], nodes: Indexes)
     while len(places := np.isin(scan.edges.inputs, nodes, kind="table").nonzero()[0]):
         nodes = np.unique(scan.edges.bounds.searchsorted(places, "right") - 1)
         nodes = nodes[needed[nodes]]
-        if (nodes >= scan.graph.firsts[0]).any() or followers.may_list(scan, nodes):
+        if (nodes >= scan.graph.firsts[0]).any() or followers.may_change(scan, nodes):
             return True
     return False

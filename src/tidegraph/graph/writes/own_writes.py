@@ -15,6 +15,7 @@ from contextvars import ContextVar
 from typing import IO, Any, Final, NamedTuple
 
 from tidegraph.errors import GraphLost
+from tidegraph.graph import access
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import (
@@ -110,7 +111,7 @@ def _put(path: str, data: Any, like: str | None = None) -> None:
         if is_adding.get() or os.path.exists(path):
             staging.sync(made)
         if like is not None:
-            staging.copy_access(like, made)
+            access.copy(like, made)
         os.replace(made := into_fence(made, path), path)
     except BaseException:
         with contextlib.suppress(OSError):

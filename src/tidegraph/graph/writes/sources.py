@@ -15,6 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final
 
+from tidegraph.graph import access
 from tidegraph.graph.writes import claims, skeletons, staging
 
 _Inode = tuple[int, int]
@@ -266,7 +267,7 @@ def _copy(descriptor: int, path: str) -> str:
             with open(copy, "wb") as writing:
                 while data := os.pread(descriptor, _BLOCK, writing.tell()):
                     writing.write(data)
-            staging.copy_access(f"/proc/self/fd/{descriptor}", copy)
+            access.copy(f"/proc/self/fd/{descriptor}", copy)
             _copies[key] = copy
         return _copies[key]
 

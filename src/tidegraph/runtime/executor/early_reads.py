@@ -18,7 +18,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any, Final
 
-from tidegraph.graph.recipes import permits
+from tidegraph.graph.recipes import anchors
 from tidegraph.graph.recipes.chunk_keys import has_chunk
 from tidegraph.graph.recipes.environment import Unfinished
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
@@ -142,13 +142,12 @@ def _after(look: Callable[..., None]) -> Hook:
 
 
 def _may_go_on(write: Unfinished, target: str) -> bool:
-    while target and not os.path.isdir(target):  # ``exists`` has a hook, which leads here
-        target = target.rpartition("/")[0]
-    if write.is_concealed and permits.are_unreadable(f"{target}/{write.fence}"):
-        return True
-    while target and not permits.stands(f"{target}/{write.fence}"):
-        target = target.rpartition("/")[0]
-    return bool(target) or not write.fence
+    names = list(map(os.fsdecode, write.fences))
+    pairs = zip(names[::2], names[1::2], strict=True)
+    over = (x for x in pairs if f"{target}/".startswith(os.path.realpath(x[0]).rstrip("/") + "/"))
+    if not names:
+        return not write.fence
+    return any(anchors.holds(fence, folder) for folder, fence in over)
 
 
 def sought() -> str | None:

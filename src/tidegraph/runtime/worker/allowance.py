@@ -88,6 +88,15 @@ def allow(means: Policy, config: WorkerConfig) -> Allowance:
     return Allowance(policy, needed, sorted(filter(os.path.exists, exposed | sealed & declared)))
 
 
+def tops(policy: Policy) -> tuple[str, ...]:
+    """The folders that tasks may write, but not rename a file out of."""
+    found = {x for x in policy.data if not policy.can_write(os.path.dirname(x))}
+    if policy.protects_paths and not policy.mounts:  # no folder above these then takes new files
+        closed = [*policy.read_only, *policy.hidden, *policy.storage]
+        found = {x for top in policy.data for x in all_but(top, closed) if x != top or x in found}
+    return tuple(sorted(x for x in found if x.isprintable() and policy.protects_paths))
+
+
 def busiest() -> tuple[str, str]:
     """The working and temporary folders.
 

@@ -23,6 +23,7 @@ from tidegraph.protocol.wire import (
     AskSaved,
     AskStatus,
     AskStory,
+    AskTops,
     AskUnwinding,
     AskWhy,
     AskWriters,
@@ -31,6 +32,7 @@ from tidegraph.protocol.wire import (
     Query,
     Recipe,
     StatusReport,
+    Tops,
     WritersView,
 )
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
@@ -44,7 +46,9 @@ _STATUS_COST = 1000
 _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
 _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
 
-_Found = StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | bool
+_Found = (
+    StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | Tops | bool
+)
 
 
 class _Refused(Exception):
@@ -197,6 +201,8 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             return _obstacle_to_saving(context, client, graph)
         case AskWriters(folders=folders):
             return context.writable.view(folders, context.workers)
+        case AskTops(folders=names):
+            return context.writable.tops(names, len(context.workers), context.mounts.points)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):

@@ -10,21 +10,20 @@ import contextlib
 import errno
 import os
 import re
+import shutil
 import stat
 import uuid
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
+from pathlib import Path
 from typing import Final
 
 import xxhash
 
-from tidegraph.graph.writes import staging
+from tidegraph.graph import access
+from tidegraph.graph.recipes.anchors import HOME, OUTERMOST
 
-NAME: Final = ".tidegraph"
-OUTERMOST: Final = "outermost"
-"""A file in a home whose maker saw none above it, as when only a part of a disk is mounted."""
-
-_HOME: Final = re.compile(r"\.tidegraph(-of-\d+)?")
+_ANY_HOME: Final = re.compile(r"\.tidegraph(-of-\d+)?")
 _INNER: Final = "in"
 _KEY_LENGTH: Final = 16
 _OUT_OF_REACH: Final = errno.EXDEV, errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR
@@ -37,7 +36,8 @@ def make_stand_in(folder: str, name: str, tops: Collection[str] = ()) -> str | N
     """
     # Only a folder that is made there inherits all that a file would. Only a rename shows that
     # no quota or subvolume is in the way.
-    os.mkdir(seed := os.path.join(folder, f"{NAME}-new-{uuid.uuid4().hex}"), stat.S_IRWXU)
+    seed = os.path.join(folder, f"{HOME}-new-{uuid.uuid4().hex}")
+    access.make_folder(seed, stat.S_IMODE(os.stat(folder).st_mode) | stat.S_IRWXU)
     try:
         _copy_rights(folder, seed)
         for top in reversed(_possible_tops(folder, tops)):
@@ -76,8 +76,10 @@ def stand_ins(folders: Iterable[str]) -> Iterator[tuple[str, str, str]]:
                     yield path, folder, entry[_KEY_LENGTH:]
 
 
-def top_of(stand_in: str) -> str:
-    return os.path.dirname(os.path.dirname(whole(stand_in)))
+def levels_above(stand_in: str, folder: str) -> int:
+    """How far its home's top is above that real folder."""
+    top = os.path.dirname(os.path.dirname(whole(stand_in)))
+    return folder[len(top) :].count("/")
 
 
 def _possible_tops(folder: str, tops: Collection[str]) -> list[str]:
@@ -85,7 +87,7 @@ def _possible_tops(folder: str, tops: Collection[str]) -> list[str]:
     found = []
     for top in _upwards(folder):
         found.append(top)
-        is_last = top in tops or top.count("/") == 1 or os.path.lexists(os.path.join(top, NAME))
+        is_last = top in tops or top.count("/") == 1 or os.path.lexists(os.path.join(top, HOME))
         if is_last or _is_mount_point(top) or (_is_gate(top) and not _can_copy_group(top)):
             break
     return found
@@ -110,7 +112,7 @@ def _move(seed: str, top: str, name: str) -> str:
 def _open_home(top: str) -> str:
     """Its owner could swap what is in it, so a stranger's in a folder like ``/tmp`` will not do."""
     around = os.stat(top)
-    for name in (NAME, f"{NAME}-of-{os.geteuid()}"):
+    for name in (HOME, f"{HOME}-of-{os.geteuid()}"):
         if not os.path.lexists(home := os.path.join(top, name)):
             _make_home(top, home)
         own = os.lstat(home)
@@ -126,19 +128,17 @@ def _make_home(top: str, home: str) -> None:
     os.mkdir(draft := f"{home}-new-{uuid.uuid4().hex}", stat.S_IRWXU)
     try:
         _copy_rights(top, draft, also=0o055)  # the top keeps out whoever is to be kept out
-        if not any(os.path.lexists(os.path.join(x, NAME)) for x in _outside(top)):
-            open(os.path.join(draft, OUTERMOST), "x").close()
-        else:
-            open(os.path.join(draft, "nested"), "x").close()  # a rename replaces an empty folder
+        is_nested = any(os.path.lexists(os.path.join(x, HOME)) for x in _outside(top))
+        Path(draft, "nested" if is_nested else OUTERMOST).touch()  # or a rename could replace it
         os.rename(draft, home)
     except OSError:
-        staging.discard(draft)
+        shutil.rmtree(draft, ignore_errors=True)
         if not os.path.lexists(home):
             raise
 
 
 def _copy_rights(original: str, path: str, also: int = 0) -> None:
-    staging.copy_access(original, path)
+    access.copy(original, path)
     mode = stat.S_IMODE(os.stat(path).st_mode)
     if mode != (wanted := mode | stat.S_IRWXU | also):
         with contextlib.suppress(OSError):  # some file systems have no modes
@@ -147,22 +147,22 @@ def _copy_rights(original: str, path: str, also: int = 0) -> None:
 
 def _rights(folder: str) -> tuple[object, ...]:
     status = os.stat(folder)
-    return status.st_uid, status.st_gid, status.st_mode, *staging.access_lists(folder)
+    return status.st_uid, status.st_gid, status.st_mode, *access.lists(folder)
 
 
 def _is_gate(folder: str) -> bool:
-    return os.stat(folder).st_mode & 0o111 != 0o111 or bool(staging.access_lists(folder))
+    return os.stat(folder).st_mode & 0o111 != 0o111 or bool(access.lists(folder))
 
 
 def _can_copy_group(folder: str) -> bool:
     status = os.stat(folder)
-    is_member = not os.geteuid() or status.st_gid in (os.getegid(), *os.getgroups())
-    return is_member or bool(status.st_mode & stat.S_IXGRP) == bool(status.st_mode & stat.S_IXOTH)
+    matters = bool(status.st_mode & stat.S_IXGRP) != bool(status.st_mode & stat.S_IXOTH)
+    return access.is_member(status.st_gid) or not matters
 
 
 def _is_mount_point(folder: str) -> bool:
     """A bind mount's too: a rename across one is refused before its source is looked for."""
-    nothing = f"{NAME}-none-{uuid.uuid4().hex}"
+    nothing = f"{HOME}-none-{uuid.uuid4().hex}"
     try:
         os.rename(os.path.join(folder, nothing), os.path.join(os.path.dirname(folder), nothing))
     except OSError as error:
@@ -183,9 +183,9 @@ def _upwards(folder: str) -> Iterator[str]:
 
 
 def _homes_at(top: str) -> list[str]:
-    if not os.path.lexists(os.path.join(top, NAME)):
+    if not os.path.lexists(os.path.join(top, HOME)):
         return []
-    return [os.path.join(top, x) for x in {NAME, *filter(_HOME.fullmatch, _names_in(top))}]
+    return [os.path.join(top, x) for x in {HOME, *filter(_ANY_HOME.fullmatch, _names_in(top))}]
 
 
 def _names_in(folder: str) -> list[str]:
