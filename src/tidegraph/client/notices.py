@@ -36,7 +36,7 @@ class IgnoredOptionWarning(UserWarning):
 
 
 class UnmetResourcesWarning(UserWarning):
-    """Tasks need resources that no worker has. They wait for such a worker to join."""
+    """Tasks need resources or folders that no worker has. They wait for such a worker to join."""
 
 
 class UnsavedResultsWarning(UserWarning):
@@ -68,6 +68,11 @@ def unmet_need(graph: int, job: str, need: dict[str, float]) -> Printed:
             f"tasks of job {job} need {cores_in(need)} cores{others and f' and {others}'}, which "
             f"no worker has. They will wait for one with --slots {cores_in(need)} or more"
         )
+    return Printed(graph, -1, "warning", text, f"{__name__}.{UnmetResourcesWarning.__name__}")
+
+
+def lacking_folder(graph: int, job: str, sentence: str) -> Printed:
+    text = f"tasks of job {job} wait for a worker, since {sentence}"
     return Printed(graph, -1, "warning", text, f"{__name__}.{UnmetResourcesWarning.__name__}")
 
 

@@ -11,7 +11,7 @@ from typing import Final, Self
 
 from tidegraph.client import forerunners
 from tidegraph.client.gather import Announcement, Blob
-from tidegraph.client.notices import unmet_need, unsaved
+from tidegraph.client.notices import lacking_folder, unmet_need, unsaved
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
@@ -407,9 +407,9 @@ class RemoteGraph:
                 self.session.send(Attach(self.graph))
 
     async def _watch_needs(self) -> None:
-        """Warn whenever tasks begin to wait for resources that no worker has."""
+        """Warn whenever tasks begin to wait for resources or folders that no worker has."""
         told: list[dict[str, float]] = []
-        view = None
+        view, has_lacked = None, False
         while self.session.graphs.get(self.graph) is self:
             idle = getattr(view, "state", "") == "done"  # persisted, so a loss may wake it
             await asyncio.sleep(_WATCH_SECONDS * (30 if idle else 1))
@@ -417,6 +417,10 @@ class RemoteGraph:
             unmet = view.unmet_needs if isinstance(view, GraphView) else []
             self.notices.extend(unmet_need(self.graph, self.id, x) for x in unmet if x not in told)
             told = unmet
+            lacking = view.lacking if isinstance(view, GraphView) else []
+            if not has_lacked:
+                self.notices.extend(lacking_folder(self.graph, self.id, x) for x in lacking)
+            has_lacked = bool(lacking)
 
     def _finish(self) -> None:
         known = self.session.graphs.pop(self.graph, None) is not None

@@ -24,6 +24,7 @@ from tidegraph.graph import access
 from tidegraph.graph.recipes.anchors import HOME, OUTERMOST
 
 _ANY_HOME: Final = re.compile(r"\.tidegraph(-of-\d+)?")
+_SHARED: Final = "shared"  # a file in a home
 _INNER: Final = "in"
 _KEY_LENGTH: Final = 16
 _OUT_OF_REACH: Final = errno.EXDEV, errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR
@@ -80,6 +81,20 @@ def levels_above(stand_in: str, folder: str) -> int:
     """How far its home's top is above that real folder."""
     top = os.path.dirname(os.path.dirname(whole(stand_in)))
     return folder[len(top) :].count("/")
+
+
+def share(top: str) -> None:
+    """Give it a home that anybody may use, and a mark that an empty mount point does not have."""
+    if not os.path.lexists(home := os.path.join(top, HOME)):
+        _make_home(top, home)
+        with contextlib.suppress(OSError):  # some file systems have no modes
+            os.chmod(home, stat.S_IMODE(os.stat(home).st_mode) | stat.S_ISVTX | 0o777)
+    if not is_shared(top):
+        Path(home, _SHARED).touch()
+
+
+def is_shared(top: str) -> bool:
+    return os.path.exists(os.path.join(top, HOME, _SHARED))
 
 
 def _possible_tops(folder: str, tops: Collection[str]) -> list[str]:

@@ -92,6 +92,7 @@ class Welcome(Record):
     storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
     former_storage: list[str] = []  # others that have jobs' results, and copies of the state
     client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
+    shared: list[str] = []  # folders without which a worker takes no task
 
 
 class Synced(Record):
@@ -135,12 +136,15 @@ class Mounts(Record):
     """A worker's have changed. Local storage is named by its kernel, a space, and more."""
 
     table: dict[str, str]  # the storage, by mount point
+    lacking: dict[str, str] = {}  # declared shared folders, each with why
 
 
 class Doubts(Record):
-    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.foresight``."""
+    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.unseen_paths``."""
 
     points: list[str]
+    # Those that most others have, if the cluster declares no folders. With whether they are remote.
+    usual: dict[str, bool] = {}
 
 
 class WorkerVersions(Record):
@@ -247,10 +251,6 @@ class Draw(Record):
         return self == first or self.task == first.task < 0
 
 
-UNDER_WAY: Final = 2**31 - 1
-"""In ``Look.before``, for any task that has started, and so need not be able to move."""
-
-
 class Look(Record):
     """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
 
@@ -260,8 +260,9 @@ class Look(Record):
     witnesses: int = 0  # how many have been asked
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
-    before: tuple[int, int] | None = None  # a graph's task that has not started: list this folder
+    lists: bool = False  # it is a folder, whose entries are wanted
     names: bytes = b""  # then in an answer, joined by slashes
+    before: tuple[int, int] | None = None  # instead: could this task of this graph start elsewhere?
 
 
 class CacheWrites(Record):
@@ -598,6 +599,7 @@ class DriverView(msgspec.Struct):
     stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
     multiplexer_pid: int = 0  # if one is running
     unconfined: dict[str, list[int]] = {}  # workers, by what their tasks can do: see ``Unconfined``
+    lacking: list[str] = []  # a sentence on each shared folder for want of which workers are paused
     origin: int = 0  # the epoch in which its state began
     state_dir: str = ""
     state_error: str = ""  # why the state is not being kept as it should be

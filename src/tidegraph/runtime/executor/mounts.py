@@ -38,7 +38,7 @@ _LIBRARIES: Final = sys.stdlib_module_names.union(
 
 def look(question: Look) -> bytes:
     """For another worker. Nothing if it is not seen."""
-    if question.before is None:
+    if not question.lists:
         return b"/" * os.path.exists(question.path)
     with contextlib.suppress(OSError, ValueError), os.scandir(question.path) as entries:
         return b"/".join(entry.name for entry in itertools.islice(entries, _MOST_LISTED))

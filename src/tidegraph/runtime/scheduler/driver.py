@@ -390,6 +390,7 @@ class Driver:
             worker_counters=dict(self._context.worker_counters),
             stranded=self.disk.stranded,
             unconfined=self.members.unconfined(),
+            lacking=self._context.mounts.sentences(),
             multiplexer_pid=self._multiplexer.pid,
             checkpoint_error=self._folders.problem if self._folders else self.checkpoint_error,
             dashboard=self.dashboard,

@@ -1,4 +1,4 @@
-"""Compare workers' ``Mounts``, so that only one which differs need look before its tasks start."""
+"""Compare workers' ``Mounts``, and keep what they say of the declared shared folders."""
 
 from collections import Counter, defaultdict
 from typing import Final
@@ -10,6 +10,7 @@ _MOST_RARE: Final = 64
 
 class MountTables:
     def __init__(self) -> None:
+        self.lacking: dict[int, dict[str, str]] = {}  # by worker, as in ``Mounts``
         self._tables: dict[int, dict[str, str]] = {}  # by worker
         self._mounts = Counter[tuple[str, str]]()
         self.points = Counter[str]()
@@ -19,8 +20,13 @@ class MountTables:
         self._suspects: dict[int, list[str]] = {}
         self._by_kernel = defaultdict[str, set[int]](set)
 
-    def note(self, worker: int, table: dict[str, str]) -> None:
+    def note(
+        self, worker: int, table: dict[str, str], lacking: dict[str, str] | None = None
+    ) -> None:
         """One that has left has an empty table."""
+        self.lacking.pop(worker, None)
+        if lacking:
+            self.lacking[worker] = lacking
         if table == self._tables.get(worker, {}):
             return
         old = self._tables.pop(worker, {})
@@ -35,6 +41,21 @@ class MountTables:
             self._by_kernel[_kernel_of(table)].add(worker)
         self._doubts.clear()
         self._suspects.clear()
+
+    def sentences(self) -> list[str]:
+        by_reason = defaultdict[tuple[str, str], list[int]](list)
+        for worker, own in self.lacking.items():
+            for reason in own.items():
+                by_reason[reason].append(worker)
+        found = []
+        for (folder, why), (first, *rest) in by_reason.items():
+            who = f"worker {first} and {len(rest)} more lack" if rest else f"worker {first} lacks"
+            found.append(f"{who} the shared folder {folder}: {why}")
+        return found
+
+    def usual(self, worker: int) -> dict[str, bool]:
+        """Its ``doubts``, each with whether the others' storage there is remote."""
+        return {x: self._are_most(self._mounts[x, REMOTE]) for x in self.doubts(worker)}
 
     def _count(self, mount: tuple[str, str], change: int) -> None:
         self._by_order[self._mounts[mount].bit_length()].discard(mount)

@@ -213,15 +213,26 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             view = views.progress(core, _visible(context, client, graph).id)
             if view is not None:
                 context.jobs.fill_in(view)
+                view.lacking = _lacking(context) if view.ready and not view.assigned else []
             missing = f"graph {graph}"
         case AskWhy(graph=graph, task=task):
             view = views.explain(core, _visible(context, client, graph).id, task)
+            if view is not None and view.state == "ready":
+                view.reason = ", and ".join([view.reason, *_lacking(context)])
             missing = f"task {task} in graph {graph}"
         case _:
             return None
     if view is None:
         raise _Refused(f"there is no {missing}")
     return view
+
+
+def _lacking(context: Context) -> list[str]:
+    """Why workers take no task, unless others like them do."""
+    core, mounts = context.core, context.mounts
+    kinds = {core.workers[x].environment for x in mounts.lacking if x in core.workers}
+    is_missed = kinds and kinds - {w.environment for w in core.accepting.values()}
+    return mounts.sentences() if is_missed else []
 
 
 def _recipe(context: Context, client: Party, graph: int, task: int) -> Recipe:
