@@ -75,7 +75,6 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_b
         expect(reading.result() == new, "the task read the old copy")
 
 
-@open_bug("T56: a copy that was unpacked has only its date")
 def test_nor_is_one_that_was_unpacked_from_a_backdated_file(rig):
     (path := rig.folder / "a").write_bytes(gzip.compress(b"old"))
     settings = {"cache_storage": str(rig.folder / "workers-disk"), "compression": "gzip"}

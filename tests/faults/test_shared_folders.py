@@ -54,7 +54,7 @@ def note_of(data):
     return note
 
 
-@pytest.mark.parametrize("options", [[], ["--confine"]])
+@pytest.mark.parametrize("options", [[], ["--no-confine"]])
 def test_a_lone_worker_waits_for_its_mount_and_says_why(rig, data, options):
     worker = launch_without(rig, data, *options)
     job = rig.client.submit({"count": (count, note_of(data))}, "count")
@@ -86,9 +86,7 @@ def test_most_workers_may_lack_it_and_have_stray_files_there(rig, data):
 def test_a_run_during_which_the_mount_went_is_not_believed(rig, data, comes_back, once):
     def look(diary, note):
         diary.wait("gone")
-        found = count(note)
-        diary.open("looked")
-        return diary.wait("back", found)
+        return diary.wait("back", count(note))
 
     worker = rig.add_worker("--no-confine", within=mounting(f"--bind {data} {data}"))
     task = at_most_once(look) if once else look, rig.diary, note_of(data)
@@ -119,13 +117,13 @@ def test_nor_is_one_that_ended_before_its_worker_could_notice(rig, data):
     worker = rig.add_worker("--no-confine", within=mounting(f"--bind {data} {data}"))
     job = rig.client.submit({"look": (look, rig.diary, note_of(data))}, "look", speculate=False)
     rig.started("look")
-    worker.signal(signal.SIGSTOP)
+    worker.process.send_signal(signal.SIGSTOP)  # and not its executor
     try:
         in_its_namespace(worker, f"mount -t tmpfs none {data}")
         rig.diary.open("gone")
-        rig.diary.wait("looked")
+        eventually((rig.diary.folder / "looked").exists, PATIENCE)
     finally:
-        worker.signal(signal.SIGCONT)
+        worker.thaw()
     rig.add_worker()
     assert job.result(PATIENCE) == len(DAYS) + 1
 

@@ -169,7 +169,7 @@ def stopping_once(marker: Path, renames_in: Path | None):
             os.kill(os.getpid(), signal.SIGSTOP)
 
     def hook(event, arguments):
-        if event in ("os.rename", "os.remove") and str(renames_in) in str(arguments):
+        if event in ("os.rename", "os.remove") and folders.names_any_of(renames_in, arguments):
             stop()
 
     return (lambda: sys.addaudithook(hook)) if renames_in else stop

@@ -44,7 +44,8 @@ def arm(trap):
 
     def hook(event, arguments):
         folder, moment = sys.trap
-        if event in moment and folder in str(arguments[:2]) and busy.acquire(blocking=False):
+        is_its = event in moment and folders.names_any_of(folder, arguments[:2])
+        if is_its and busy.acquire(blocking=False):
             try:
                 if Path(f"{folder}.armed").exists() and (event != "open" or _is_write(arguments)):
                     _count_down(folder)

@@ -14,6 +14,11 @@ def kept_for(top: Path) -> list[Path]:
     return [x for stand_in in _stand_ins(top) for x in stand_in.glob(".*")]
 
 
+def names_any_of(folder: object, arguments: tuple[object, ...]) -> bool:
+    """For an audit hook: whether a call is about this folder, or about a fence or a draft."""
+    return str(folder) in str(arguments) or f"/{homes.HOME}/" in str(arguments)
+
+
 def leftovers(top: Path) -> list[Path]:
     return [*top.rglob("*.tidegraph*"), *_stand_ins(top)]
 

@@ -141,7 +141,7 @@ class RemoteGraph:
             session.spawn(self._start_after(alike))
         if self.detached:
             session.spawn(self._watch())
-        if isinstance(opening[0], Submit) and opening[0].needs:
+        if isinstance(opening[0], Submit) and (opening[0].needs or session.has_shared):
             session.spawn(self._watch_needs())
 
     def withdraw(self) -> bool:

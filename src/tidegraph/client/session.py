@@ -46,6 +46,7 @@ class Session:
         self.client = welcome.id
         self.user = welcome.user
         self.lease = welcome.lease
+        self.has_shared = bool(welcome.shared)
         self.has_disk = bool(welcome.state_dir or welcome.checkpoint_dir)
         self.address = dialer.cluster.address
         self.gatherer = Gatherer(dialer.cluster, welcome.origin, self.send)

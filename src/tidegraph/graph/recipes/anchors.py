@@ -47,6 +47,12 @@ def holds(fence: str, folder: str) -> bool:
     return False
 
 
+def name_of(folder: str) -> str:
+    """Its number and birth time, which another disk's folder of the same path does not have."""
+    with _opened(folder) as place:
+        return " ".join(_signs(place)[:2])
+
+
 def _is_tied(fence: str, place: int) -> bool:
     try:
         with open(os.path.join(fence, _NOTE)) as file:
