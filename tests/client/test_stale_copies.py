@@ -63,7 +63,9 @@ def write(top, way, letter):
 
 
 def read_elsewhere(top, way, prelude=""):
-    script = f"{prelude}\nfrom tests.client.test_stale_copies import read; read({str(top)!r}, {way!r})"
+    script = (
+        f"{prelude}\nfrom tests.client.test_stale_copies import read; read({str(top)!r}, {way!r})"
+    )
     subprocess.run([sys.executable, "-c", script], check=True)
 
 

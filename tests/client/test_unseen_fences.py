@@ -17,6 +17,7 @@ import pytest
 import xarray as xr
 import zarr
 
+from tests.faults.network import require_namespaces
 from tests.faults.rig import PATIENCE
 from tests.support.folders import kept_for, leftovers
 from tests.support.tasks import waits_for
@@ -262,3 +263,37 @@ def test_a_graph_gives_way_to_a_writer_who_cannot_see_its_fence(client, tmp_path
     assert target[:].tolist() == [2, 2]
     da.store(array(3), target)
     assert target[:].tolist() == [3, 3]
+
+
+ON_MOUNTS = """
+import os, subprocess, sys, threading, dask, tidegraph
+from tests.client.test_unseen_fences import WRITERS, array, da, opened, waits_for
+from pathlib import Path
+os.chdir(sys.argv[1])
+subprocess.run("mount -t tmpfs none data && mkdir -p data/a/disk data/b/part && "
+    "mount -t tmpfs none data/a/disk && mount --bind data/b second && mkdir data/a/disk/out",
+    shell=True, check=True)
+with tidegraph.LocalCluster(1, slots=2) as cluster, tidegraph.Client(cluster) as client:
+    for kind in "csv", "one csv", "store":
+        WRITERS[kind](os.path.abspath("data/a/disk/out/x"), 1)
+    print(sorted(os.listdir("data/a/disk")), sorted(os.listdir("data/a/disk/out")))
+    wait = waits_for(Path("gate").absolute())
+    held = array(dask.delayed(lambda: (wait(), 1)[1])())
+    first = client.submit(da.store(held, opened(os.path.abspath("data/b/part")), compute=False))
+    threading.Timer(2, Path("gate").touch).start()
+    da.store(array(2), opened(os.path.abspath("second/part")))
+    first.result()
+    print(opened("data/b/part")[:].tolist())
+"""
+
+
+@pytest.mark.slow
+def test_each_mount_has_its_own_home_and_two_of_one_folder_take_turns(tmp_path):
+    require_namespaces()
+    for name in "data", "second":
+        (tmp_path / name).mkdir()
+    command = "unshare", "-rm", sys.executable, "-c", ON_MOUNTS, tmp_path
+    assert subprocess.check_output(command, text=True).splitlines() == [
+        "['.tidegraph', 'out'] ['x', 'x-0.csv', 'x-1.csv', 'x.csv']",
+        "[2, 2]",
+    ]

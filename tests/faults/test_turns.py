@@ -306,7 +306,7 @@ def test_a_call_is_not_kept_waiting_by_one_who_waits_for_it(out):
 
     with ThreadPoolExecutor() as threads:
         try:
-            waiting = threads.submit(rival._outlast_rivals, older, bool, set(), [])
+            waiting = threads.submit(rival._outlast_rivals, older, bool, [])
             eventually(lambda: rivals.claim_in(rival.fences[0]), PATIENCE)
             threads.submit(nested).result(PATIENCE)
             assert not waiting.done()
@@ -480,7 +480,7 @@ def test_other_clusters_see_a_data_set_and_its_partitions_meet(out, first):
     both["whole"].add_data_set(str(out))
     both["part"].add(str(part), "part.0.parquet")
     earlier, later = both.pop(first), *both.values()
-    earlier._outlast_rivals(rivals.Owner("one", 1.0), bool, set(), [])
+    earlier._outlast_rivals(rivals.Owner("one", 1.0), bool, [])
     earlier._lock.close()  # so it is taken to have died
     later.take(None)
     later.close()

@@ -11,14 +11,15 @@ _ENTRY, _OWNING_GROUP = struct.Struct("<HHI"), 4  # in an access list, after its
 _OF_THE_CONTENT = {"security.capability", "security.evm", "security.ima"}
 
 
-def make_folder(folder: str, mode: int) -> None:
-    """It is private, unless to give it this mode afterwards would lose its set-group-id bit."""
+def make_folder(folder: str, mode: int) -> bool:
+    """Whether it is yet to be given that mode. Not if that would lose its set-group-id bit."""
     parent = os.stat(os.path.dirname(folder))
     if parent.st_mode & stat.S_ISGID and not is_member(parent.st_gid):
         command = ["mkdir", "--", folder]  # a umask is the whole process's
         if not subprocess.call(command, umask=~mode & 0o777, stderr=subprocess.DEVNULL):
-            return
+            return False
     os.mkdir(folder, stat.S_IRWXU)
+    return True
 
 
 def is_member(group: int) -> bool:

@@ -38,19 +38,21 @@ def make_stand_in(folder: str, name: str, tops: Collection[str] = ()) -> str | N
     # Only a folder that is made there inherits all that a file would. Only a rename shows that
     # no quota or subvolume is in the way.
     seed = os.path.join(folder, f"{HOME}-new-{uuid.uuid4().hex}")
-    access.make_folder(seed, stat.S_IMODE(os.stat(folder).st_mode) | stat.S_IRWXU)
+    mode, inner = stat.S_IMODE(os.stat(folder).st_mode) | stat.S_IRWXU, ""
+    is_changeable = access.make_folder(seed, mode)
     try:
+        if not is_changeable:  # so this one gets the rights, and another in it keeps the group
+            access.make_folder(seed + (inner := f"/{_INNER}"), mode)
         _copy_rights(folder, seed)
         for top in reversed(_possible_tops(folder, tops)):
             try:
-                return _move(seed, top, name)
+                return _move(seed, top, name) + inner
             except OSError as error:
                 if error.errno not in _OUT_OF_REACH:
                     raise
         return None
     finally:
-        with contextlib.suppress(FileNotFoundError):
-            os.rmdir(seed)
+        shutil.rmtree(seed, ignore_errors=True)
 
 
 def whole(stand_in: str) -> str:
@@ -81,6 +83,12 @@ def levels_above(stand_in: str, folder: str) -> int:
     """How far its home's top is above that real folder."""
     top = os.path.dirname(os.path.dirname(whole(stand_in)))
     return folder[len(top) :].count("/")
+
+
+def can_serve(path: str, folder: str) -> bool:
+    """Whether this process could rename a file to that folder from the home that had this path."""
+    home = path.partition(f"/{HOME}")[0] + f"/{HOME}"
+    return os.path.isdir(home) and not _are_apart(home, folder)
 
 
 def share(top: str) -> None:
@@ -176,10 +184,14 @@ def _can_copy_group(folder: str) -> bool:
 
 
 def _is_mount_point(folder: str) -> bool:
-    """A bind mount's too: a rename across one is refused before its source is looked for."""
+    return _are_apart(folder, os.path.dirname(folder))
+
+
+def _are_apart(one: str, other: str) -> bool:
+    """A rename to another mount, even a bind mount, is refused before its source is looked for."""
     nothing = f"{HOME}-none-{uuid.uuid4().hex}"
     try:
-        os.rename(os.path.join(folder, nothing), os.path.join(os.path.dirname(folder), nothing))
+        os.rename(os.path.join(one, nothing), os.path.join(other, nothing))
     except OSError as error:
         return error.errno == errno.EXDEV
     return False

@@ -89,6 +89,7 @@ class Claims:
         ] = {}  # real paths, and the folders to fence
         self._places: dict[str, str] = {}  # by folder: its stand-in, once it has had one
         self._opened: dict[str, str] = {}  # the same by real folder, of those that it has made
+        self._tops: set[str] = set()  # as its scheduler has said
         self._lock = rivals.Lock()
         self._temporary = "/tmp" if _is_writable("/tmp") else tempfile.gettempdir()
         self._lingering: threading.Timer | None = None
@@ -245,27 +246,27 @@ class Claims:
                 lambda: not any(x.name not in within and self._meets(x) for x in _held)
             )
             outer = [x for x in _held if x.name in within]
-        self.scheduler, cluster, tops = scheduler, "", set[str]()
+        self.scheduler, cluster = scheduler, ""
         if is_away:
             self._require_unclaimed({x.name for x in (self, *outer)})
         if scheduler is not None:
             for claims in outer:
                 claims._rest()
             if named := {*self._wanted, *map(os.path.realpath, self._wanted)}:
-                tops = set(map(os.path.realpath, scheduler.tops(sorted(named))))
+                self._tops = set(map(os.path.realpath, scheduler.tops(sorted(named))))
             exposed = addresses.as_targets(self._exposed, self._emptied)
             asked = targets, self.has_unfenced, Exposure(exposed, self._of_runs, self._of_granted)
             cluster, self.caution = scheduler.take(self.name, *asked, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
         owner = rivals.Owner(cluster, time.time())
         if look is None:
-            self._outlast_rivals(owner, is_held, tops, outer)
+            self._outlast_rivals(owner, is_held, outer)
         else:
             with contextlib.closing(copy.copy(self)) as proxy:
-                proxy.name, proxy._places = Claims().name, {}
-                proxy._outlast_rivals(owner, is_held, tops, [*outer, self])
+                proxy.name, proxy._places, proxy._tops = Claims().name, {}, self._tops
+                proxy._outlast_rivals(owner, is_held, [*outer, self])
                 look()
-                self._outlast_rivals(owner, is_held, tops, [*outer, proxy])
+                self._outlast_rivals(owner, is_held, [*outer, proxy])
                 proxy.require_held()
         with _guard:
             _held.add(self)
@@ -351,7 +352,7 @@ class Claims:
         self._lock.close()
 
     def _outlast_rivals(
-        self, owner: rivals.Owner, is_held: rivals.IsHeld, tops: set[str], outer: list["Claims"]
+        self, owner: rivals.Owner, is_held: rivals.IsHeld, outer: list["Claims"]
     ) -> None:
         """Of two that see each other, the younger withdraws, and the older waits where it is."""
         wanted = dict(self._wanted)
@@ -362,7 +363,7 @@ class Claims:
         watch = rivals.Watch(owner, is_held, self.scheduler.lease if self.scheduler else None)
         while True:
             for folder, boxes in wanted.items():
-                self._declare(folder, boxes, owner, tops)
+                self._declare(folder, boxes, owner)
             found = rivals.find(watched, {x.name for x in (self, *outer)})
             for claims in outer if found else ():  # the rival may be waiting for one of those
                 claims._lock.insist()
@@ -392,30 +393,28 @@ class Claims:
         has_stand_in = self._places.get(folder, folder) != folder
         return homes.whole(self._places[folder]) if has_stand_in else self.fence_for(folder)
 
-    def _declare(
-        self, folder: str, boxes: dict[str, Box], owner: rivals.Owner, tops: set[str]
-    ) -> None:
+    def _declare(self, folder: str, boxes: dict[str, Box], owner: rivals.Owner) -> None:
         real = os.path.realpath(folder)
         place = self._opened.get(real)  # one folder may have two paths
         if place is None or not os.path.exists(os.path.join(place, self.name)):
-            place = self._opened[real] = self._open(folder, real, owner, tops)
+            place = self._opened[real] = self._open(folder, real, owner)
         self._places[folder] = place
         fence = self.fence_for(folder)
         with open(draft := staging.temporary(fence), "w") as file:
             json.dump(rivals.claim_in(fence) | boxes, file)
         os.replace(rivals.show(draft), os.path.join(fence, rivals.CLAIM))
 
-    def _open(self, folder: str, real: str, owner: rivals.Owner, tops: set[str]) -> str:
+    def _open(self, folder: str, real: str, owner: rivals.Owner) -> str:
         """Make its fence, and give the folder that has that."""
         if (earlier := self._places.get(folder)) and earlier != folder:
             staging.discard(self._made_for(folder))
-        self._places[folder] = place = homes.make_stand_in(real, self.name, tops) or folder
+        self._places[folder] = place = homes.make_stand_in(real, self.name, self._tops) or folder
         cleanup.watch(self._made_for(folder))
         if not os.path.exists(fence := self.fence_for(folder)):
-            staging.create(fence)
+            staging.create(fence, is_readable=True)  # by others, who may have to wait for it
             if place != folder:
                 anchors.tie(fence, folder, homes.levels_above(place, real))
-            self._lock.put_in(rivals.show(fence), owner)
+            self._lock.put_in(fence, owner)
         return place
 
 

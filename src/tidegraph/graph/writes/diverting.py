@@ -123,6 +123,8 @@ def stage(route: Route, listing: str, function: Any, /, *args: Any, **named: Any
         # Only a lost result is wanted, or else ``assemble`` will find that the graph has ended.
         with tempfile.TemporaryDirectory() as folder:
             return _call_diverted(open_piece, None, function, args, named)
+    if not os.access(folder, os.W_OK):
+        raise fences.refusal(next(iter(route.real.values())))
     result = _call_diverted(open_piece, None, function, args, named)
     staging.sync(*(piece.file for piece in pieces))
     with contextlib.closing(fences.Replacement(listing, folder)) as replacement:

@@ -11,10 +11,12 @@ import filecmp
 import os
 import shutil
 import tempfile
+import uuid
 from typing import Final
 
 import xxhash
 
+from tidegraph.graph import homes
 from tidegraph.graph.recipes import anchors, fencing
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, folder_over, is_late
 from tidegraph.graph.writes import durability, staging
@@ -39,8 +41,17 @@ def has_ended(target: str) -> bool:
 def refusal(target: str) -> OSError:
     if is_late() or (fence := fence_over(target)) is None:
         return OSError(f"{target} {_ENDED}")
+    mind_reach(target)
     followed = _FOLLOWED * (fence in current().followed)
     return OSError(f"{target} {_ENDED}{followed}{_UNSEEN.format(fence)}")
+
+
+def mind_reach(target: str) -> None:
+    """If its fence is out of reach, leave a home that is not. A client takes the nearest."""
+    if (folder := folder_over(target)) and not homes.can_serve(current().by_folder[folder], folder):
+        with contextlib.suppress(OSError):
+            if own := homes.make_stand_in(os.path.realpath(folder), f"-try-{uuid.uuid4().hex}"):
+                shutil.rmtree(homes.whole(own))
 
 
 def require_turn(target: str) -> None:
@@ -125,10 +136,15 @@ class Replacement:
             os.replace(source, target)
             return
         with anchors.reaching(self._fence, self._top) as top:
-            if source.startswith(self._folder):
-                os.replace(source, os.path.relpath(target, self._top), dst_dir_fd=top)
-            else:
-                os.replace(os.path.relpath(source, self._top), target, src_dir_fd=top)
+            try:
+                if source.startswith(self._folder):
+                    os.replace(source, os.path.relpath(target, self._top), dst_dir_fd=top)
+                else:
+                    os.replace(os.path.relpath(source, self._top), target, src_dir_fd=top)
+            except OSError as error:
+                if error.errno == errno.EXDEV:
+                    raise refusal(self._target) from error
+                raise
 
     def _moved(self, source: str, target: str) -> bool:
         """False if another run has made that folder meanwhile."""

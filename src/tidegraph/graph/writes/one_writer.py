@@ -204,7 +204,11 @@ def _hand_over(path: str) -> bool:
 
 
 def _stage(folder: str, chunk: Any, index: Any, region: Any) -> str:
-    return pieces.save(fences.placed(folder), (chunk, index, region))
+    try:
+        return pieces.save(fences.placed(folder), (chunk, index, region))
+    except OSError:
+        fences.mind_reach(folder)
+        raise
 
 
 def _send(folder: str | None, value: Any) -> tuple[str | None, Any]:

@@ -196,8 +196,7 @@ def claim_in(fence: str) -> dict[str, Box]:
 def show(path: str) -> str:
     """Let other users read it, who may have to wait for it."""
     with contextlib.suppress(OSError):
-        mode = os.stat(path).st_mode
-        os.chmod(path, stat.S_IMODE(mode) | (0o055 if stat.S_ISDIR(mode) else 0o044))
+        os.chmod(path, stat.S_IMODE(os.stat(path).st_mode) | 0o044)
     return path
 
 
@@ -216,9 +215,10 @@ def _revoke(fence: str) -> None:
             # Another user's, in a sticky folder. So are the files that it could change.
             with contextlib.suppress(PermissionError):
                 staging.discard(os.path.join(folder, entry))
-    if (stand_in := homes.whole(folder)).endswith(name):
-        with contextlib.suppress(PermissionError):
-            staging.discard(stand_in)
+    with contextlib.suppress(OSError):  # a paused call may still have the draft of a file there
+        while homes.whole(folder).endswith(name):
+            os.rmdir(folder)
+            folder = os.path.dirname(folder)
 
 
 def _disown() -> None:

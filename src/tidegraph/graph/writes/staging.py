@@ -28,22 +28,22 @@ def folder_beside(path: str) -> str:
     return os.path.join(parent, f".{name[:_LONGEST_HINT]}.tidegraph-{uuid.uuid4().hex[:16]}")
 
 
-def create(folder: str) -> None:
+def create(folder: str, *, is_readable: bool = False) -> None:
     """Workers may run as another user, so admit whoever could replace the target anyway."""
     parent = os.stat(os.path.dirname(folder)).st_mode
-    mode = stat.S_IRWXU | (parent & stat.S_ISGID)
+    mode = stat.S_IRWXU | (parent & stat.S_ISGID) | 0o055 * is_readable
     if not parent & stat.S_ISVTX:
         mode |= stat.S_IRWXG if parent & stat.S_IWGRP else 0
         mode |= stat.S_IRWXO if parent & stat.S_IWOTH else 0
-    access.make_folder(folder, mode)
-    if stat.S_IMODE(os.stat(folder).st_mode) == mode:  # a default access list may have cut it
+    if not access.make_folder(folder, mode) or stat.S_IMODE(os.stat(folder).st_mode) == mode:
         return
     with contextlib.suppress(OSError):  # some file systems have no modes
         os.chmod(folder, mode)
-        if mode & stat.S_IRWXG and (
+        if mode & stat.S_IWGRP and (
             listed := access.attributes(os.path.dirname(folder)).get(access.LIST)
         ):
             os.setxattr(folder, access.LIST, listed)  # the group's bits were only its mask
+            os.chmod(folder, mode)
 
 
 def discard(folder: str) -> None:

@@ -14,6 +14,7 @@ import re
 from collections.abc import Callable
 from typing import Final
 
+from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.confinement.paths import is_within
@@ -141,6 +142,6 @@ class UnseenPaths:
 
 def names_in(folder: str) -> set[str]:
     try:
-        return set(os.listdir(folder))
+        return set(os.listdir(folder)) - {HOME}
     except FileNotFoundError:
         return set()

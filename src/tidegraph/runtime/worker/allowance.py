@@ -17,7 +17,14 @@ from msgspec.structs import replace
 
 from tidegraph.net.spawn import working_folder
 from tidegraph.runtime.confinement import TEMPORARY, Policy
-from tidegraph.runtime.confinement.paths import all_but, is_within, links_in, mount_table, real_path
+from tidegraph.runtime.confinement.paths import (
+    all_but,
+    is_within,
+    links_in,
+    mount_table,
+    real_path,
+    seeming_names,
+)
 from tidegraph.runtime.worker.config import WorkerConfig
 
 logger = logging.getLogger(__name__)
@@ -32,6 +39,7 @@ _SYSTEM: Final = (
     *("/etc/resolv.conf", "/var/lib/sss/mc", "/var/cache/fontconfig"),
     *("/proc/sys", "/proc/sysrq-trigger", "~/.config/dask", "~/.config/fsspec", "~/.config/zarr"),
 )
+_MOST_PARTS: Final = 256  # mounts that show only a part of their disk
 _OTHERS: Final = "tidegraph-cache-", "tidegraph-sources-"  # of which there can be thousands
 _SEARCH_PATHS: Final = "PATH", "LD_LIBRARY_PATH", "CONDA_PREFIX", "DASK_CONFIG"
 
@@ -89,12 +97,16 @@ def allow(means: Policy, config: WorkerConfig) -> Allowance:
 
 
 def tops(policy: Policy) -> tuple[str, ...]:
-    """The folders that tasks may write, but not rename a file out of."""
+    """The folders that tasks cannot rename a file out of, here or by another mount of them."""
     found = {x for x in policy.data if not policy.can_write(os.path.dirname(x))}
     if policy.protects_paths and not policy.mounts:  # no folder above these then takes new files
         closed = [*policy.read_only, *policy.hidden, *policy.storage]
         found = {x for top in policy.data for x in all_but(top, closed) if x != top or x in found}
-    return tuple(sorted(x for x in found if x.isprintable() and policy.protects_paths))
+    parts = [x.point for x in mount_table() if x.exported != "/"][:_MOST_PARTS]
+    aliases = {name for _, name, _ in seeming_names(parts)}
+    return tuple(
+        sorted(filter(str.isprintable, aliases | found if policy.protects_paths else aliases))
+    )
 
 
 def busiest() -> tuple[str, str]:

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable
 from typing import Final
 
 from tidegraph.graph import homes
+from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import is_within, mount_table
 
@@ -137,7 +138,7 @@ def _why_lacking(folder: str) -> str:
     if homes.is_shared(folder):  # which makes an automounter mount it
         return ""
     with os.scandir(folder) as entries:
-        is_empty = not any(entries)
+        is_empty = all(entry.name == HOME for entry in entries)
     on_top = {mount.point: mount for mount in mount_table()}.get(folder)
     if on_top is not None and on_top.is_remote and not is_empty:
         return ""
