@@ -13,6 +13,12 @@ The open ones are the [known issues](../docs/known-issues.md), and [tests/bugs/]
 An id's letter is its group: J for lost jobs, T for users' files, V for wrong answers, C for crashes, I for isolation, H for hangs,
 N for needless failures, and K for what had been written down as a limit.
 
+## Since 2cd11efb
+
+- [One lasting folder for fences](one-lasting-folder.md)
+- [Declared shared folders](declared-folders.md)
+- [A cached copy is compared, not dated](comparing-cached-copies.md)
+
 ## Since af1c33f2
 
 - [Letting runs finish](letting-runs-finish.md)

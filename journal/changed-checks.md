@@ -1695,3 +1695,22 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
 | The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
 | The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
+
+## Fences out of sight, declared folders and compared copies: T88, T91 and T56
+
+| Old demand | New demand | Why |
+|---|---|---|
+| The expected failures of T88 (two), T91 (a path from a file) and T56 | They must pass | Fixed |
+| T91's lone worker, expected to fail | `test_a_lone_worker_waits_for_its_mount_and_says_why`, with the folder declared | **Narrower:** with no declaration and no witness, nothing tells that folder from an empty one, and no test shows it any more |
+| Checks that no `.tidegraph-` name is left in a folder | `folders.leftovers`, which also looks in the home | They would have become empty |
+| Audit hooks that kill or freeze a writer at a call that names the target's folder (`test_writers.py`, `test_two_writers.py`, `test_admitted_losses.py`) | Or that names a `.tidegraph/` | Drafts have moved, and a rename names its target from a descriptor. The counts, limits and workloads are the same |
+| `test_no_usual_program_counts_or_copies_a_fence`: four commands are refused | All seven print what they do serially | Stricter |
+| A concealed fence never comes back, in 600 orders | A fence never does, in 300 | The two kinds of concealed fence have gone |
+| A settled fence is not made again | A fence does not serve its folder's successor, also on real processes | The same danger: a folder that is filled again in part |
+| Another cluster's writer waits until a pulse is answered twice; a client in a sticky folder pulses | Until the lock is touched three times, and is still waiting; the lock is touched | There is no pulse |
+| A staged write does not make its folder again, concealed or not | The one case | Likewise |
+| A copy of a folder has a permit that is not live | It has no fence | Stricter |
+| A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
+| A worker that lacks a mount runs tasks that name no path on it, beside a sound one | Only with `--shared` (`test_a_worker_that_differs_only_in_undeclared_folders_takes_its_share`). Without, it runs what cannot move | **Weaker in time, stricter in answers:** no path is searched for. Compiled code and scripts are new cases |
+| Two tasks that read a path from a file meet on both workers, and are right with a retry | Eight such tasks are right until the worker is found out, with or without one | No task starts there now |
+| Paths are found in closures, bytes, NumPy's text and frames; a module that the search imports is run once, and after Pint's registry | Removed | That search has gone. Only writers' own arguments are still read |

@@ -217,7 +217,7 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             missing = f"graph {graph}"
         case AskWhy(graph=graph, task=task):
             view = views.explain(core, _visible(context, client, graph).id, task)
-            if view is not None and view.state == "ready":
+            if view is not None and view.state in ("root", "ready"):
                 view.reason = ", and ".join([view.reason, *_lacking(context)])
             missing = f"task {task} in graph {graph}"
         case _:
