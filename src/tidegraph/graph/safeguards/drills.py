@@ -119,9 +119,9 @@ def draws(_: Path) -> Steps:
 
 
 def sizes(folder: Path) -> Steps:
+    """This one runs on the cluster, since another scheduler would be every thread's."""
     yield from draws(folder)
-    with _import("dask").config.set(scheduler="sync"):
-        _frame().assign(drawn=uuid.uuid4().int % 2**62).repartition(partition_size=99).optimize()
+    _frame().assign(drawn=uuid.uuid4().int % 2**62).repartition(partition_size=99).optimize()
     yield ["dask._compute_mem_usages"]
 
 
