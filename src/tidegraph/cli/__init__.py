@@ -10,8 +10,7 @@ from typing import NoReturn
 
 import click
 
-from tidegraph.cli import doctor, forensics, give_up, operate, serve, simulate, slurm, users
-from tidegraph.cli import forensics, give_up, operate, serve, share, simulate, slurm, users
+from tidegraph.cli import doctor, forensics, give_up, operate, serve, share, simulate, slurm, users
 from tidegraph.cli.messages import printable
 from tidegraph.errors import TidegraphError
 from tidegraph.version import VERSION

@@ -54,12 +54,12 @@ class WritingJob(Job):
         return again()
 
     @interrupts.guarded
-    def _go_on(self, failed: GraphFailed) -> None:
+    def _go_on(self, failed: GraphFailed, mix_libraries: bool) -> None:
         with self._turn_again(failed.marks) as files, files.beginning():
             self._holds += filter(None, [hold() for hold in self._former_holds])
             interrupts.on_failure(self._done.set)
             self._done.clear()
-            super()._go_on(failed)
+            super()._go_on(failed, mix_libraries)
         if self._remote.detached:
             files.detach()
         else:
