@@ -36,6 +36,10 @@ On real processes, on a busy machine, the tester's stencil took 4.0 s beside tas
 
 The earlier note on K15 rejected lending, since it "would give nobody more time". That was wrong: the kernel takes the guest's time from the long run, which is the one that is over its share. But the simulators' processors are free, so they overstate the gain. On a worker of one core the guest has half a slot.
 
+## An old log must still replay
+
+A scheduler that was killed leaves a log, which replays only if every step decides as it did. 0.3.0's fixture did not, with seats. So `Pool.has_seats` is off while such a log is replayed. The two fixes that act after 10 s are not switched: a log in which they would act is refused untouched, until the old release has been started and stopped. Every change of policy meets this, so replay should come to depend on safety alone.
+
 ## What is left
 
 - A block can still be queued behind a long run that has just begun. That is most of the 10 s beside tasks of 5 s.

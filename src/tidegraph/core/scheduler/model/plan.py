@@ -216,6 +216,7 @@ class Pool:
     # By worker and user: the runs beside which they have extra slots. See ``policy.guests``.
     guests: dict[tuple[int, str], list[int]] = field(default_factory=dict)
     seats: dict[int, dict[int, Seat]] = field(default_factory=dict)  # by worker and graph
+    has_seats: bool = True  # not while a log from before ``policy.seats`` is replayed
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
     overload: int | None = None  # bytes beyond half of all memory, when second copies were given up

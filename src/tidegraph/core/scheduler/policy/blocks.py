@@ -61,7 +61,7 @@ class Block:
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
         self._most = min(s.pool.runs_per_slot * w.slots - load.runs, s.budget, most)
-        self._window = windows.left_for(w, g, load, window)
+        self._window = windows.left_for(s, w, g, load, window)
         if s.pool.unit_micros:
             window = min(window, windows.largest_block(s, w, g))
             self._window = min(self._window, window)

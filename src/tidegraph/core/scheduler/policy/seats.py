@@ -16,7 +16,7 @@ from tidegraph.core.scheduler.policy import fairness, windows
 
 def take(s: Cluster, w: Worker, g: Graph) -> None:
     """It has just been given a block there."""
-    if len(s.graphs) > 1:
+    if len(s.graphs) > 1 and s.pool.has_seats:
         seats, load = s.pool.seats.setdefault(w.id, {}), g.loads[w.id]
         if seat := seats.get(g.id):
             _bill(s, w, g, seat)

@@ -27,6 +27,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.changed": lambda _: [],
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
+    "Pool.has_seats": lambda _: False,
     "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),

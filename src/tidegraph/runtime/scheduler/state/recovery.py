@@ -291,6 +291,7 @@ def _read(path: Path, about: About) -> tuple[Recovered, int]:
             g.queues.is_inherited |= about.earlier == 3
         if about.earlier:
             changes.adopt_graphs(core)
+            core.pool.has_seats = True
     return state, saved[-1] + len(logs)
 
 
