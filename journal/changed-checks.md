@@ -1703,7 +1703,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | `test_busy_clusters.py`: among 60 users on four slots, a graph of 10 s of work ends in 70 s (an expected failure) | It ends within 1.1 times its work over its share, 165 s, and must pass | Each of the 59 others has more work, so an exactly fair share needs 150 s. The guarantee allows 210 s. With one user the bound is as it was |
 | `test_bounded_waits.py`: 41 seeds pass, and three are expected to fail | All 160 pass | K15 |
 | `test_environments.py`: a retry on workers with an added library goes on after an `ImportError`, and fails for good after another error | After either it is refused twice with its work kept, then goes on with `mix_libraries=True`, and its first task has run once | V123. The old demand mixed two lists of libraries unasked |
-| The scripts of N145, and of J141 without a GPU, call `retry()` | They call `retry(mix_libraries=True)`, and want the same answer from the same `at_most_once` result | V123 |
+| The scripts of N96 and N145, and of J141 without a GPU, call `retry()` | They call `retry(mix_libraries=True)`, and want the same answer from the same finished work | V123 |
 | The simulator: a `keep_going` graph is suspended only once all that does not depend on a failure has run | The same, unless its client has closed it | J143. Closing such a graph used to end it as cancelled, which the simulator allowed. Now it is suspended, so that importers can read what it has finished (seeds 970 and 1128) |
 ## CI in fifteen minutes
 
