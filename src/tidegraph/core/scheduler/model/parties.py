@@ -47,6 +47,7 @@ class Worker:
     blind_to: int = 0  # the graph whose data it could not see
     doubted_ticks: int = 0  # likewise, but only by graphs that name what it seems to lack
     silent_ticks: int = 0
+    has_answered: bool = False  # a ping, and so has offered whatever it brought back
     is_accounted: bool = False  # it was silent before a restart, and has yet to return
     peers_known: int = 0  # it has been told of every live worker up to this one
     load: Load = field(default_factory=Load)
