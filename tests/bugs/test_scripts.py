@@ -214,7 +214,8 @@ def stop(process):
 
 def print_logs(folder):
     """pytest shows them if the test fails. The folder may be gone by the time anybody looks."""
-    for log in sorted(filter(Path.is_file, folder.rglob("*")))[:MOST_LOGS]:
+    texts = (x for x in folder.rglob("*") if "events" not in x.relative_to(folder).parts)
+    for log in sorted(filter(Path.is_file, texts))[:MOST_LOGS]:
         if lines := log.read_text(errors="replace").splitlines():
             print(f"--- {log.relative_to(folder)}", *lines[-LOG_LINES:], sep="\n")
 
