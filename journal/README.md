@@ -19,6 +19,11 @@ N for needless failures, and K for what had been written down as a limit.
 - [Declared shared folders](declared-folders.md)
 - [A cached copy is compared, not dated](comparing-cached-copies.md)
 
+## Versions of libraries
+
+- [Safeguards that fail closed](safeguards.md)
+- [CI at both ends of the versions](both-ends.md)
+
 ## Since af1c33f2
 
 - [Letting runs finish](letting-runs-finish.md)

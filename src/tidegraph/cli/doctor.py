@@ -1,6 +1,7 @@
 """``tidegraph doctor``: what this environment's libraries leave guarded, slowed or refused."""
 
 import os
+from typing import Any
 
 import click
 
@@ -20,7 +21,7 @@ def doctor() -> None:
     os.environ.setdefault("ICECHUNK_NO_LOGS", "1")  # it would warn of the drill's local repository
     click.echo(f"Tidegraph {VERSION}, on {PYTHON}")
     with Client(n_workers=1, progress=False) as client:
-        in_task = client.submit(findings.in_task)
+        in_task = client.submit(_in_task)
         found = findings.in_client() + in_task.result()
     width = max(len(finding.subject) for finding in found)
     for state, subject, detail in sorted(found, key=lambda finding: finding.state):
@@ -28,3 +29,11 @@ def doctor() -> None:
         click.echo(f"{state:7}  {printable(line)}")
     if refused := sum(finding.state == "refused" for finding in found):
         raise click.ClickException(f"operations that are refused here: {refused}")
+
+
+def _in_task() -> list[Any]:
+    from tidegraph.graph.safeguards import findings
+    from tidegraph.runtime.executor.early_reads import EarlyReads
+
+    EarlyReads().install()
+    return findings.in_task()

@@ -129,8 +129,11 @@ class Hooks:
     def lacks(self, target: str) -> bool:
         """Whether it has a hook for this, and nothing to put that on. It imports to find out."""
         for module_name in self.targets.get(target, ()):
-            with contextlib.suppress(ImportError):
+            try:
                 importlib.import_module(module_name)
+            except ImportError as error:
+                if not f"{module_name}.".startswith(f"{error.name}."):
+                    return False  # that module needs another library, so no program is using it
         return target in self.targets and target not in self._found
 
     def activate(self, wanted: bool) -> None:

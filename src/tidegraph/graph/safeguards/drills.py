@@ -13,10 +13,8 @@ from no shared generator, and uses no network.
 import asyncio
 import contextlib
 import contextvars
-import glob
 import importlib
 import operator
-import os
 import pickle
 import uuid
 from collections.abc import Iterator
@@ -183,14 +181,8 @@ def bag_saves(folder: Path) -> Steps:
 
 
 def listings(folder: Path) -> Steps:
-    for search in (
-        lambda: glob.glob(f"{folder}/*"),
-        lambda: folder.glob("*"),
-        lambda: os.walk(folder),
-        folder.iterdir,
-    ):
-        list(search())
-        yield ["os.listdir | os.scandir | glob._StringGlobber.scandir"]
+    list(folder.glob("*"))
+    yield ["os.listdir | os.scandir | glob._StringGlobber.scandir"]
 
 
 def zarr_reads(folder: Path) -> Steps:

@@ -179,10 +179,10 @@ SAFEGUARDS: Final = (
         "bag_saves",
     ),
     Safeguard(
-        "searching a folder during an earlier write",
+        "Path.glob during an earlier write",
         ("python",),
         _TASK,
-        _each("", "glob:glob glob:iglob pathlib:Path.glob pathlib:Path.iterdir os:walk"),
+        ("pathlib:Path.glob",),  # the others name ``os`` as they call it
         "listings",
         applies=_are_listings_watched,
     ),

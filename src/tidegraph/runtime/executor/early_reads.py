@@ -63,6 +63,10 @@ class EarlyReads:
                 if target not in regions:  # or else this graph's own stores may open that folder
                     self._by_folder[posixpath.dirname(target)].append(target)
 
+    def install(self) -> None:
+        """Without waiting for a graph to need its hooks."""
+        self._hooks.activate(True)
+
     def check(self, address: str) -> None:
         """It is a file, a part of an array, or a folder that is read as one data set."""
         from tidegraph.graph.writes import addresses, durability  # which import numpy
