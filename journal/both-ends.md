@@ -8,7 +8,7 @@ CI pinned what Python 3.11 gets, and Zarr had dropped that Python four minor rel
 
 56 of about 8,270 checks failed, on a machine whose load reached 450.
 
-| Cause | About |
+| Cause | Checks |
 |---|---|
 | Zarr 3.5: [lost hooks](safeguards.md#what-was-lost), and a handle's grid | 20 |
 | xarray's shared handles, which change the serial answer too | 7 |
