@@ -1736,6 +1736,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | `test_an_open_file_is_read_whatever_has_its_name`: three files that are opened through one name read 1, 2 and 3 | The same, and the serial run must agree. With an xarray that shares handles, netCDF4's and h5netcdf's default must read 1, 1, 1, and a new unlocked case must still read 1, 2, 3 | xarray 2026.12 gives a name that is still open the same handle, in a serial run too |
 | T34's script first checks that the serial run gives 1, 2, 3 | That may be 1, 1, 1, and a new unlocked case must give 1, 2, 3. Tidegraph must equal the serial run in each, as before | The same |
 | `test_a_copy_of_a_spline_is_smoothed_again_like_the_original`: both have the same values | Both have the same status, and the same values unless that is 10 | SciPy 1.18 refuses three of the 16 cases with that status, and the original's values are then unwritten memory |
+| T164's script moves `Dataset.to_netcdf` to where xarray 2025.4 had it | It moves `DataArray.to_netcdf` too, and demands the same | The made-up release had a broken method, which the real one has not, and the safeguard's drill refused it for that |
 | `.ci/dask-versions` tries the oldest Dask and the newest known | It tries the oldest | The main run now has the newest |
 
 ## Fences out of sight, declared folders and compared copies: T88, T91 and T56

@@ -69,6 +69,7 @@ Those releases of fsspec lack the method through which we see a fetch, so their 
 ## Wrong guesses
 
 - Zarr's drills used a wrapper that fsspec 2024.2 lacks, and so refused all of Zarr there. A drill's own needs are a source of false refusals, and only real old releases showed that.
+- The drill of shuffles failed for a program that had configured `"p2p"` without Dask distributed, since hooks do not act in a drill. CI's run with the oldest Dask showed it. A test now runs every drill under unusual settings.
 - The drill of listings hung on `os.walk` and `Path.iterdir`, which our own code calls. Running 611 tests with every release taken for untested showed a refusal there ending an executor. It now hangs on `Path.glob` alone.
 - The first test of xarray's shared handles passed without the fix, since reading a variable drops its manager. It needs `cache=False`.
 - A copy of a library on `PYTHONPATH` is taken for the script's own code, so the tests' made-up releases are in a folder named `site-packages`.

@@ -76,6 +76,13 @@ def test_every_hook_is_in_the_registry(client, tmp_path):
     assert not unknown, f"say in the registry what these are for: {' '.join(sorted(unknown))}"
 
 
+def test_no_drill_depends_on_what_the_program_has_configured(client):
+    of_dask = {"dataframe.shuffle.method": "p2p", "array.rechunk.method": "p2p"}
+    of_zarr = {"default_zarr_format": 2, "array.read_missing_chunks": False}
+    with dask.config.set(of_dask), zarr.config.set(of_zarr | {"array.write_empty_chunks": True}):
+        assert [fault for x in registry.SAFEGUARDS if (fault := checks.fault_of(x))] == []
+
+
 def run(*arguments, path=""):
     variables = os.environ | {"PYTHONPATH": os.pathsep.join(filter(None, [str(path), str(ROOT)]))}
     command = [sys.executable, *map(str, arguments)]

@@ -5,7 +5,7 @@ where ``a | b`` asks for either. Meanwhile hooks only note that they were reache
 see the outcome itself raises if that is wrong.
 
 A drill may run in any thread, and in the midst of a user's call. So it changes no setting, draws
-from no shared generator, and uses no network.
+from no shared generator, and uses no network. It must pass whatever the program has configured.
 """
 
 # mypy: allow-untyped-calls
@@ -100,7 +100,8 @@ def shuffles(_: Path) -> Steps:
     """Dask's own would pass the rows through one machine's files."""
     _frame().shuffle("drill", shuffle_method="disk").expr.lower_completely()
     yield ["dask.Shuffle._lower"]
-    _frame().shuffle("drill").expr.lower_completely()
+    with contextlib.suppress(ImportError):  # the program may have configured "p2p"
+        _frame().shuffle("drill").expr.lower_completely()
     yield ["dask.get_default_shuffle_method"]
 
 
@@ -194,6 +195,8 @@ def zarr_reads(folder: Path) -> Steps:
         yield ["zarr.Array._get_basic_selection_zd"]
         return
     array, *others = (zarr.create_array(store, **_PAIR) for store in _stores(folder))
+    for each in (array, *others):
+        each[:] = 1  # the program may have made an error of a missing chunk
     yield []
     for read in (array.__getitem__, array.oindex.__getitem__):
         read(slice(None))
@@ -223,7 +226,7 @@ def _stores(folder: Path) -> list[Any]:
 def zarr_writes(folder: Path) -> Steps:
     if older_zarr.is_installed():  # which refuses for itself
         return
-    zarr, sparse = _import("zarr"), {"config": {"write_empty_chunks": False}}
+    zarr, sparse = _import("zarr"), {"zarr_format": 3, "config": {"write_empty_chunks": False}}
     for store in _stores(folder):
         kind = f"zarr.{type(store).__name__}"
         array = zarr.create_array(store, name="v", **_PAIR, **sparse)
@@ -347,7 +350,7 @@ def icechunk_writes(folder: Path) -> Steps:
     repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(folder)), config)
     fork = pickle.loads(pickle.dumps(repository.writable_session("main").fork()))
     yield ["icechunk.ForkSession.__getstate__", "icechunk.ForkSession.__setstate__"]
-    _import("zarr").create_array(fork.store, name="v", **_PAIR)[0] = 1
+    _import("zarr").create_array(fork.store, name="v", zarr_format=3, **_PAIR)[0] = 1
     yield ["icechunk.IcechunkStore.set"]
     if not icechunk_files.unsynced_chunks(fork):
         raise WrongOutcome("a session's chunks cannot be found, to be synced")
