@@ -6,10 +6,11 @@ from typing import Any
 import click
 
 from tidegraph.cli.messages import printable
+from tidegraph.cli.settings import Command
 from tidegraph.version import PYTHON, VERSION
 
 
-@click.command()
+@click.command(cls=Command)
 def doctor() -> None:
     """Try every safeguard with the installed libraries, on a small cluster of its own.
 
