@@ -1696,6 +1696,31 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
 | The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
 
+## Sharing and retries in 0.4.0
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_busy_clusters.py`: among 60 users on four slots, a graph of 10 s of work ends in 70 s (an expected failure) | It ends within 1.1 times its work over its share, 165 s, and must pass | Each of the 59 others has more work, so an exactly fair share needs 150 s. The guarantee allows 210 s. With one user the bound is as it was |
+| `test_bounded_waits.py`: 41 seeds pass, and three are expected to fail | All 160 pass | K15 |
+| `test_environments.py`: a retry on workers with an added library goes on after an `ImportError`, and fails for good after another error | After either it is refused twice with its work kept, then goes on with `mix_libraries=True`, and its first task has run once | V123. The old demand mixed two lists of libraries unasked |
+| The scripts of N145, and of J141 without a GPU, call `retry()` | They call `retry(mix_libraries=True)`, and want the same answer from the same `at_most_once` result | V123 |
+## CI in fifteen minutes
+
+| Test | Old demand | New demand | Why |
+|---|---|---|---|
+| `witness._going_with_a_reader` | Any run of dropped data may stop with a cancelled reader, or as its graph is removed | Only a run that leads to what that reader imports. A dropped graph's removal excuses nothing, unless its client has been missing since a restart | It excused T170 itself. `test_only_what_leads_to_a_cancelled_reader_may_stop_with_it` plants that bug |
+| T151's expected failure | Only an exit in an outage | Also a `close` that the outage outlasts, as at first. Its lease is 90 s, since a worker with one of 15 s ends the task before `close` gives up | It had been narrowed |
+| The soak stage and `test_a_longer_soak…` | 30 million transitions from seed 0 pass. Separately, the first 20 million pass and reach everything, within 900 s | One run of 30 million, whose first 20 million must reach everything. Like the stage, it has no time limit | They were the same seeds |
+| `test_bundles_hold_the_pieces_of_their_parts` | Each example takes under 200 ms, by Hypothesis's default | The same examples and assertions, with no clock | Tests do not assert speed |
+| `test_only_quiet_jobs_run_beside_chaos…` | Which jobs are in the second round | When each starts. Playing all of CI also checks that only quiet jobs run beside chaos | There is one queue |
+| `test_a_worker_that_takes_no_copies_holds_up_no_job` | Its set-up removes the spill folder once | It tries until a file is in the folder's place. The fault and the assertions are the same | The worker was making a file in it |
+| Scripts and `Rig` | Each scheduler and worker is a new Python | A cluster's first scheduler and its workers are forked from a parent with their imports, where nothing else that they inherit differs | [Processor time](ci-in-fifteen-minutes.md). Restarts, limits and workloads are as they were |
+## Settings and variables
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
+
 ## Partitions whose ends are unknown
 
 | Old demand | New demand | Why |
@@ -1711,3 +1736,22 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | T34's script first checks that the serial run gives 1, 2, 3 | That may be 1, 1, 1, and a new unlocked case must give 1, 2, 3. Tidegraph must equal the serial run in each, as before | The same |
 | `test_a_copy_of_a_spline_is_smoothed_again_like_the_original`: both have the same values | Both have the same status, and the same values unless that is 10 | SciPy 1.18 refuses three of the 16 cases with that status, and the original's values are then unwritten memory |
 | `.ci/dask-versions` tries the oldest Dask and the newest known | It tries the oldest | The main run now has the newest |
+
+## Fences out of sight, declared folders and compared copies: T88, T91 and T56
+
+| Old demand | New demand | Why |
+|---|---|---|
+| The expected failures of T88 (two), T91 (a path from a file) and T56 | They must pass | Fixed |
+| T91's lone worker, expected to fail | `test_a_lone_worker_waits_for_its_mount_and_says_why`, with the folder declared | **Narrower:** with no declaration and no witness, nothing tells that folder from an empty one, and no test shows it any more |
+| Checks that no `.tidegraph-` name is left in a folder | `folders.leftovers`, which also looks in the home | They would have become empty |
+| Audit hooks that kill or freeze a writer at a call that names the target's folder (`test_writers.py`, `test_two_writers.py`, `test_admitted_losses.py`) | Or that names a `.tidegraph/` | Drafts have moved, and a rename names its target from a descriptor. The counts, limits and workloads are the same |
+| `test_no_usual_program_counts_or_copies_a_fence`: four commands are refused | All seven print what they do serially | Stricter |
+| A concealed fence never comes back, in 600 orders | A fence never does, in 300 | The two kinds of concealed fence have gone |
+| A settled fence is not made again | A fence does not serve its folder's successor, also on real processes | The same danger: a folder that is filled again in part |
+| Another cluster's writer waits until a pulse is answered twice; a client in a sticky folder pulses | Until the lock is touched three times, and is still waiting; the lock is touched | There is no pulse |
+| A staged write does not make its folder again, concealed or not | The one case | Likewise |
+| A copy of a folder has a permit that is not live | It has no fence | Stricter |
+| A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
+| A worker that lacks a mount runs tasks that name no path on it, beside a sound one | Only with `--shared` (`test_a_worker_that_differs_only_in_undeclared_folders_takes_its_share`). Without, it runs what cannot move | **Weaker in time, stricter in answers:** no path is searched for. Compiled code and scripts are new cases |
+| Two tasks that read a path from a file meet on both workers, and are right with a retry | Eight such tasks are right until the worker is found out, with or without one | No task starts there now |
+| Paths are found in closures, bytes, NumPy's text and frames; a module that the search imports is run once, and after Pint's registry | Removed | That search has gone. Only writers' own arguments are still read |
