@@ -7,7 +7,8 @@ import dask
 import pytest
 from xxhash import xxh3_128_digest
 
-from tests.faults.rig import AMPLE, PATIENCE
+from tests.faults.rig import AMPLE, PATIENCE, Rig
+from tests.faults.test_failing_state_disk import small_disk  # noqa: F401
 from tests.faults.test_state_mirror import HARMS, PRIVATE, rot, start, stop_cleanly
 from tests.support.waiting import eventually
 from tidegraph import ClusterError
@@ -22,8 +23,11 @@ PIECES = 12
 
 @pytest.fixture
 def blob(monkeypatch):
-    """Every graph names it."""
-    data, rest_on = os.urandom(SIZE), Upload.rest_on
+    return name_in_every_graph(monkeypatch, os.urandom(SIZE))
+
+
+def name_in_every_graph(monkeypatch, data):
+    rest_on = Upload.rest_on
 
     def with_it(upload, stored):
         stored[xxh3_128_digest(data)] = data
@@ -160,3 +164,23 @@ def test_an_upload_goes_on_after_a_restart_that_lost_its_end(rig, blob, monkeypa
     rig.start_scheduler()
     assert job.result(PATIENCE) == blob * 1000
     assert rig.client.status().driver.stored == SIZE
+
+
+def test_no_job_is_confirmed_whose_blob_has_no_room(small_disk, tmp_path, monkeypatch):  # noqa: F811
+    if small_disk is None:
+        return
+    digest = name_in_every_graph(monkeypatch, os.urandom(50 << 20))
+    with Rig(tmp_path) as rig:
+        (small_disk / "filler").write_bytes(bytes(160 << 20))
+        rig.start(1, AMPLE, f"--state-dir={small_disk / 'state'}")
+        assert rig.client.submit(task_for(digest)).result(PATIENCE) == digest * 1000
+        with pytest.raises(ClusterError, match=r"cannot be kept.*no room"):
+            rig.client.submit(task_for(digest), detach=True)
+        rig.workers[0].kill()
+        (small_disk / "filler").unlink()
+        with rig.connect() as owner:
+            job = owner.submit(task_for(digest), detach=True).id
+        rig.restart()
+        rig.add_worker()
+        assert rig.client.job(job).result(PATIENCE) == digest * 1000
+        assert received(rig, "StoredPiece") == 0
