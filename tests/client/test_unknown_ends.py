@@ -98,6 +98,7 @@ BLIND = {
     "reset and index": lambda x: x.reset_index().set_index("v").k.compute(),
     "group and reset": lambda x: x.groupby("k").v.sum().reset_index().compute(),
     "merge and group": lambda x: x.merge(NAMES, on="k").groupby("label").v.sum().compute(),
+    "merge all and group": lambda x: x.merge(NAMES, on="k").groupby("label").count().compute(),
     "one partition": lambda x: x.repartition(npartitions=1).map_partitions(len).compute(),
     "persisted": lambda x: x.persist().v.max().compute(),
     "given divisions": lambda x: (
@@ -148,6 +149,18 @@ def test_every_row_can_be_written(client, tmp_path, build):
     tables = [dd.read_parquet(tmp_path / name) for name in ("table", "indexed")]
     for found in (dd.read_csv(tmp_path / "*.csv"), *tables):
         assert sorted(found.v.compute()) == list(range(ROWS))
+
+
+def test_a_shuffle_is_refused_if_the_number_of_partitions_is_in_doubt(client):
+    other = dd.from_pandas(table(), 4)
+    for use in (
+        lambda x: x.shuffle("k").persist(),
+        lambda x: x.drop_duplicates(split_out=True).compute(),
+        lambda x: x.merge(other, on="t").groupby("k_y").first().compute(),
+    ):
+        with pytest.raises(GraphError, match=r"order of shuffled rows.*npartitions="):
+            use(cut_in_doubt())
+    assert cut_in_doubt().merge(other, on="t").groupby("k_y").count().flag.sum().compute() == 3999
 
 
 def shuffled_text():

@@ -9,7 +9,7 @@ That is so after ``set_index`` and ``sort_values`` of a frame whose serial name 
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
@@ -18,7 +18,7 @@ from dask.dataframe.dask_expr._describe import DescribeNumeric
 from dask.dataframe.dask_expr._merge import Merge
 from dask.dataframe.dask_expr._quantile import SeriesQuantile
 from dask.dataframe.dask_expr._repartition import Repartition
-from dask.dataframe.dask_expr._shuffle import SetIndex, Shuffle, SortValues, _get_divisions
+from dask.dataframe.dask_expr._shuffle import SetIndex, ShuffleBase, SortValues, _get_divisions
 from dask.dataframe.dask_expr.io.parquet import ToParquet
 
 from tidegraph.errors import GraphError
@@ -33,7 +33,7 @@ _SEEING: Final = {
     _reductions.CustomReduction: "reduction",
     _expr.MemoryUsagePerPartition: "memory_usage_per_partition",
 }
-_HASHING: Final = Merge, Shuffle, _reductions.Unique, _groupby.GroupByBase
+_HASHING: Final = Merge, ShuffleBase, _reductions.Unique, _groupby.GroupByBase
 _KEEPING_THE_INDEX: Final = (
     *(_expr.Projection, _expr.Filter, _expr.Assign, _expr.Binop, _expr.Unaryop, _expr.AsType),
     *(_expr.RenameFrame, _expr.Drop, _expr.Fillna, _expr.DropnaFrame, _accessor.PropertyMap),
@@ -84,7 +84,7 @@ def require_blind_steps(expression: Any) -> None:
         what = _SEEING.get(type(step), "")
         if _numbers_rows(step) and _shows_index(step, readers):
             what = "an index that starts again in each partition"
-        if not (what or isinstance(step, _HASHING)):
+        if not (what or (isinstance(step, _HASHING) and _shows_order(step, readers))):
             continue
         doubt = _doubt(step, known) if what and isinstance(step, SortValues) else None
         doubt = doubt or _of_sources(step, known)
@@ -190,14 +190,21 @@ def _numbers_rows(step: Any) -> bool:
 
 def _shows_index(step: Any, readers: dict[str, list[Any]]) -> bool:
     """Unless every way on is known to drop it."""
+    return _reaches(step, readers, lambda x: _drops_index(x, readers), _KEEPING_THE_INDEX)
+
+
+def _reaches(
+    step: Any, readers: dict[str, list[Any]], ends: Callable[[Any], bool], passing: tuple[Any, ...]
+) -> bool:
+    """Whether any way on leads through ``passing`` steps to the result, or to an unknown step."""
     holders, met = [step], {step._name}
     for holder in holders:  # which grows
         if not readers[holder._name]:
             return True
         for reader in readers[holder._name]:
-            if reader._name in met or _drops_index(reader, readers):
+            if reader._name in met or ends(reader):
                 continue
-            if not isinstance(reader, _KEEPING_THE_INDEX):
+            if not isinstance(reader, passing):
                 return True
             met.add(reader._name)
             holders.append(reader)
@@ -214,6 +221,18 @@ def _drops_index(step: Any, readers: dict[str, list[Any]]) -> bool:
     if isinstance(step, _expr.Index):  # as Dask counts rows
         return _is_only_counted(step, readers)
     return isinstance(step, _IGNORING_THE_INDEX)
+
+
+def _shows_order(step: Any, readers: dict[str, list[Any]]) -> bool:
+    """Of its rows, unless every way on is known to reduce them in any order."""
+
+    def reduces(reader: Any) -> bool:
+        named = str(_operand(reader, "arg"))  # of an aggregation
+        takes_order = isinstance(reader, _groupby.First | _groupby.Last | ToParquet)
+        is_blind = not (takes_order or any(x in named for x in ("first", "last", "list")))
+        return is_blind and isinstance(reader, _IGNORING_THE_INDEX)
+
+    return _reaches(step, readers, reduces, (*_KEEPING_THE_INDEX, Merge, _expr.Index))
 
 
 def _is_only_counted(step: Any, readers: dict[str, list[Any]]) -> bool:
