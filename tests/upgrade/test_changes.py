@@ -61,7 +61,7 @@ def test_the_record_of_a_half_written_file_is_kept(tmp_path):
 
 
 @pytest.mark.parametrize("step", ["write_private", "finish"], ids=["before", "after"])
-@pytest.mark.parametrize("case", ["datasets", "datasets-4"])
+@pytest.mark.parametrize("case", ["datasets-4", "datasets-4-killed"])
 def test_a_crash_in_the_upgrade_loses_nothing(tmp_path, monkeypatch, case, step):
     def contents(state) -> tuple:
         data = sorted((x.graph, msgspec.msgpack.encode(x)) for x in state.user_data())

@@ -4,7 +4,6 @@ If a change breaks these, mend the change or the migration. Never make the state
 """
 
 import json
-import shutil
 
 import dask
 import numpy as np
@@ -16,19 +15,14 @@ from tests.upgrade.make_states import CASES
 from tests.upgrade.test_earlier_states import (
     assert_collectable,
     for_this_python,
-    recover,
     restart_with_todays_libraries,
     unpack,
 )
 from tidegraph import Client
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.users import list_users
-from tidegraph.runtime.scheduler.state.folder import StateError
 
-_MAY_BE_REFUSED = ["datasets-4-killed"]
-_CASES = for_this_python(
-    *(case for case in CASES if case.startswith("datasets") and case not in _MAY_BE_REFUSED)
-)
+_CASES = for_this_python(*(case for case in CASES if case.startswith("datasets")))
 
 
 def connect(rig: Rig, name: str, weights: dict | None = None) -> Client:
@@ -92,21 +86,3 @@ def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     rig.restart()
     assert_datasets_are_whole(rig, serial)
     assert "Traceback" not in rig.messages()
-
-
-@pytest.mark.parametrize("case", for_this_python(*_MAY_BE_REFUSED))
-def test_a_killed_schedulers_do_too_unless_it_is_refused_untouched(rig, case, capfd):
-    """Its log replays only for as long as the core decides as that release's did."""
-
-    def contents() -> dict:
-        return {path: path.is_file() and path.read_bytes() for path in trial.rglob("*")}
-
-    unpack(case, trial := rig.folder / "trial")
-    before = contents()
-    try:
-        recover(trial)
-    except StateError as refusal:
-        assert "stop that with SIGTERM" in str(refusal) and contents() == before
-    else:
-        shutil.rmtree(trial)
-        test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd)
