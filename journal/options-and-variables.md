@@ -43,6 +43,10 @@ Names come from the constants of own code. That is reading code to choose what i
 The first design raised only if the worker lacked the variable. A worker that was started with `SCENARIO=historical` then gave a wrong answer for a computed name. Raising whenever one is withheld would refuse every `LocalCluster`, whose workers have the same values.
 So each withheld name goes with 16 bits of a hash. The hash has no salt, so all graphs together never show more than those bits. One mismatch in 65,536 goes unseen.
 
-`{**os.environ}` reads every variable, and must not raise. The names that listing gives are recognised by identity. Code that lists them to pick a prefix raises if a withheld name has that prefix.
+`{**os.environ}` reads every variable, and must not raise. We first let listings pass, unless the code had a constant such as `"LAB_"`. That was a guess, and an independent tester got an empty list with `startswith("MODEL")`, and a needless error with `not k.startswith("AWS_")`.
+Own code's listing now has the withheld names, each with a stand-in that raises when it is used. `subprocess` is given the worker's values in their place.
 
-**What is left.** A library, a program or a copy of `os.environ` that reads an unnamed variable gets the worker's. Raising there would refuse every library that looks for its own settings.
+The same tester found that `from os import environ` put every variable into the graph, since a function's globals are pickled. `os.environ` now goes by its name.
+
+**What is left.** A library or a program that reads an unnamed variable gets the worker's. Raising there would refuse every library that looks for its own settings.
+Own code also gets a variable that only the worker has, where a serial run would take its default. That is how operators give tasks a node's scratch folder or a key, and nothing tells the two cases apart.

@@ -73,6 +73,17 @@ def run(lab, folder, source, *arguments, **more):
         ("task = lambda: subprocess.call('true', env={**os.environ, 'A': ''})", "0"),
         ("task = lambda: len(os.environ.copy()) == len(dict(os.environ.items()))", "True"),
         ("task = lambda: os.getenv('both'.upper())", "same"),
+        ("task = lambda: [x for x in os.environ if x.lower().startswith('lab')]", "['LAB_YEAR']"),
+        (
+            "task = lambda: subprocess.check_output('env | grep -c"
+            " -e ^LAB -e ^DIFFERS=w', env=dict(os.environ.items()), shell=True, text=True)",
+            "1",
+        ),
+        (
+            "def task():\n old = os.environ.copy()\n os.environ.clear()\n"
+            " os.environ.update(old)\n return os.getenv('ONLY_THERE')",
+            "worker's",
+        ),
         ("task = lambda: os.getenv('nowhere'.upper())", "None"),
         ("def task(x='scenario'.upper()):\n os.environ[x] = 'own'\n return os.environ[x]", "own"),
     ],
@@ -91,7 +102,10 @@ def test_a_variable_that_own_code_names_travels(lab, tmp_path, code, answer):
         ("task = lambda name: os.path.expandvars(f'${name}')", "SCENARIO"),
         ("task = os.getenv", "SCENARIO"),
         ("task = lambda name: os.environ[name]", "DIFFERS"),
-        ("task = lambda _: [x for x in os.environ.items() if x[0].startswith('LAB_')]", "LAB_YEAR"),
+        ("task = lambda _: [v[:] for k, v in os.environ.items() if k[:3] == 'LAB']", "LAB_YEAR"),
+        ("task = lambda name: ('{%s}' % name).format(**os.environ)", "DIFFERS"),
+        ("task = lambda name: os.environ.copy().get(name) == 'historical'", "SCENARIO"),
+        ("from os import environ\ntask = lambda name: environ.get(name)", "SCENARIO"),
     ],
 )
 def test_own_code_that_asks_for_another_raises(lab, tmp_path, code, name):
@@ -119,7 +133,9 @@ def test_values_reach_no_log_page_or_other_user(lab, tmp_path):
     source = """
         import os, sys, dask, tidegraph
         # UNNAMED_KEY is only in a comment.
-        size = dask.delayed(lambda: len(os.environ["NAMED_KEY"]))()
+        from os import environ
+        import helper
+        size = dask.delayed(lambda get=os.environ.get: helper.size(environ, get))()
         with tidegraph.Client(sys.argv[1], progress=False) as client:
             client.publish_dataset(size=size.persist(), readers="eve")
             failing = client.submit(dask.delayed(divmod)(size, 0))
@@ -130,6 +146,9 @@ def test_values_reach_no_log_page_or_other_user(lab, tmp_path):
                 job.wait()
                 print(failing.id, job.id)
     """
+    (tmp_path / "helper.py").write_text(
+        "from os import environ\ndef size(one, get, other=environ): return len(one['NAMED_KEY'])"
+    )
     jobs = run(lab, tmp_path, source, NAMED_KEY=named, UNNAMED_KEY=unnamed).split()
     assert len(jobs) == 2
 
@@ -141,7 +160,7 @@ def test_values_reach_no_log_page_or_other_user(lab, tmp_path):
 
     with Client(lab.folder / "eve.json") as eve:
         size = eve.get_dataset("size", owner="ada")
-        everything = dask.delayed(lambda x: (x, dict(os.environ)))(size).compute()
+        everything = dask.delayed(lambda x: (x, dict(vars(os.environ)["_data"])))(size).compute()
     assert everything[0] == len(named)
     shown, said = "", repr(everything) + json.dumps(lab.status()) + lab.messages()
     site = lab.status()["scheduler"]["dashboard"].rstrip("/")

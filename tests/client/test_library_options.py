@@ -153,7 +153,8 @@ def test_no_library_is_imported_for_its_options_and_no_namesake_is_called(tmp_pa
             modules = client.submit(lambda: set(sys.modules)).result()
         assert not modules & {"cycler", "matplotlib", "sklearn"}
     """
-    succeeds(tmp_path, cluster, source)
+    with LocalCluster(1, dashboard_address=None) as cold:  # which no earlier script has warmed
+        succeeds(tmp_path, cold, source)
 
 
 def test_the_users_matplotlibrc_reaches_tasks_in_another_folder(tmp_path, cluster):

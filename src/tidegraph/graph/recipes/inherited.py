@@ -14,10 +14,11 @@ import re
 import sys
 import threading
 from collections.abc import Iterator
-from types import CodeType, FrameType, FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
+from tidegraph.graph.recipes.library_hooks import Hooks
 
 MACHINES_OWN: Final = (
     "_ CONDA_* CPATH *_VISIBLE_DEVICES DBUS_* DISPLAY HOME HOST HOSTNAME KRB5* LD_* LOGNAME "
@@ -117,6 +118,7 @@ def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
     }
     if _Guarded.doubtful:
         os.environ.__class__ = os.environb.__class__ = _Guarded
+        _programs.activate(True)
     try:
         yield
     finally:
@@ -125,55 +127,69 @@ def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
 
 
 class _Guarded(os._Environ):  # type: ignore[type-arg]
+    """Own code that lists the variables finds the withheld ones too, with stand-ins for values."""
+
     doubtful: dict[bytes, bytes | None] = {}  # with the worker's values
     _data: dict[bytes, bytes]
     _listed: Final[dict[Any, Any]] = {}  # the very names that listing gives
 
     def __getitem__(self, name: Any) -> Any:
-        """A copy of all the variables, as for a subprocess, asks for none in particular."""
-        is_doubtful = self._is_doubtful(key := self.encodekey(name))
-        if is_doubtful and self._listed.get(name) is not name and _asker():
-            raise self._refusal(key)
-        return super().__getitem__(name)
+        if not (self._is_doubtful(key := self.encodekey(name)) and _is_asked_by_own_code()):
+            return super().__getitem__(name)
+        text, state = os.fsdecode(key), "has another value" if key in self._data else "lacks it"
+        reason = (
+            f"your script has the environment variable {text}, and this worker {state}. It was "
+            f'not sent, since your code does not spell out its name. Put "{text}" in your script'
+        )
+        if self._listed.get(name) is not name:
+            raise GraphError(reason)
+        from tidegraph.values.unsent import Refusing  # which ``import tidegraph`` is not to load
+
+        stand_in = Refusing(reason)
+        stand_in.workers = self.decodevalue(self._data[key]) if key in self._data else None  # type: ignore[attr-defined]
+        return stand_in
 
     def __iter__(self) -> Iterator[Any]:
-        """Code that picks names by how they begin has that beginning among its constants."""
-        if asker := _asker():
-            starts = tuple(os.fsencode(x) for x in _constants(asker) if x.endswith("_"))
-            for key in filter(self._is_doubtful, self.doubtful):
-                if key.startswith(starts):
-                    raise self._refusal(key)
-        return (self._listed.setdefault(x, x) for x in super().__iter__())
+        lacking = filter(self._is_doubtful, self.doubtful) if _is_asked_by_own_code() else ()
+        names = map(self.decodekey, dict.fromkeys([*self._data, *lacking]))
+        return iter([self._listed.setdefault(x, x) for x in names])
+
+    def __setitem__(self, name: Any, value: Any) -> None:
+        if (value := _for_others(value)) is not None:
+            super().__setitem__(name, value)
+
+    def __delitem__(self, name: Any) -> None:
+        if (key := self.encodekey(name)) in self._data or not self._is_doubtful(key):
+            super().__delitem__(name)
+
+    def clear(self) -> None:
+        for key in list(self._data):
+            del self[self.decodekey(key)]
 
     def _is_doubtful(self, key: bytes) -> bool:
         """Not once a task has set it."""
         return key in self.doubtful and self._data.get(key) == self.doubtful[key]
 
-    def _refusal(self, key: bytes) -> GraphError:
-        name, state = os.fsdecode(key), "has another value" if key in self._data else "lacks it"
-        return GraphError(
-            f"your script has the environment variable {name}, and this worker {state}. It was "
-            f'not sent, since your code does not spell out its name. Put "{name}" in your script'
-        )
+
+def _for_others(value: Any) -> Any:
+    return vars(value).get("workers", value) if type(value).__name__ == "Refusing" else value
 
 
-def _asker() -> FrameType | None:
-    """Unless it is a library, which rightly takes the worker's variables."""
+def _start(original: Any, *arguments: Any, **named: Any) -> Any:
+    """A program that is given a copy of the variables has the worker's, as it would without."""
+    if isinstance(given := named.get("env"), dict):
+        values = ((name, x, _for_others(x)) for name, x in given.items())
+        named["env"] = {name: y for name, x, y in values if y is not None or x is None}
+    return original(*arguments, **named)
+
+
+_programs: Final = Hooks({"subprocess": {"Popen.__init__": _start}}, everywhere=False)
+
+
+def _is_asked_by_own_code() -> bool:
+    """Or by code that was handed ``os.getenv``. A library rightly takes the worker's variables."""
     frame, called = sys._getframe(1), ""
     while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
         frame, called = frame.f_back, frame.f_code.co_name
-    is_runner = str(frame.f_globals.get("__name__")).startswith(("tidegraph.", "dask."))
-    is_the_task = is_runner and called == "getenv" and called not in frame.f_code.co_names
-    return frame if is_the_task or _is_own(frame.f_globals) else None
-
-
-def _constants(frame: FrameType) -> Iterator[str]:
-    code = frame.f_code
-    parts = [*code.co_consts, *map(frame.f_globals.get, code.co_names), *frame.f_locals.values()]
-    for part in parts:  # which grows
-        if type(part) is CodeType:
-            parts += part.co_consts
-        elif type(part) is tuple:
-            parts += (x for x in part if type(x) is str)
-        elif type(part) is str and part.isidentifier() and len(part) > 1:
-            yield part
+    is_handed = called == "getenv" and not any(called in x for x in frame.f_code.co_names)
+    return is_handed or _is_own(frame.f_globals)
