@@ -27,8 +27,8 @@ _ENDED: Final = (
 )
 _FOLLOWED: Final = ", or a fault has changed its data after a task that follows it began"
 _UNSEEN: Final = (
-    ", or this worker cannot use {}: it lacks the client's mount or rights, or it joined after "
-    "the call with narrower folders for data. The next call allows for those"
+    ", or this worker lacks the mount or the rights for {}, or joined after the call with narrower "
+    "folders for data. The next call allows for those"
 )
 
 
