@@ -14,7 +14,7 @@ This was rejected once, since "a rename cannot leave a confined task's data fold
 | Who may see a draft? | The stand-in lies inside a copy of each folder on the way that keeps somebody out. Names in the home are hashes | Making each private folder a top: every `mkdtemp`, and every folder under a strict umask, would show a home |
 | A home's owner could swap what is in it | A stranger's home in a sticky folder is passed over for `.tidegraph-of-UID`. Rivals look in all | |
 | A folder that is removed used to take its fence along | The fence notes the folder's number, birth time and handle, and a run renames through a descriptor that it has checked | The number alone: ext4 gives it to the next folder at once |
-| Machines may number files differently | A sign counts only if the machine agrees on that sign of the note itself | Refusing every write there |
+| Machines may number files differently | A sign counts only if the machine agrees on that sign of the note itself. Workers that do not agree with the client, which may use sshfs, note what they first saw | Refusing every write there |
 | A rival who mounts only a part of the disk cannot see the home | Its own home is marked *outermost*, and a graph that finds such a mark below its home fails. From then on both use the nearer one. Workers' own second mounts are tops from the start | Looking for that rival's fence, which may have come and gone |
 | No worker has joined yet | The working folder, and each folder in `~`, count as tops. A worker that cannot use the home fails the graph, and leaves a home that it can use | Waiting for a worker, which a cluster that grows on demand would never start |
 
@@ -25,6 +25,7 @@ This was rejected once, since "a rename cannot leave a confined task's data fold
 - A rival that ousted a paused call removed its whole stand-in, with the draft of its netCDF file. That call then raised a library's error, and not `GraphLost`. A rival now removes only the fence, and whatever is empty.
 - `chmod` by a user outside a folder's group clears its set-group-id bit, so workers' files got the workers' group. Such a user's folders are now made with their final mode, by `mkdir` under its own umask.
 - The first test of two mounts on one machine ended loudly, where it had been right. Hence the tops from workers' second mounts.
+- A worker with only Landlock listed the folders above its hidden paths to find its tops, and stood still on storage that hung. It now names those folders, and the scheduler works out the rest.
 - Three fault tests sprang their traps on any call that named the target's folder, and no longer sprang at all.
 
 **What it costs.** A question to the scheduler for each call, a stand-in for each folder, and for each write two looks at the note. That was not timed on a quiet machine.

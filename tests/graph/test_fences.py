@@ -130,15 +130,18 @@ def test_a_fence_never_comes_back_however_its_runs_are_paused(tmp_path, monkeypa
     assert counts == {0, 1, 2, 3}
 
 
-@pytest.mark.parametrize("is_midway", [False, True])
-def test_a_fence_does_not_serve_its_folders_successor(tmp_path, monkeypatch, is_midway):
+@pytest.mark.parametrize(("is_midway", "agrees"), [(False, True), (True, True), (True, False)])
+def test_a_fence_does_not_serve_its_folders_successor(tmp_path, monkeypatch, is_midway, agrees):
     def make_again():
         out.rmdir()
         out.mkdir()  # which often has the same number, and the same birth time
 
     (out := tmp_path / "out").mkdir()
     os.mkdir(fence := str(tmp_path / "fence"))
-    anchors.tie(fence, str(out), 1)
+    with monkeypatch.context() as client:
+        if not agrees:  # it has the disk by sshfs, which numbers files for itself
+            client.setattr(anchors, "_signs", lambda _: ["0", "", ""])
+        anchors.tie(fence, str(out), 1)
     monkeypatch.setattr(fencing, "_fences", fencing.Fences({str(out): fence}, True))
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     is_midway or make_again()

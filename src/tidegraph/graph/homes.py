@@ -28,6 +28,7 @@ _SHARED: Final = "shared"  # a file in a home
 _INNER: Final = "in"
 _KEY_LENGTH: Final = 16
 _OUT_OF_REACH: Final = errno.EXDEV, errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR
+_UNSUPPORTED: Final = errno.ENOTSUP, errno.ENOSYS  # not every file system can rename a folder
 
 
 def make_stand_in(folder: str, name: str, tops: Collection[str] = ()) -> str | None:
@@ -48,7 +49,7 @@ def make_stand_in(folder: str, name: str, tops: Collection[str] = ()) -> str | N
             try:
                 return _move(seed, top, name) + inner
             except OSError as error:
-                if error.errno not in _OUT_OF_REACH:
+                if error.errno not in _OUT_OF_REACH + _UNSUPPORTED:
                     raise
         return None
     finally:

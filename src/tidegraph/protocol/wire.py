@@ -133,7 +133,7 @@ class Writable(Record):
     account: int
     data: tuple[str, ...] | None  # None if they are not confined
     closed: tuple[str, ...] = ()
-    tops: tuple[str, ...] = ()  # out of which they cannot rename a file
+    tops: tuple[str, ...] = ()  # out of which they cannot rename a file: see ``allowance.tops``
 
 
 class Mounts(Record):

@@ -60,11 +60,26 @@ def _is_tied(fence: str, place: int) -> bool:
     except (FileNotFoundError, ValueError):  # it lies in the folder itself, or has gone
         return True
     # Machines need not agree on a sign. They do if they agree on that of the note.
+    if of_note[0] != own[0]:
+        of_note, of_folder = (
+            own,
+            _first_seen(f"{fence}/{_NOTE}-{'-'.join(own)[:200]}", _signs(place)),
+        )
     for theirs, ours, then, now in zip(of_note, own, of_folder, _signs(place), strict=True):
         if theirs == ours and then != now:
             return False
     nearer = (f"{'../' * level}{HOME}/{OUTERMOST}" for level in range(levels))
     return not any(os.access(path, os.F_OK, dir_fd=place) for path in nearer)
+
+
+def _first_seen(note: str, signs: list[str]) -> list[str]:
+    """By those who number files as this machine does, and so before any of them wrote there."""
+    with contextlib.suppress(OSError), open(note, "x") as file:
+        json.dump(signs, file)
+        os.chmod(note, 0o644)
+    with contextlib.suppress(OSError, ValueError), open(note) as file:
+        return list(json.load(file))
+    return signs
 
 
 def _signs(descriptor: int) -> list[str]:

@@ -19,6 +19,7 @@ from tidegraph.net.spawn import working_folder
 from tidegraph.runtime.confinement import TEMPORARY, Policy
 from tidegraph.runtime.confinement.paths import (
     all_but,
+    folders_above,
     is_within,
     links_in,
     mount_table,
@@ -97,16 +98,18 @@ def allow(means: Policy, config: WorkerConfig) -> Allowance:
 
 
 def tops(policy: Policy) -> tuple[str, ...]:
-    """The folders that tasks cannot rename a file out of, here or by another mount of them."""
-    found = {x for x in policy.data if not policy.can_write(os.path.dirname(x))}
-    if policy.protects_paths and not policy.mounts:  # no folder above these then takes new files
-        closed = [*policy.read_only, *policy.hidden, *policy.storage]
-        found = {x for top in policy.data for x in all_but(top, closed) if x != top or x in found}
+    """The folders that tasks cannot rename a file out of, here or by another mount of them.
+
+    A name that ends in a slash stands for each folder in it. No storage is touched: it may hang.
+    """
     parts = [x.point for x in mount_table() if x.exported != "/"][:_MOST_PARTS]
-    aliases = {name for _, name, _ in seeming_names(parts)}
-    return tuple(
-        sorted(filter(str.isprintable, aliases | found if policy.protects_paths else aliases))
-    )
+    found = {name for _, name, _ in seeming_names(parts)}
+    if policy.protects_paths:
+        found |= {x for x in policy.data if not policy.can_write(os.path.dirname(x))}
+    if policy.protects_paths and not policy.mounts:  # no folder above these then takes new files
+        closed = *policy.read_only, *policy.hidden, *policy.storage
+        found |= {f"{x}/" for own in closed for x in folders_above(own) if policy.can_write(x)}
+    return tuple(sorted(filter(str.isprintable, found)))
 
 
 def busiest() -> tuple[str, str]:

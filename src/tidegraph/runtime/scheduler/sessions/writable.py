@@ -22,7 +22,8 @@ class WritableFolders:
             self._tops = {top for told in self._by_worker.values() for top in told.tops}
         named = (os.fsdecode(x) for x in folders if x.startswith(b"/"))
         around = {x for folder in named for x in (folder, *folders_above(folder))}
-        found = [os.fsencode(x) for x in around if x in self._tops or x in mount_points]
+        tops = {x for x in around if not self._tops.isdisjoint((x, f"{os.path.dirname(x)}/"))}
+        found = [os.fsencode(x) for x in around if x in tops or x in mount_points]
         return Tops(workers, found if self._by_worker else None)
 
     def view(self, folders: list[str], living: Collection[int]) -> WritersView:
