@@ -1744,6 +1744,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 |---|---|---|
 | The expected failures of T88 (two), T91 (a path from a file) and T56 | They must pass | Fixed |
 | T91's lone worker, expected to fail | `test_a_lone_worker_waits_for_its_mount_and_says_why`, with the folder declared | **Narrower:** with no declaration and no witness, nothing tells that folder from an empty one, and no test shows it any more |
+| A shared cluster leaves only its own files and the output in its working folder | And `.tidegraph`, where that is the top of a folder for data | The footprint has grown by that name |
 | Checks that no `.tidegraph-` name is left in a folder | `folders.leftovers`, which also looks in the home | They would have become empty |
 | Audit hooks that kill or freeze a writer at a call that names the target's folder (`test_writers.py`, `test_two_writers.py`, `test_admitted_losses.py`) | Or that names a `.tidegraph/` | Drafts have moved, and a rename names its target from a descriptor. The counts, limits and workloads are the same |
 | `test_no_usual_program_counts_or_copies_a_fence`: four commands are refused | All seven print what they do serially | Stricter |

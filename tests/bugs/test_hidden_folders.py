@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,12 +15,13 @@ import numpy as np
 import pytest
 import zarr
 
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tests.client.test_unseen_fences import WRITERS
 from tests.faults.rig import BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
 from tests.support.waiting import eventually
-from tidegraph import Client, LocalCluster
+from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.graph.recipes import anchors
 
 pytestmark = pytest.mark.slow
 
@@ -158,3 +160,21 @@ def test_programs_beside_live_writers_take_none_of_their_drafts(client, tmp_path
     target = zarr.create_array(tmp_path / "b", shape=600, chunks=1, dtype=int)
     da.store(da.arange(600, chunks=2).map_blocks(run_program, after, dtype=int), target)
     assert target[:].tolist() == list(range(600))
+
+
+@open_bug("T190: nothing tells the two folders apart")
+def test_a_worker_that_numbers_files_by_their_paths_notices_a_folder_made_again(tmp_path):
+    def mount_by_sshfs():
+        anchors._signs = lambda descriptor: [os.readlink(f"/proc/self/fd/{descriptor}"), "", ""]
+        return 1
+
+    def make_again(_):
+        shutil.rmtree(out)  # as if on another machine
+        out.mkdir()
+        return 2
+
+    (out := tmp_path / "out").mkdir()
+    with LocalCluster(1, slots=1) as cluster, Client(cluster), suppress(TaskError):
+        first = WRITERS["csv"](out / "a", dask.delayed(mount_by_sshfs)(), compute=False)
+        WRITERS["csv"](out / "b", dask.delayed(make_again)(first))
+        expect(len(os.listdir(out)) == 4, "it succeeded without its first files")

@@ -1,8 +1,6 @@
 """A graph's fences lie where every worker can rename a file out of them."""
 
 import os
-import tempfile
-from pathlib import Path
 
 import pytest
 
@@ -17,19 +15,22 @@ WRITTEN = ["a-0.csv", "a-1.csv"]
 
 
 @pytest.fixture
-def lab():
-    """Outside the temporary folders, all of which tasks may write."""
-    with tempfile.TemporaryDirectory(dir=Path(__file__).parents[2]) as name:
-        (out := Path(name, "data", "ada", "out")).mkdir(parents=True)
-        Path(name, ".tidegraph").mkdir()  # so that none is made further up
-        yield out.parents[1], out
+def lab(rig):
+    """A folder for data in one that tasks may only read, a folder in that, and such a worker."""
+
+    def add_worker():
+        rig.add_worker("--data", data, "--read-only", data.parent)
+        if "Not confined: tasks can reach all" in rig.messages():
+            pytest.skip("this machine cannot confine tasks")
+
+    (out := (data := rig.folder / "lab" / "data") / "ada" / "out").mkdir(parents=True)
+    return data, out, add_worker
 
 
 def test_a_confined_worker_has_them_at_the_top_of_its_folder_for_data(rig, lab):
-    data, out = lab
+    data, out, add_worker = lab
     rig.start()
-    if "Not confined: tasks can reach all" in (rig.add_worker("--data", data), rig.messages())[1]:
-        pytest.skip("this machine cannot confine tasks")
+    add_worker()
     WRITERS["csv"](out / "a", 1, compute_kwargs={"scheduler": rig.client.get})
     assert (sorted(os.listdir(data)), sorted(os.listdir(out))) == ([".tidegraph", "ada"], WRITTEN)
 
@@ -45,11 +46,11 @@ def test_and_one_that_mounts_a_part_of_the_clients_disk_at_the_top_of_that(rig):
 def test_a_write_may_be_submitted_before_a_worker_with_the_same_working_folder(
     rig, lab, monkeypatch
 ):
-    data, out = lab
+    data, out, add_worker = lab
     monkeypatch.chdir(data)
     rig.start()
     job = rig.client.submit(WRITERS["csv"](out / "a", 1, compute=False))
-    rig.add_worker("--data", data)
+    add_worker()
     job.result(PATIENCE)
     assert sorted(os.listdir(out)) == WRITTEN
 

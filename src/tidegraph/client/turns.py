@@ -6,7 +6,6 @@ import logging
 import math
 import os
 import socket
-import tempfile
 import threading
 import time
 from typing import Any, Final
@@ -188,8 +187,7 @@ def _likely_tops(folders: list[str]) -> list[str]:
     """For workers yet to come. By default they have their working folder, and not ``~``."""
     home, tops = os.path.realpath(os.path.expanduser("~")), []
     with contextlib.suppress(OSError):
-        if os.path.realpath(tempfile.gettempdir()) not in addresses.above(os.getcwd()):
-            tops.append(os.getcwd())
+        tops.append(os.getcwd())
     inner = (x for folder in folders for x in (folder, *addresses.above(folder)))
     return tops + [x for x in inner if os.path.dirname(x) == home]
 

@@ -104,11 +104,16 @@ def tops(policy: Policy) -> tuple[str, ...]:
     """
     parts = [x.point for x in mount_table() if x.exported != "/"][:_MOST_PARTS]
     found = {name for _, name, _ in seeming_names(parts)}
+    is_open = dict.fromkeys(policy.read_only, False) | dict.fromkeys(policy.data, True)
+
+    def is_in_data(path: str) -> bool:  # ``can_write`` would go through thousands for each
+        return next((is_open[x] for x in folders_above(path) if x in is_open), False)
+
     if policy.protects_paths:
-        found |= {x for x in policy.data if not policy.can_write(os.path.dirname(x))}
+        found |= {x for x in policy.data if not is_in_data(x)}
     if policy.protects_paths and not policy.mounts:  # no folder above these then takes new files
-        closed = *policy.read_only, *policy.hidden, *policy.storage
-        found |= {f"{x}/" for own in closed for x in folders_above(own) if policy.can_write(x)}
+        closed = filter(is_in_data, (*policy.read_only, *policy.hidden, *policy.storage))
+        found |= {f"{x}/" for own in closed for x in folders_above(own)}
     return tuple(sorted(filter(str.isprintable, found)))
 
 
