@@ -129,7 +129,7 @@ def _is_unfinished(g: Graph, output: int) -> bool:
 
 def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
     setback = g.setback
-    if setback.report is None or retry.suspension != setback.count:
+    if setback.report is None or retry.suspension != setback.count or g.closed:
         return
     s.counters["graphs retried"] += 1
     s.must_sync = True
