@@ -45,3 +45,13 @@ A scheduler that was killed leaves a log, which replays only if every step decid
 - A block can still be queued behind a long run that has just begun. That is most of the 10 s beside tasks of 5 s.
 - Tasks shorter than a window (40 ms) are not kept out, and a worker's lanes take turns by batch and not by time. So one chain beside tasks of 20 ms takes 4.0 s for 1.2 s of work.
 - This adds two mechanisms to the many that share slots. One rule of slots for each user, which workers honour, should replace them all.
+
+## Chaos still missed its bound once
+
+With all of this, a run of CI on a crowded machine failed chaos again: two jobs of large graphs ended 80 and 73 s after the last fault. Everything took about a third more processor time than on an idle machine. The scheduler's log was replayed.
+
+- Their user had some twenty small graphs going, and ran on about five of twelve slots. The rest went to other users, and presumably to starting executors. Each large graph had about a tenth of its user's time once it was under way, which is over an even share. So this was not the cause above.
+- Each needs about 20 s of slots there, which the check counts as none.
+- The first 20 s went to a wrong estimate. A first task paid for its executor's imports (343 ms for 0.2), each report only halves the estimate, and until then a block has one or two tasks, each of which waits its turn behind twenty graphs. `profile.learn` also reads a report backwards, so a batch's first run counts most. This is not mended: executors should report their start apart from a task's time.
+
+The earlier failure's seed fixes its graphs and not its timing, and its log was not kept, so it could not be replayed.
