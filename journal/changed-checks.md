@@ -1721,6 +1721,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | Old demand | New demand | Why |
 |---|---|---|
 | `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
+| `test_clocks_that_jump` names each process's shift in `CLOCK_SHIFT_FILE` | The same, in `LD_SHIFT_FILE`. Its faults, timing and assertions are unchanged | The test names that variable, so tasks were sent the client's and lost their worker's clock. `LD_*` are each machine's own |
 
 ## Partitions whose ends are unknown
 
