@@ -1,4 +1,4 @@
-# T91: a missing mount looks empty
+# T91: a missing mount looks empty (partly open)
 
 **Found by:** An independent tester.
 
@@ -17,4 +17,4 @@ The worker is not set aside for that, since the others may be no better. Mounts 
 
 systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_systemd_was_to`. With neither, nor a witness, no fix is possible: the worker's folder and mounts are then just those of a machine where that folder is rightly empty.
 
-**Closed.** [Shared folders are now declared](declared-folders.md), which replaces what is open above.
+**Declared folders.** All of that is closed for [a folder that is declared](declared-folders.md), and stays open for others.

@@ -12,19 +12,20 @@
 | An automounter's? | They do not count, since they come back when wanted | |
 | A server that withdraws a folder? | A thread looks every 2 s. A look that hangs pauses only a worker that has yet to find the folder | |
 
-**With nothing declared.** To delete the search and no more would have made right programs silently wrong: compiled code that lists a path which its task names was moved by it.
-So a worker that lacks what most others have now starts *no* task that can start elsewhere. That needs no search, and covers paths from files, scripts and compiled code too. A task that cannot move starts there, and is judged as before.
-The price is the one for which this was rejected before: a node with a `/scratch` of its own, or without the home folders, does only what no other can. It is shown as blind, and `--shared` ends the guessing.
+**With nothing declared,** the search stays, and so does T91. We meant to delete it, and found no rule without it that is no worse for such a cluster.
 
-| Also weighed | Why not |
+| In place of the search | Outcome |
 |---|---|
-| Fail the tasks that cannot move | It would refuse every task of such a GPU node, most of which never touch the folder |
+| Nothing | Compiled code that lists a path which its task names is moved today, and would find it empty in silence. Other own code would fail where it is right |
+| A worker that lacks what most others have starts no task that can move | Built, in "Pause a worker that lacks a declared shared folder". It was right for paths from files, scripts and compiled code too, in 230 fewer lines. But of two healthy workers, each with a tmpfs of its own for spilling, one went idle, and a job that fits failed for want of room. A node with its own `/scratch` would idle likewise. Taken out |
+| Fail the tasks that cannot move | It would refuse every task of such a node, most of which never touch the folder |
 | Take `/etc/fstab` as a declaration | A worker would be stuck for a mount that no task uses |
-| The scheduler or the client as a witness | A laptop has folders of the same names, and the scheduler must not look at paths that tasks name |
+| The client as a witness, for a mount that every worker lacks | Not built. A login node has the home folders, and cloud workers do not. Any library that resolves a path in `~` would then fail every task of a cluster that is right today |
+| The scheduler as a witness | The same, and it must not look at paths that tasks name |
 
-**What stays.** The words of a command are still read as it starts. That is also how a task fails whose program was refused a folder by confinement, and without it those would be silent. `recipes/texts.py` keeps only what a retry needs, to find which outputs are still due.
+The words of a command are also how a task fails whose program was refused a folder by confinement.
+The search can go once a cluster of several machines has to declare its folders, if only as none. That breaks every start script, so it is a decision for a release.
 
-**What is not closed.** With no declaration and no witness, an empty mount point cannot be told from an empty folder. Nor is compiled code seen in a task that cannot move.
-A mount that goes and comes back, with the same number, before its worker has been scheduled once is missed. NFS and automounters were not tried: the tests use bind mounts and tmpfs, and a table of an automounter's.
+**Limits of the rule.** A mount that goes and comes back, with the same number, before its worker has been scheduled once is missed. NFS and automounters were not tried: the tests use bind mounts and tmpfs, and a table of an automounter's.
 
-**Tests.** `tests/faults/test_shared_folders.py` and `test_foreseen_mounts.py`.
+**Tests.** `tests/faults/test_shared_folders.py`. The two expected failures in `test_foreseen_mounts.py` declare nothing.

@@ -28,7 +28,15 @@ This was rejected once, since "a rename cannot leave a confined task's data fold
 - A worker with only Landlock listed the folders above its hidden paths to find its tops, and stood still on storage that hung. It now names those folders, and the scheduler works out the rest.
 - Three fault tests sprang their traps on any call that named the target's folder, and no longer sprang at all.
 
-**What it costs.** A question to the scheduler for each call, a stand-in for each folder, and for each write two looks at the note. That was not timed on a quiet machine.
+**What it costs.** A question to the scheduler for each call, a stand-in for each folder, and for each write two looks at the note. These are three alternate runs on four cores of a busy machine, with one worker of three slots. Each is a median, in ms.
+
+| | Before | After |
+|---|---|---|
+| One small CSV file | 46, 45, 48 | 48, 39, 61 |
+| 500 Zarr chunks of 8 kB | 1,319, 1,022, 1,544 | 1,450, 1,450, 2,394 |
+| A data set of 60 small variables | 1,733, 1,549, 1,978 | 1,936, 1,954, 1,966 |
+
+So tiny chunks were slower in each pair, by 10% to 55%.
 Whoever lists the top itself sees the home, and with `find` its contents. A folder that is only emptied midway, and not removed, no longer stops its graph. What a dead machine leaves is now out of sight, where nobody trips over it.
 Nothing was tried on NFS, Lustre or a disk with project quotas.
 

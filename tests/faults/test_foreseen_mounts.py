@@ -1,4 +1,4 @@
-"""With no folders declared, a task that can move does not start on a worker that lacks one."""
+"""A task that names data on a mount does not start on a worker that lacks it."""
 
 import glob
 import importlib
@@ -10,10 +10,10 @@ from pathlib import Path
 import dask
 import dask.array as da
 import numpy as np
-import pyarrow.fs as arrow
 import pytest
 import xarray as xr
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.network import require_namespaces
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
@@ -128,19 +128,6 @@ def new_files(client, days):
     return sum(map(Path.exists, paths))
 
 
-def by_compiled_code(client, days):
-    def count(_, reversed_path=str(days)[::-1]):
-        chosen = arrow.FileSelector(reversed_path[::-1], allow_not_found=True)
-        return len(arrow.LocalFileSystem().get_file_info(chosen)) > 0
-
-    return each_day(client, count)
-
-
-def by_a_script(client, days):
-    (script := days.parents[1] / "script").write_text(f"test -d {days}")
-    return each_day(client, lambda day: subprocess.call(["sh", script]) == 0)
-
-
 def repeat_until_found_out(rig, sick, job, data):
     """A small job may happen to give that worker nothing."""
 
@@ -157,7 +144,7 @@ def repeat_until_found_out(rig, sick, job, data):
     [
         *(delayed_loads, futures, relative_paths, patterns, blocks, through_a_link, from_above),
         *(by_a_program, in_a_module, skipping_what_exists, only_once, new_files),
-        *(from_other_tasks, from_a_variable, from_home, by_compiled_code, by_a_script),
+        *(from_other_tasks, from_a_variable, from_home),
     ],
 )
 def test_own_code_goes_elsewhere_with_no_retry(rig, job, monkeypatch):
@@ -174,7 +161,11 @@ def test_own_code_goes_elsewhere_with_no_retry(rig, job, monkeypatch):
 
 
 @pytest.mark.slow
-def test_a_worker_that_lacks_a_mount_runs_what_cannot_move(rig, monkeypatch):
+def test_a_worker_that_lacks_a_mount_runs_all_that_need_not_or_cannot_move(rig, monkeypatch):
+    def meet(diary, own, other):
+        diary.open(own)
+        return diary.wait(other, 1)
+
     source, data = fill(rig.folder / "source"), rig.folder / "data"
     data.mkdir()
     (data / "stray").touch()
@@ -182,13 +173,15 @@ def test_a_worker_that_lacks_a_mount_runs_what_cannot_move(rig, monkeypatch):
     rig.start()
     sick = rig.add_worker("--resources=GPU=1")
     rig.add_worker(within=mounting(f"--bind {source} {data}"))
+    both = {"a": (meet, rig.diary, "x", "y"), "b": (meet, rig.diary, "y", "x")}
+    assert list(rig.client.submit(both, ["a", "b"]).result(PATIENCE)) == [1, 1]
     call = rig.client.submit(os.path.basename, data / "days", resources={"GPU": 1})
     assert (call.result(PATIENCE), rig.count("workers found blind")) == ("days", 0)
     repeat_until_found_out(rig, sick, patterns, data)
 
 
 @pytest.mark.slow
-def test_a_doubted_worker_serves_what_only_it_can_run(rig):
+def test_a_doubted_worker_serves_other_graphs_and_what_only_it_can_run(rig):
     data = fill(rig.folder / "data")
     rig.start()
     sick = rig.add_worker("--resources=GPU=1", within=mounting(f"-t tmpfs none {data}"))
@@ -224,23 +217,27 @@ def test_a_task_moves_to_a_worker_that_is_doubted_for_another_mount(rig):
     [
         {"retries": 1},
         {"side_effects": False},
-        {},
+        pytest.param({}, marks=open_bug("T91: a task that has started needs a retry to move")),
     ],
 )
 def test_a_task_that_reads_its_path_from_a_file_does_not_find_it_empty(rig, options):
-    def look(_, note):
-        return os.path.isdir(note.read_text())
+    def look(diary, own, other, note):
+        diary.open(own)
+        return diary.wait(other, os.path.isdir(note.read_text()))
 
     data, note = fill(rig.folder / "data"), rig.folder / "note"
     note.write_text(str(data / "days"))
     rig.start()
-    sick, _ = rig.add_worker(within=mounting(f"-t tmpfs none {data}")), rig.add_worker()
-
-    def from_a_file(client, _):
-        looks = [dask.delayed(look)(day, note) for day in DAYS]
-        return sum(client.submit(looks, **options).result(PATIENCE))
-
-    repeat_until_found_out(rig, sick, from_a_file, data)
+    rig.add_worker(within=mounting(f"-t tmpfs none {data}"))
+    rig.add_worker()
+    both = {"a": (look, rig.diary, "x", "y", note), "b": (look, rig.diary, "y", "x", note)}
+    try:
+        assert all(rig.client.submit(both, ["a", "b"], **options).result(PATIENCE))
+    except RuntimeError as error:
+        expect(
+            "lacks the mount" not in str(error), "it failed, though another worker has the mount"
+        )
+        raise
 
 
 @pytest.mark.slow
@@ -269,6 +266,16 @@ def test_a_task_that_cannot_move_raises_however_it_looks(rig, others_that_lack_i
         with pytest.raises(RuntimeError, match="lacks the mount"):
             run(way)
     assert not run(lambda x: os.path.exists(f"{x}/days/nowhere"))
+
+
+@pytest.mark.slow
+@open_bug("T91: a mount that every worker lacks looks empty")
+def test_a_lone_worker_does_not_find_its_mount_empty(rig):
+    data = fill(rig.folder / "data")
+    rig.start()
+    rig.add_worker(within=mounting(f"-t tmpfs none {data}"))
+    call = rig.client.submit(os.path.isdir, data / "days")
+    expect(call.exception(PATIENCE) or call.result(), "it found nothing")
 
 
 @pytest.mark.slow

@@ -1,4 +1,4 @@
-"""The paths that a writer is given are found without running any of it."""
+"""The paths that a task names are found without running any of it."""
 
 import collections
 import dataclasses
@@ -7,19 +7,23 @@ import functools
 import marshal
 import os
 import pickle
+import sys
 from pathlib import Path
 
 import fsspec
+import numpy as np
+import pandas as pd
 import pytest
 
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.texts import Texts
+from tidegraph.runtime.executor.module_replay import Replay
 from tidegraph.values.codec import SuppliedPickler, encode
 
 
 def texts_in(value):
     encoded = bytes(encode(value, None, SuppliedPickler))
-    return Texts(lambda _: encoded).of(marshal.dumps((op.EXPRESSION, [op.SHARED, 0])))
+    return Texts(lambda _: encoded).of(marshal.dumps((op.EXPRESSION, [op.SHARED, 0])), [])
 
 
 def in_a_method(path):
@@ -36,11 +40,14 @@ def in_a_method(path):
 @pytest.mark.parametrize(
     "holding",
     [
-        *(Path, str, fsspec.open, in_a_method),
+        *(Path, os.fsencode, np.str_, fsspec.open, in_a_method),
+        lambda path: lambda: path,
         lambda path: functools.partial(open, file=path),
         lambda path: enum.Enum("Sources", {"A": path}).A,
         lambda path: collections.OrderedDict({path: 1}),
         lambda path: collections.deque([{path}]),
+        lambda path: np.array([path]),
+        lambda path: pd.DataFrame({"file": [path]}),
         lambda path: (list(map(str, range(100_000))), path, list(map(str, range(100_000)))),
     ],
 )
@@ -56,3 +63,15 @@ def test_nothing_in_a_pickle_is_called(tmp_path):
     for value in Eager(), pickle.dumps(Eager(), 5), pickle.dumps(Eager(), 5) + b"\x80\x05\x95":
         assert str(tmp_path / "made") in texts_in(value)
     assert not (tmp_path / "made").exists()
+
+
+def test_an_import_that_raised_in_the_search_is_not_run_again(tmp_path, monkeypatch, capsys):
+    (tmp_path / "raises.py").write_text("print('run')\nraise OSError('no such mask')")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "meta_path", sys.meta_path.copy())
+    Replay(bytes, {}).switch((), Texts, 0)
+    Texts(bytes).of(b"", [pickle.dumps(pickle.encode_long, 5).replace(b"pickle", b"raises")])
+    assert capsys.readouterr().out == "run\n"
+    with pytest.raises(OSError, match="no such mask"):
+        __import__("raises")
+    assert not capsys.readouterr().out

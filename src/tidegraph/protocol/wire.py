@@ -144,11 +144,9 @@ class Mounts(Record):
 
 
 class Doubts(Record):
-    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.unseen_paths``."""
+    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.foresight``."""
 
     points: list[str]
-    # Those that most others have, if the cluster declares no folders. With whether they are remote.
-    usual: dict[str, bool] = {}
 
 
 class WorkerVersions(Record):
@@ -268,6 +266,10 @@ class Draw(Record):
         return self == first or self.task == first.task < 0
 
 
+UNDER_WAY: Final = 2**31 - 1
+"""In ``Look.before``, for any task that has started, and so need not be able to move."""
+
+
 class Look(Record):
     """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
 
@@ -277,9 +279,8 @@ class Look(Record):
     witnesses: int = 0  # how many have been asked
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
-    lists: bool = False  # it is a folder, whose entries are wanted
+    before: tuple[int, int] | None = None  # a graph's task that has not started: list this folder
     names: bytes = b""  # then in an answer, joined by slashes
-    before: tuple[int, int] | None = None  # instead: could this task of this graph start elsewhere?
 
 
 class CacheWrites(Record):

@@ -1,27 +1,34 @@
-"""Find the text in the arguments of one of Dask's writers, without running it.
+"""Find the text in a task's code and arguments, any of which may be a path, without running it.
 
-Pickles are loaded with inert stand-ins for all that they would call. Whatever cannot be read is
-passed over.
+Pickles are loaded with inert stand-ins for all that they would call. Only the analyst's own modules
+are imported, as the task is about to do anyway. Whatever cannot be read is passed over.
 """
 
 import contextlib
+import importlib.util
 import io
 import itertools
 import marshal
+import os
 import pickle
 import re
+import sys
 import zlib
 from collections.abc import Callable, Iterable
 from pathlib import PurePath
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import Blob
+from tidegraph.values import authors, codec
 from tidegraph.values.codec import decode
 
 _PICKLE: Final = re.compile(rb"\x80\x05\x95")
+_RAW_PATH: Final = re.compile(rb"(/(?<![\w.:/]{3}/)[!-~]{3,500})[!-~]*")
+_HEAD_BYTES: Final = 4096
 _MOST_BYTES: Final = 8 << 20  # of one literal
-_MOST_PARTS: Final = 256  # of one container
+_MOST_PARTS: Final = 256  # of one container: a long list's paths are mostly on one mount
 _MOST_ITEMS: Final = 10_000  # for one task
 
 
@@ -30,6 +37,9 @@ class _Shared(NamedTuple):
 
 
 _given: Final[list[Any]] = []  # what is still to be searched
+
+failed_imports: Final[dict[str, Exception]] = {}
+"""By module. The task's import is to raise this, and not run the module a second time."""
 
 
 def _keep(*arguments: Any, **named: Any) -> Any:
@@ -51,15 +61,18 @@ class Texts:
     """Of one graph. What an earlier task had too is not found again."""
 
     def __init__(self, encoded: Callable[[int], Blob]) -> None:
+        self.names: set[str] = set()  # of the functions and attributes that its code uses
         self._encoded = encoded
         self._references: set[int] = set()
+        self._spaces: dict[int, dict[str, Any]] = {}  # the globals of own modules, until named
 
-    def of(self, recipe: bytes) -> set[str]:
+    def of(self, recipe: bytes, inputs: list[Any]) -> set[str]:
+        """The inputs are encoded."""
         found, met = set[str](), dict[int, Any]()
-        (pending := _given).clear()
+        (pending := _given)[:] = inputs
         with contextlib.suppress(Exception):
             pending += self._in_recipe(recipe)
-        while len(met) + len(found) < _MOST_ITEMS and pending:
+        while len(met) + len(found) < _MOST_ITEMS and (pending or self._add_globals(pending)):
             if issubclass(type(item := pending.pop()), str | PurePath):  # a proxy may be dead
                 found.add(str(item))
             elif not issubclass(type(item), int | float) and id(item) not in met:
@@ -68,6 +81,11 @@ class Texts:
                     pending += self._parts(item)
         pending.clear()
         return found
+
+    def _add_globals(self, pending: list[Any]) -> bool:
+        for space in self._spaces.values():
+            pending += map(space.pop, self.names.intersection(space))
+        return bool(pending)
 
     def _in_recipe(self, recipe: bytes) -> list[Any]:
         match marshal.loads(recipe):
@@ -117,23 +135,85 @@ class Texts:
                 return *map(item.get, keys), *(x for x in keys if not str(x).isidentifier())
             case bytes() | bytearray() | memoryview() if len(item) < _MOST_BYTES:
                 return self._unpickled(item)
+            case CodeType():
+                return [self._code(item.co_consts, item.co_names)]
+            case ModuleType() if _is_own(item.__name__):
+                self._spaces.setdefault(id(item), dict(vars(item)))
+            case FunctionType() if _is_own(item.__module__):
+                cells = [cell.cell_contents for cell in item.__closure__ or ()]
+                given = item.__defaults__, item.__kwdefaults__, vars(item), cells
+                return sys.modules.get(item.__module__), item.__code__, given
+            case _ if _is_own(item.__module__):
+                return sys.modules.get(item.__module__), type(item), dict(vars(item))
         return ()
 
     def _unpickled(self, data: Blob) -> Iterable[Any]:
-        """Several may lie in one blob, behind any header."""
+        """Several may lie in one blob, behind any header. The rest may be an array's text."""
         end = 0
         while start := _PICKLE.search(data, end):
             file = io.BytesIO(data[start.start() :])
             unpickler = _Unpickler(file, buffers=itertools.repeat(b""))
+            unpickler.stand_in = self._stand_in
             yield unpickler.load()
             end = start.start() + file.tell()
+        rest = bytes(data[end : end + _HEAD_BYTES]).replace(b"\0\0\0", b"")
+        yield from map(bytes.decode, _RAW_PATH.findall(rest))
+
+    def _stand_in(self, module: str, name: str) -> Any:
+        self.names.update(name.split("."))
+        if module.startswith("pathlib"):
+            return PurePath
+        if name == "load_shared" or name == "load_copy":
+            return lambda reference, *_: _keep(_Shared(reference))
+        if name == "_builtin_type":  # cloudpickle's
+            return lambda kind: self._code if kind == "CodeType" else _Inert
+        if name == "subimport":
+            return _module
+        _module(module)
+        return _Inert
+
+    def _code(self, *fields: Any) -> Any:
+        """Neither its file's name nor its variables' are paths that it uses."""
+        constants, names, *_ = (field for field in fields if type(field) is tuple)
+        self.names.update(names)
+        return _keep(constants)
 
 
 class _Unpickler(pickle.Unpickler):
+    stand_in: Callable[[str, str], Any]
+
     def find_class(self, module: str, name: str) -> Any:
-        if name in ("load_shared", "load_copy"):
-            return lambda reference, *_: _keep(_Shared(reference))
-        return PurePath if module.startswith("pathlib") else _Inert
+        return self.stand_in(module, name)
 
     def persistent_load(self, pid: Any) -> Any:
         return pid
+
+
+def _module(name: str) -> Any:
+    """One that is nowhere to be found may be in a folder that is missing."""
+    top = name.partition(".")[0]
+    with contextlib.suppress(Exception):
+        if top not in sys.modules and importlib.util.find_spec(top) is None:
+            return _keep([os.path.join(folder, f"{top}*") for folder in sys.path])
+        if _is_own(name):
+            if codec.before_lookup:  # the module may make quantities as it is imported
+                codec.before_lookup(name, "")
+            return _keep(_imported(name))
+    return _Inert
+
+
+def _imported(name: str) -> ModuleType:
+    try:
+        return importlib.import_module(name)
+    except Exception as error:
+        packages = itertools.accumulate(name.split("."), "{}.{}".format)
+        failed_imports[next(x for x in packages if x not in sys.modules)] = error
+        raise
+
+
+def _is_own(module: str) -> bool:
+    top = module.partition(".")[0]
+    if top in ("tidegraph", *authors.SCRIPT) or top in sys.stdlib_module_names:
+        return False
+    spec = importlib.util.find_spec(top)
+    return spec is not None and "-packages/" not in repr(spec)

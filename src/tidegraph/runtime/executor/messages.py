@@ -8,7 +8,7 @@ import msgspec
 
 from tidegraph.protocol.begun import FileNews, FileNewsHeard, SetAside
 from tidegraph.protocol.names import Record
-from tidegraph.protocol.wire import CacheWrites, Doubts, Look, Printed
+from tidegraph.protocol.wire import CacheWrites, Look, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.version import Installed, installed
 
@@ -93,7 +93,7 @@ class Batch(Record):
     heirs: list[int] = []  # as in ``Heirs``
     submitted: float = math.inf  # when its graph was, by the journal's clock
     retried: bool = False  # as in ``Assign``
-    doubts: Doubts | None = None
+    doubts: list[str] = []  # as in ``Doubts``
     edition: int = 0  # as in ``Heirs``
 
 

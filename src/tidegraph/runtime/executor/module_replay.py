@@ -24,7 +24,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, Final
 
-from tidegraph.graph.recipes import imports, surroundings
+from tidegraph.graph.recipes import imports, surroundings, texts
 from tidegraph.graph.recipes.environment import ModuleState
 from tidegraph.graph.recipes.imports import Packed
 from tidegraph.graph.recipes.module_memos import Memos
@@ -109,6 +109,8 @@ class Replay:
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
         """A task's own reload is not the script's import."""
+        if name in texts.failed_imports and sys._getframe(2).f_code.co_name != "find_spec":
+            raise texts.failed_imports.pop(name)
         if name not in self._states or target is not None:
             return None
         with spared_files.suspended():

@@ -39,7 +39,7 @@ _LIBRARIES: Final = sys.stdlib_module_names.union(
 
 def look(question: Look) -> bytes:
     """For another worker. Nothing if it is not seen."""
-    if not question.lists:
+    if question.before is None:
         return b"/" * os.path.exists(question.path)
     with contextlib.suppress(OSError, ValueError), os.scandir(question.path) as entries:
         names = (entry.name for entry in itertools.islice(entries, _MOST_LISTED))

@@ -12,7 +12,7 @@ import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import Any, Final
 
 
@@ -32,7 +32,7 @@ _TOP: Final = re.compile(r"/\w+/?")
 _LISTERS: Final = frozenset({"ls", "find", "du"})
 _SEARCHERS: Final = (
     *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
-    *(f"{__package__}.{name}" for name in ("mounts", "module")),
+    *(f"{__package__}.{name}" for name in ("foresight", "mounts", "module")),
     "tidegraph.graph.recipes.sources",
 )
 _GO_BETWEENS: Final = sys.stdlib_module_names | {"tidegraph", "zipp"}
@@ -127,19 +127,14 @@ def _tell_of_command(watcher: Watcher, arguments: Iterable[Any], cwd: Any) -> No
                 _tell(watcher, os.path.join(os.fsdecode(cwd or "."), path), Outcome.GIVEN)
 
 
-@contextlib.contextmanager
-def unwatched() -> Iterator[None]:
-    _busy.is_telling = True
-    try:
-        yield
-    finally:
-        vars(_busy).clear()
-
-
 def _tell(watcher: Watcher, path: Any, outcome: Outcome) -> None:
     if isinstance(path, str | bytes | os.PathLike) and not vars(_busy):
-        with unwatched(), contextlib.suppress(OSError, ValueError):  # the call says what is wrong
-            watcher(os.fsdecode(path), outcome)
+        _busy.is_telling = True
+        try:
+            with contextlib.suppress(OSError, ValueError):  # the call says what is wrong with it
+                watcher(os.fsdecode(path), outcome)
+        finally:
+            vars(_busy).clear()
 
 
 def is_tasks() -> bool:

@@ -3,28 +3,22 @@
 Code often takes a path that is refused or missing for one that holds nothing. So each is judged as
 it is used, and a run fails if confinement kept it from data, or its worker lacks the mount. That
 holds even if the task catches the error.
-
-That cannot see all that compiled code and programs do. So where no folders are declared
-(``worker.shared_folders``), a worker that ``lacks`` what most have starts no task that can move.
 """
 
-import contextlib
 import os
 import re
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.confinement.paths import is_within
 from tidegraph.runtime.executor import due_mounts, path_uses
+from tidegraph.runtime.executor.foresight import Listings, names_in
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.path_uses import Outcome
 
 _FRESH_SECONDS: Final = 1.0
-_HUNG_SECONDS: Final = 10.0
-_STALE_SECONDS: Final = 300.0
 # Libraries try such places for their own settings, and rightly do without.
 _NO_DATA: Final = re.compile(
     r"^/(proc|sys|dev|run|etc|usr|boot|var/(?!tmp)\w+)?(/|$)|/\.|/matplotlibrc$"
@@ -33,23 +27,6 @@ _NO_DATA: Final = re.compile(
 
 class UnseenPathError(RuntimeError):
     """It is no ``OSError``, which ``glob`` and ``exists`` would swallow."""
-
-
-class Listings:
-    """What other workers have in folders."""
-
-    def __init__(self, ask: Callable[[str], set[str]]) -> None:
-        self._ask = ask
-        self._known: dict[str, tuple[float, float, set[str]]] = {}  # asked, and answered
-
-    def of(self, folder: str, since: float) -> set[str]:
-        """Storage that gave no answer is left alone for a while."""
-        asked, answered, names = self._known.get(folder, (-_STALE_SECONDS, -_STALE_SECONDS, set()))
-        is_hung = not names and answered - asked > _HUNG_SECONDS
-        if answered < (clock() - _STALE_SECONDS if is_hung else since):
-            asked, names = clock(), self._ask(folder)
-            self._known[folder] = asked, clock(), names
-        return names
 
 
 class UnseenPaths:
@@ -71,25 +48,6 @@ class UnseenPaths:
         if (points or self._due) and not self._is_watching_closely:
             self._is_watching_closely = True
             path_uses.watch_closely(self._judge)
-
-    def lacks(self, usual: dict[str, bool]) -> str:
-        """One of these, as in ``Doubts``, in which another worker has what this one has not."""
-        for point, is_remote in usual.items():
-            with path_uses.unwatched(), contextlib.suppress(OSError):  # a task will hear of that
-                there, here = self._compare(point)
-                # If both are local, the stray files may be the other's.
-                if there - here and (
-                    is_remote or len(there) > len(here) - (not os.path.ismount(point))
-                ):
-                    return point
-        return ""
-
-    def _compare(self, point: str) -> tuple[set[str], set[str]]:
-        """What another worker has there, and this one. No old answer is trusted if they differ."""
-        there, here = self._listings.of(point, clock() - _FRESH_SECONDS), names_in(point)
-        return (
-            (there, here) if there <= here else (self._listings.of(point, clock()), names_in(point))
-        )
 
     def end_batch(self) -> None:
         self._points, self._due = [], []
@@ -122,8 +80,10 @@ class UnseenPaths:
             is_above = not os.path.lexists(point)
         if not (is_above or is_within(path, [point])):
             return False
-        there, here = self._compare(point)
-        if there <= here:
+        there, here = self._listings.of(point, clock() - _FRESH_SECONDS), names_in(point)
+        if there <= here or (there := self._listings.of(point, clock())) <= (
+            here := names_in(point)
+        ):
             return False
         if outcome is Outcome.MADE:  # a disk of its own there is for scratch
             return not here and not os.path.ismount(point)
@@ -138,10 +98,3 @@ class UnseenPaths:
             and self._is_seen(os.fsencode(path))
             and not os.path.lexists(path)
         )
-
-
-def names_in(folder: str) -> set[str]:
-    try:
-        return set(os.listdir(folder)) - {HOME}
-    except FileNotFoundError:
-        return set()

@@ -31,7 +31,7 @@ from tidegraph.protocol.begun import (
     SetAside,
 )
 from tidegraph.protocol.names import Record, client_of
-from tidegraph.protocol.wire import CacheWrites, Doubts, Draw, Look, Preamble, Printed
+from tidegraph.protocol.wire import CacheWrites, Draw, Look, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor import shipped
 from tidegraph.runtime.executor.journal import Journal, clock
@@ -405,7 +405,7 @@ class ExecutorPool:
         self._scripts: dict[int, Script] = {}  # by client
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
-        self.doubts: Doubts | None = None
+        self.doubts: list[str] = []  # as in ``Doubts``
         self.has_folders: Callable[[], bool] = lambda: True  # as in ``SharedFolders.check``
         self.is_roomy = False  # idle executors take well under what they may
         self.closed = False

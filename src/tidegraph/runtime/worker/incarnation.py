@@ -331,7 +331,7 @@ class Incarnation:
             case wire.Look():
                 self._blobs.looks.answered(message)
             case wire.Doubts():
-                self._executors.doubts = message if message.points else None
+                self._executors.doubts = message.points
             case wire.CacheWrites():
                 self._blobs.cache_news.answered(message)
             case wire.BlobPiece():

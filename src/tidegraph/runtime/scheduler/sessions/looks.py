@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tidegraph.core.scheduler.safety import blindness, reports
 from tidegraph.core.scheduler.tuning import MOST_BLIND_MACHINES
-from tidegraph.protocol.wire import Look
+from tidegraph.protocol.wire import UNDER_WAY, Look
 from tidegraph.runtime.confinement.paths import is_within
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.outbox import Party
@@ -17,16 +17,14 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
         if asker := context.workers.get(look.asker):
             asker.send([look])
         return
-    if look.before is not None:
-        could = _could_move(context, sender.id, *look.before)
-        sender.send([replace(look, seen=could, names=b"/" * could)])
-        return
     core = context.core
     others = [w for x, w in core.workers.items() if x != sender.id and x in context.workers]
     others = [w for w in others if core.responsive[w.id] and w.id not in context.mounts.lacking]
     others = [w for w in others if not w.is_blind] or others
-    if look.lists:
-        if not others:
+    if look.before is not None:
+        if look.before[1] != UNDER_WAY and not _could_move(context, sender.id, *look.before):
+            others = []
+        elif not others:
             return  # it asks again, and by then one may have come back
         folder, doubts = os.fsdecode(look.path), context.mounts.doubts
         others = [w for w in others if not is_within(folder, doubts(w.id))] or others
@@ -43,6 +41,7 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
 
 
 def _could_move(context: Context, worker: int, graph: int, task: int) -> bool:
+    """If not, nobody is asked, and so the task starts where it is."""
     s = context.core
     w, g = s.workers.get(worker), s.graphs.get(graph)
     return bool(w and g and blindness.can_spare(s, w, g, task, reports._suited(s, g, task)))

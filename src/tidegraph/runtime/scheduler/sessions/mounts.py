@@ -53,10 +53,6 @@ class MountTables:
             found.append(f"{who} the shared folder {folder}: {why}")
         return found
 
-    def usual(self, worker: int) -> dict[str, bool]:
-        """Its ``doubts``, each with whether the others' storage there is remote."""
-        return {x: self._are_most(self._mounts[x, REMOTE]) for x in self.doubts(worker)}
-
     def _count(self, mount: tuple[str, str], change: int) -> None:
         self._by_order[self._mounts[mount].bit_length()].discard(mount)
         if count := self._mounts.pop(mount, 0) + change:

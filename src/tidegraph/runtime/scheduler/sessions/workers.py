@@ -140,18 +140,8 @@ class WorkerSession(Party):
         self._looking: asyncio.Task[None] | None = None
         self._disk_wait = DiskWait(context.graphs, self._refuse)
         # As it was last told, unless that was by a predecessor.
-        self._doubts = None if self.id in context.core.returning else Doubts([])
-        self._declares = bool(welcome.shared)
+        self._doubts: list[str] | None = None if self.id in context.core.returning else []
         context.mounts.note(self.id, hello.mounts)
-
-    def _new_doubts(self) -> list[Doubts]:
-        mounts = self._context.mounts
-        points = mounts.suspects(self.id)
-        doubts = Doubts(points, mounts.usual(self.id) if points and not self._declares else {})
-        if doubts == self._doubts or (self._context.core.returning and not points):
-            return []
-        self._doubts = doubts
-        return [doubts]
 
     def is_draining(self) -> bool:
         """The core may not have heard yet."""
@@ -355,7 +345,10 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    outgoing += self._new_doubts()
+                    doubts = self._context.mounts.suspects(self.id)
+                    if doubts != self._doubts and (doubts or not self._context.core.returning):
+                        self._doubts = doubts
+                        outgoing.append(Doubts(doubts))
                     outgoing += self._context.files.heirs_in(message, data.user)
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
