@@ -1755,3 +1755,13 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A staged write does not make its folder again, concealed or not | The one case | Likewise |
 | A copy of a folder has a permit that is not live | It has no fence | Stricter |
 | A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
+
+## Review of the entries from "Sharing and retries in 0.4.0" on
+
+An independent reviewer, a model that wrote none of these changes, read them against the diff of the tests and the simulator's checks from 2a9f8886 to e308bdbd. Chaos and the scenarios had no changed file.
+
+- **The entries that stand are accepted.** Each old demand was wrong or was outdated by its design, and the new one is as strict.
+- **One was not, and has been withdrawn.** T91's lone worker had lost its expected failure and its known issue, though the bug stood unless a folder was declared, and the manual gave it as a limit. The tests of undeclared mounts are now as they were.
+- `Rig` also forks a worker that replaces another, which therefore joins sooner than a real one.
+- **No test was deleted or eased without an entry.** But since CI's main run is on Python 3.13, `restart_loses_everything_on_python_3_11_2.py` is skipped there, and `make test-oldest` does not run it.
+- The guarantees had gained a silent limit under sshfs, which is now T190. They still allow files' ends, a sum's last bits and a sort's ties to differ where partitions' ends are unknown. After `partition_size=`, that had been part of V114.
