@@ -4,6 +4,8 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 PINS ?= -c constraints.txt
+# uv prefers the newest of what is named first, and would take an older Dask for a newer cloudpickle.
+FOREMOST := dask xarray zarr fsspec
 # Tests start clusters of their own, so each test process is given about two cores.
 JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, len(os.sched_getaffinity(0)) // 2)))')
 CORES ?= $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)))')
@@ -59,10 +61,10 @@ test-oldest: ## Test writers, hooks and compiling on Python 3.11, with its older
 
 test-newest: ## The same on the newest Python here, with whatever libraries are newest today
 	rm -rf .venv-newest
-	python=$$(bash .ci/python) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-newest PINS=
+	python=$$(bash .ci/python) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-newest PINS='$(FOREMOST)'
 
 pins: | $(BIN)/uv ## Pin today's newest libraries in constraints.txt, for Python 3.12 and later
-	newest=$$(echo uv | $(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.13 --all-extras pyproject.toml -) && \
+	newest=$$(printf '%s\n' $(FOREMOST) uv | $(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.13 --all-extras - pyproject.toml) && \
 	sed -i '/>= "3.12"$$/d' constraints.txt && \
 	echo "$$newest" | sed 's/$$/ ; python_version >= "3.12"/' >>constraints.txt
 
@@ -106,7 +108,7 @@ $(BIN)/python:
 	$(PYTHON) -m venv $(VENV)
 
 $(BIN)/uv: | $(BIN)/python
-	$(BIN)/pip install --quiet --disable-pip-version-check $(PINS) uv
+	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt uv
 
 # One stamp for each extra in pyproject.toml.
 $(VENV)/.demo $(VENV)/.dev $(VENV)/.docs $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/uv

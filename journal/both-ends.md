@@ -25,5 +25,6 @@ Python 3.13 drops a class's `__firstlineno__` whenever its `__module__` is set. 
 - **One constraints file, with markers.** With two, `pip install -c constraints.txt`, which the manual and the Dockerfile use, would have failed on one Python or the other.
 - **Python 3.11's pins stay old.** `make pins` rewrites only the others, since two sets that are far apart test more.
 - **A floor for numba.** Without one, uv takes the newest NumPy and an ancient numba that states no bound on it.
-- **The short run is chosen by file.** With all of `tests/graph` and `test_writers.py` it took 1,660 processor seconds, much of it in faults that do not depend on a library. It keeps the writers' test without faults.
+- **Dask is named first** when the newest is wanted. The first `make pins` took Dask back two months, for a newer cloudpickle.
+- **The short run is chosen by file.** With all of `tests/graph` and `test_writers.py` it took 1,660 processor seconds, much of it in faults that do not depend on a library. It keeps the writers' test without faults, and took 1,140 on 3.13 with the installing.
 - **Byte order marks are asked of fsspec,** by opening a one-byte file once, and not decided by its version. The serial answer differs between its releases, and ours must follow.

@@ -77,4 +77,4 @@ Those releases of fsspec lack the method through which we see a fetch, so their 
 ## What is not shown
 
 Hooks on public functions have no drill: the program calls them itself. A few private targets are only checked to exist (`wrapped` in the registry), such as s3fs's `_bulk_delete`, whose drill would need a server.
-Executors also replace a few of Python's own functions directly, and not through `Hooks`. Those are not in the registry.
+Executors also replace a few of Python's own functions directly, and not through `Hooks`. Those are not in the registry, and two private ones that are have no drill. So a Python newer than 3.13 is checked only for `Path.glob`.

@@ -334,8 +334,9 @@ PUBLIC: Final = (
         for x in ("DataArray", "Dataset", "DataTree")
         for y in ("netcdf", "zarr")
     ),
-    *_each("", "tempfile.mkdtemp tempfile._mkstemp_inner subprocess.Popen._handle_exitstatus"),
-    *_each("", "yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
+    *_each("", "tempfile.mkdtemp yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
+    # These two are private, and have no drill. Only CI's tests show them to be reached.
+    *_each("", "tempfile._mkstemp_inner subprocess.Popen._handle_exitstatus"),
 )
 
 SPEEDUPS: Final = (
