@@ -58,6 +58,7 @@ test-libraries: $(VENV)/.dev
 
 test-oldest: ## Test writers, hooks and compiling on Python 3.11, with its older libraries
 	python=$$(bash .ci/python 3.11) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-3.11
+	.venv-3.11/bin/pytest -q tests/bugs/test_scripts.py -k 'J6- or revoke_as_root_ or task_still_runs_unconfined_' # they need the system's Python
 
 test-newest: ## The same on the newest Python here, with whatever libraries are newest today
 	rm -rf .venv-newest
