@@ -63,10 +63,10 @@ test-newest: ## The same on the newest Python here, with whatever libraries are 
 	rm -rf .venv-newest
 	python=$$(bash .ci/python) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-newest PINS='$(FOREMOST)'
 
-pins: | $(BIN)/uv ## Pin today's newest libraries in constraints.txt, for Python 3.12 and later
+pins: | $(BIN)/uv ## Pin today's newest libraries in constraints.txt, for Python 3.13 and later
 	newest=$$(printf '%s\n' $(FOREMOST) uv | $(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.13 --all-extras - pyproject.toml) && \
-	sed -i '/>= "3.12"$$/d' constraints.txt && \
-	echo "$$newest" | sed 's/$$/ ; python_version >= "3.12"/' >>constraints.txt
+	sed -i '/>= "3.13"$$/d' constraints.txt && \
+	echo "$$newest" | sed 's/$$/ ; python_version >= "3.13"/' >>constraints.txt
 
 fuzz: $(VENV)/.dev ## Compare generated programs with their serial runs (SEED= and EXAMPLES= for others)
 	FUZZ_EXAMPLES=$(EXAMPLES) FUZZ_SEED=$(SEED) $(BIN)/pytest -n $(JOBS) --timeout $$(( 600 + $(EXAMPLES) )) tests/fuzz $(ARGS)

@@ -23,6 +23,7 @@ Python 3.13 drops a class's `__firstlineno__` whenever its `__module__` is set. 
 ## The choices
 
 - **One constraints file, with markers.** With two, `pip install -c constraints.txt`, which the manual and the Dockerfile use, would have failed on one Python or the other.
+- **Python 3.12 takes the older set.** It had the newest at first, but the newest rioxarray needs 3.13.
 - **Python 3.11's pins stay old.** `make pins` rewrites only the others, since two sets that are far apart test more.
 - **A floor for numba.** Without one, uv takes the newest NumPy and an ancient numba that states no bound on it.
 - **Dask is named first** when the newest is wanted. The first `make pins` took Dask back two months, for a newer cloudpickle.

@@ -172,7 +172,7 @@ def test_only_the_operation_that_lost_its_safeguard_is_refused(site, tmp_path):
     )
     assert saved == read == "ok" and not (tmp_path / "b").exists()
     assert "making a Zarr array is refused with zarr 99.1.0" in made
-    assert f"Install zarr=={registry.TESTED['zarr'][sys.version_info >= (3, 12)]}" in made
+    assert f"Install zarr=={registry.TESTED['zarr'][sys.version_info >= (3, 13)]}" in made
 
 
 def test_a_refused_save_leaves_the_previous_store(site, tmp_path):

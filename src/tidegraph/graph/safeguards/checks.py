@@ -60,7 +60,7 @@ def fault_of(safeguard: Safeguard) -> str:
 def refusal(safeguard: Safeguard, fault: str) -> str:
     suspects = _untested(safeguard) or safeguard.libraries
     found = " and ".join(f"{name} {version_of(name)}" for name in suspects)
-    end = sys.version_info >= (3, 12)
+    end = sys.version_info >= (3, 13)
     pins = " ".join(f"{PACKAGES.get(name, name)}=={TESTED[name][end]}" for name in suspects)
     return (
         f"{safeguard.operation} is refused with {found}, since {fault}. "

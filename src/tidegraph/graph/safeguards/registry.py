@@ -16,7 +16,7 @@ from typing import Any, Final, Literal, NamedTuple
 
 from tidegraph.graph.recipes.library_hooks import Hooks
 
-TESTED: Final = {  # with Python 3.11, and with later ones: see constraints.txt
+TESTED: Final = {  # the older set and the newest: see constraints.txt
     "dask": ("2026.11.0", "2027.1.0"),
     "fsspec": ("2026.9.0", "2027.1.0"),
     "icechunk": ("1.1.22", "2.6.1"),
