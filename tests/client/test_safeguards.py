@@ -269,3 +269,14 @@ def test_a_tested_release_is_not_drilled(client, monkeypatch, tmp_path):
     monkeypatch.setattr(checks, "fault_of", lambda _: "it was drilled")
     da.ones(4, chunks=2).to_zarr(tmp_path / "a")
     assert da.from_zarr(tmp_path / "a").sum().compute() == 4
+
+
+def test_drills_need_no_thread_of_zarrs_own(site, tmp_path):
+    """Copying an array begins many reads at once, and each of them finds a drill due."""
+    release(site, "zarr")
+    zarr.create_array(tmp_path / "a", data=np.ones(40), chunks=(1,))
+    statements = (
+        "zarr.config.set({'threading.max_workers': 2})",
+        "assert zarr.from_array('b', data=zarr.open('a'))[:].sum() == 40",
+    )
+    assert outcomes(site, tmp_path, *statements) == ["ok"] * 2

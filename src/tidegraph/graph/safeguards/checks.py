@@ -130,11 +130,14 @@ def _enter(safeguards: list[Safeguard], original: Any, /, *args: Any, **named: A
 
 
 async def _enter_later(due: list[Safeguard], call: Any) -> Any:
-    """The drill may need the loop that this runs in."""
+    """The drill may need the loop that this runs in, and every thread of that loop's pool."""
     import asyncio
+    from concurrent.futures import ThreadPoolExecutor
 
-    for safeguard in due:
-        await asyncio.to_thread(require, safeguard)
+    with contextlib.ExitStack() as stack:
+        stack.callback((pool := ThreadPoolExecutor(1)).shutdown, wait=False)
+        for safeguard in due:
+            await asyncio.wrap_future(pool.submit(require, safeguard))
     return await call()
 
 
