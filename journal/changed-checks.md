@@ -1765,3 +1765,6 @@ An independent reviewer, a model that wrote none of these changes, read them aga
 - `Rig` also forks a worker that replaces another, which therefore joins sooner than a real one.
 - **No test was deleted or eased without an entry.** But since CI's main run is on Python 3.13, `restart_loses_everything_on_python_3_11_2.py` is skipped there, and `make test-oldest` does not run it.
 - The guarantees had gained a silent limit under sshfs, which is now T190. They still allow files' ends, a sum's last bits and a sort's ties to differ where partitions' ends are unknown. After `partition_size=`, that had been part of V114.
+
+Another independent reviewer, a model that wrote none of these changes, read the five rows that were added or changed after fa6f65e7 against their tests' diffs, and accepts them all. Each old demand was outdated. The clock test, T164's script and the footprint demand the rest as before, and the three files whose rows were withdrawn are those of 2cd11efb, byte for byte.
+N96's script wants the same answer but, now as before, does not count runs, so it does not show "the same finished work".
