@@ -34,7 +34,13 @@ Missing bytecode was a wrong guess: no library's module was compiled on import. 
 | One queue in place of two rounds. Quiet jobs start as the others end, and the fuzzer is one of them: it wrote 4 MB in 31 processor seconds | 1,250 s move to cores that idled beside chaos | The record |
 | Eight processes collect the tests | 24 s from 51, with four on four cores | Once. The lists were equal |
 
-**The whole has not been timed.** Played against the queue, the old record ends in 960 s. By arithmetic, forks and batches take 100 to 120 s off that, and installing and collecting add about 50. So it is near 15 minutes, with no margin.
+**The target is missed: it takes 23 minutes.** The estimate from the old record was 15. But that record had 23,400 processor seconds, and a whole run on an otherwise idle machine used 38,900. It has some 470 more tests than before, a second Python (1,300 s), and the scripts alone take 11,300 s. The cores were nine tenths busy throughout, so no ordering can help: 15 minutes needs a third less work.
+
+| Run | Machine | Minutes | Failures |
+|---|---|---|---|
+| fa6f65e7 | Shared with other work | 26 | 23. Most were faults of the changes in it, each since mended. [J110](bug-j110-local-worker-defeats-waiting-leases.md) was a race in the core, and [chaos](keeping-slots.md) missed its bound. J47 and J121 were not explained: each allows a few seconds for a save or a copy, and no event log was kept. Failed scripts now keep theirs |
+| e308bdbd | Shared, with a load of 320 | Stopped after 6 | 8, all of scripts that wait for a fixed time or judge by the clock, and none traced. Other work was on the cores that were set aside. `nice` does not help, since the kernel shares time between sessions first |
+| 05d357ce | Idle after its first three minutes | 23 | [Chaos](keeping-slots.md), by its bound |
 
 Every whole run now writes its costs outside the checkout, and prints the command that copies them in.
 A failed script's test prints the ends of its cluster's logs as well as its output, and the summary repeats the first ten failures.

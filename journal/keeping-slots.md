@@ -55,3 +55,13 @@ With all of this, a run of CI on a crowded machine failed chaos again: two jobs 
 - The first 20 s went to a wrong estimate. A first task paid for its executor's imports (343 ms for 0.2), each report only halves the estimate, and until then a block has one or two tasks, each of which waits its turn behind twenty graphs. `profile.learn` also reads a report backwards, so a batch's first run counts most. This is not mended: executors should report their start apart from a task's time.
 
 The earlier failure's seed fixes its graphs and not its timing, and its log was not kept, so it could not be replayed.
+
+## And again on an idle machine
+
+The next run missed it with nothing else on the machine: a job of two large graphs in a row took 77 s. Its log showed each graph's rate rising with its age, from 1,000 tasks a second to 4,000. Their user kept about nineteen small graphs going, and a graph weighed as one of those for its first 10 s, and gained one weight in each further 10 (H90's fix). The second graph began again from nothing.
+
+So the guess that the lost slots between blocks were what failed chaos was wrong, or not the whole of it. A graph's size says from the start that it is no newcomer. One of 10,000 tasks now weighs as much as its user's newcomers together, and does not count among them. With one small graph at a time nothing changes.
+
+Sharing a user's slots among their clients first would be the plainer rule, but would not help a large graph beside its own script's stream. **Cost:** a stream of small graphs has half of its user's slots beside one large graph, and a third beside two.
+
+Two runs of chaos side by side then had worst recoveries of 37 and 28 s, and no job missed the bound. In one of them a frozen worker was ended by SIGHUP, in the very second in which the shell that had started the run exited, which the checker rightly reported.

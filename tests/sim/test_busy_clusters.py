@@ -101,3 +101,17 @@ def test_in_a_jam_a_link_is_slow_only_beside_the_others(machines, sent, isolated
             worker.up.send([Flow(0.4, 5 * 10**5 if n else sent, 5 * 10**5, trickles)])
         world.run_for(0.4)
     expect(world.scheduler.core.counters["workers isolated"] == isolated, "the wrong ones are")
+
+
+def test_a_graph_of_very_many_tasks_need_not_grow_old_to_outweigh_such_a_stream():
+    """Half of the eight slots would do its 12 s of work in 3 s."""
+    world, _ = cluster(8)
+    script, small, large = world.add_client("ada"), [], None
+    for step in range(32):
+        while sum(not job.outcome for job in small) < 21:
+            small.append(script.submit(flat(f"small{len(small)}", 20, 0.05)))
+        if step == 8:
+            large = world.add_client("ada").submit(flat("large", 12_000, 0.001))
+        world.run_for(0.25)
+    assert large.outcome == "answered"
+    assert {job.outcome for job in small[:-42]} == {"answered"}

@@ -290,10 +290,13 @@ SPLIT_PATIENCE_SECONDS: Final = 0.5
 SPLIT_STALL_SECONDS: Final = 3.0
 """Or none of its roots has been taken for so long."""
 STARVED_SECONDS: Final = 10.0
-# A graph is a newcomer for so long. An older one may weigh as much as its user's, divided by this.
-YOUTH_SECONDS: Final = 10.0
-NEWCOMERS_PER_ELDER: Final = 3
 """After so long without a slot, a user is given one. The promise is 30 s."""
+YOUTH_SECONDS: Final = 10.0
+"""A graph is a newcomer for so long."""
+NEWCOMERS_PER_ELDER: Final = 3
+"""An older one may weigh as much as its user's newcomers, divided by this."""
+LARGE_TASKS: Final = 10_000
+"""A graph of so many is no newcomer. It is known from the start to outlast those."""
 LUMPY_SECONDS: Final = 2.0
 """Beside runs this long, a debt would take too much of the 30 s over which shares must hold."""
 OVERDRAFT_SECONDS: Final = 25.0

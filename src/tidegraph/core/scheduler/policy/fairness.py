@@ -10,7 +10,8 @@ Estimates can be far too low, as when a run has to import a library. The bill th
 that would shut its owner out for minutes. So a user who is *starved* goes first for a moment.
 
 A script that keeps twenty small graphs going would leave its user's large one a twentieth, for as
-long as it ran. So beside many *newcomers*, a graph's weight grows with its age.
+long as it ran. So beside many *newcomers*, a graph's weight grows with its age. One of very many
+tasks need not wait for that, and weighs as much as all of them together.
 """
 
 from collections import Counter
@@ -22,6 +23,7 @@ from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     HEAD_START_MICROS,
+    LARGE_TASKS,
     NEWCOMERS_PER_ELDER,
     OVERDRAFT_SECONDS,
     RESERVED_SHARE,
@@ -98,13 +100,20 @@ def bill(s: Cluster, g: Graph, micros: int) -> None:
 
 
 def _seniority(s: Cluster, g: Graph) -> float:
+    if _is_large(g):
+        return max(1.0, g.user.share.newcomers)
     most = g.user.share.newcomers / NEWCOMERS_PER_ELDER
     return max(1.0, min((s.now - g.submitted_at) / YOUTH_SECONDS, most))
 
 
+def _is_large(g: Graph) -> bool:
+    return len(g.state) >= LARGE_TASKS
+
+
 def count_newcomers(s: Cluster) -> None:
     since = s.now - YOUTH_SECONDS
-    counts = Counter(g.user for g in s.graphs.values() if g.submitted_at > since and g.has_work)
+    young = (g for g in s.graphs.values() if g.submitted_at > since and g.has_work)
+    counts = Counter(g.user for g in young if not _is_large(g))
     for user in s.users.values():
         user.share.newcomers = counts[user]
 
