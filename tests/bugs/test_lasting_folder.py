@@ -1,7 +1,8 @@
-"""What 0.3.0 got right, before fences had a lasting folder and cached copies were compared."""
+"""What 0.3.0 got right, before the lasting folder, the comparison of copies and the drills."""
 
 import os
 import subprocess
+import sys
 from contextlib import suppress
 
 import dask
@@ -100,3 +101,45 @@ def test_a_local_cluster_works_from_its_cache_while_the_storage_is_away(tmp_path
             except (GraphError, TaskError) as error:
                 found = error
     expect(found == b"1", f"it gave {found!r}")
+
+
+OLDER_FSSPEC = """
+import sys, fsspec
+from fsspec.implementations.cached import WholeFileCacheFileSystem as Cache
+
+fsspec.__version__ = "2026.2.0"  # whose class has neither of these
+for name in {"_cat_file", "_cat_ranges"} & set(vars(Cache)):
+    delattr(Cache, name)
+
+from tidegraph import Client, GraphError, LocalCluster
+from tidegraph.graph.safeguards import drills
+
+drills._fetches = lambda folder: ()  # nor what this tries
+with LocalCluster(1) as cluster, Client(cluster):
+    try:
+        print(fsspec.open(f"simplecache::file://{sys.argv[1]}", "r").open().read())
+    except GraphError as error:
+        print(error)
+"""
+
+
+@open_bug("N192: every use is refused for want of two methods that few uses call")
+def test_a_cache_is_read_with_an_fsspec_that_has_fewer_methods(tmp_path):
+    (path := tmp_path / "input").write_text("1")
+    said = subprocess.check_output([sys.executable, "-c", OLDER_FSSPEC, path], text=True)
+    assert said == "1\n" or "WholeFileCacheFileSystem._cat_file is not reached" in said
+    expect(said == "1\n", said)
+
+
+@open_bug("N193: the client has to guess where the workers' folders for data begin")
+def test_a_write_may_be_submitted_before_a_confined_worker_joins(rig):
+    (out := (data := rig.folder / "lab" / "data") / "out").mkdir(parents=True)
+    rig.start()
+    frame = dd.from_pandas(pd.DataFrame({"n": range(8)}), npartitions=2)
+    job = rig.client.submit(frame.to_csv(out / "*.csv", compute=False))
+    rig.add_worker("--data", data, "--read-only", data.parent)
+    if "Not confined: tasks can reach all" in rig.messages():
+        pytest.skip("this machine cannot confine tasks")
+    with suppress(TaskError):
+        job.result(PATIENCE)
+    expect(sorted(os.listdir(out)) == ["0.csv", "1.csv"], "nothing was written")
