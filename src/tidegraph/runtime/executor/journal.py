@@ -47,6 +47,14 @@ _FINISHED_AT: Final = 64
 _LEASE_AT: Final = 128
 _NOTICE_AT: Final = 192
 _NOTICED_AT: Final = 200
+_RUN_AT: Final = 208
+
+GRAPH, TASK, RUNNING, CHANGING, STARTING, STOPPING = range(6)
+"""The words of ``Journal.run``. All but the first two are assignments, or else 0.
+
+The executor says which run is under way. Its ``recorder`` says which was the last to change a path
+and to start a process, each before that happens. The worker says which it has told to stop.
+"""
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The time of cores and leases: the same in every process, and it counts while suspended."""
@@ -62,6 +70,7 @@ class Journal:
         self.lease = memoryview(self.memory)[_LEASE_AT : _LEASE_AT + 8].cast("d")
         self.notice = memoryview(self.memory)[_NOTICE_AT : _NOTICE_AT + 1]  # see ``notices``
         self.noticed_at = memoryview(self.memory)[_NOTICED_AT : _NOTICED_AT + 8].cast("d")
+        self.run = memoryview(self.memory)[_RUN_AT:ROWS_AT].cast("Q")
         self._rows = memoryview(self.memory)[ROWS_AT:DATA_AT].cast("Q")
         self._tickets = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _TICKETS_AT))
         self._finished = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _FINISHED_AT))

@@ -51,6 +51,7 @@ class Start(Record):
     variant: Variant = USUAL
     installed: Installed = msgspec.field(default_factory=installed)  # as the worker reported it
     shipped: str = ""  # a folder that it may make if it is not confined, and the worker removes
+    unwatched: str = ""  # as in ``Ready``, which it fills in for its variant
 
 
 class Descriptors(NamedTuple):
@@ -59,6 +60,7 @@ class Descriptors(NamedTuple):
     lifeline: int
     stdout: int
     stderr: int
+    recorder: int  # a second socket, over which that sends its pid and then ``FileNews``
 
 
 class Attached(Record):
@@ -112,6 +114,8 @@ class Rest(Record):
 
 class Ready(Record):
     """The executor has started, and is about to read. No user code has run yet."""
+
+    unwatched: str = ""  # why it has no ``recorder``
 
 
 class Raised(Record):
