@@ -1,5 +1,6 @@
 """Put the ways in which a graph can fail into words."""
 
+import os
 import re
 import signal
 from collections.abc import Hashable, Sequence
@@ -21,6 +22,7 @@ from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
 
 _MOST_LINES, _LONGEST_LINE = 100, 300
+_MOST_FILES = 20
 _WANT_OF_LIBRARY = re.compile(
     r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b|codec not available|Protocol not known"
 )
@@ -36,6 +38,23 @@ def explain(
     at_most_once: bool,
 ) -> Exception:
     """The error to raise. ``key`` names ``failed.task``, and ``exception`` is what it uploaded."""
+    error = _explain(failed, job, key, input_keys, exception, fusion, at_most_once)
+    if failed.files and failed.ending is not Ending.RAISED and isinstance(error, TaskError):
+        names = ", ".join(map(os.fsdecode, failed.files[:_MOST_FILES]))
+        names += " and others" * (len(failed.files) > _MOST_FILES)
+        return TaskError(key, f"{error.reason}. Its files are as it left them: {names}")
+    return error
+
+
+def _explain(
+    failed: GraphFailed,
+    job: str,
+    key: Hashable,
+    input_keys: Sequence[Hashable],
+    exception: bytes | None,
+    fusion: Fusion,
+    at_most_once: bool,
+) -> Exception:
     size = format_bytes(abs(failed.amount))
     match failed.ending:
         case Ending.RAISED if exception is not None:

@@ -83,6 +83,7 @@ class How(enum.IntEnum):
     LIST = 6  # from now on, what the run makes in this folder of its own is listed in ``kept``
     FOREIGN = 7  # another run has changed this path
     UNKNOWN = 8  # anything may have been changed. The path is the reason, in words
+    KEEP = 9  # what the run has done to this path so far is to stay
 
 
 class Change(Record):
@@ -101,6 +102,7 @@ class Change(Record):
     after: Sight | None = None  # once the run has closed it
     is_afresh: bool = False  # it is written from its start, in one go
     holds: bool = False  # no other run may empty or remove it meanwhile
+    wants_turn: bool = False  # it is about to do that
     name: int = 0  # which of the run's new names it is: see ``executor.debts``
     is_cache: bool = False  # it is in the folder that programs are given for their caches
 
@@ -113,7 +115,7 @@ class Debt(NamedTuple):
     is_private: bool  # it was made as ``mkstemp`` and ``mkdtemp`` make theirs
     left_as: Sight | None = None  # unless it has been set aside
     is_afresh: bool = False
-    size: int = 0  # of a file that was built up by appending, and has been set aside
+    is_built_up: bool = False  # by appending, and it has been set aside
 
 
 class Stage(enum.IntEnum):
@@ -139,6 +141,11 @@ class ChangeLog(Record):
     debts: list[Debt] = []
     taken: list[bytes] = []  # the folders that undoing it took away
     kept: list[bytes] = []  # the folders that have its links, copies and listings
+
+    @property
+    def discardable(self) -> list[bytes]:
+        """Once it has ended. After a part of an undoing, they may be all that is left of a file."""
+        return [] if self.stage is Stage.UNDOING else self.kept
 
 
 class Changed(Record):
@@ -176,12 +183,11 @@ class Event(enum.IntEnum):
     AMENDS = 9  # what it had said of the file
     CLEARS = 10  # the file that it met: nothing half written is there
     NAMES = 11  # the file that it met, in its error
-    ASKS = 12  # only whether it is superseded
-    PAUSES = 13  # until its worker has room for more news
-    KEEPS = 14  # all that is in the log, which ends
-    UNDOES = 15  # an earlier run's log
-    SETTLES = 16  # such a log
-    SETS_ASIDE = 17  # some files
+    PAUSES = 12  # until its worker has room for more news
+    KEEPS = 13  # all that is in the log, which ends
+    UNDOES = 14  # an earlier run's log
+    SETTLES = 15  # such a log
+    SETS_ASIDE = 16  # some files
 
 
 class Changes(Record):
@@ -231,6 +237,12 @@ class FileNewsHeard(Record):
     repeats: Repeats = Repeats.NO
     contested: bytes = b""  # a path that it cannot have its turn at
     taken: list[bytes] = []  # folders on its way, which undoing another run took from under it
+
+
+class Unwatched(Record):
+    """Why a worker's executors have no recorders, or nothing if they have again."""
+
+    reason: str
 
 
 class Heirs(Record):

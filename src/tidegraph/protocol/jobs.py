@@ -209,6 +209,7 @@ class GraphFailed(Record):
     # Counted from 1, if the graph is kept for a ``Retry``. It is sent again without, when it goes.
     suspension: int = 0
     marks: dict[str, tuple[int, int]] = {}
+    files: list[bytes] = []  # that the task's runs have left changed, the latest first
 
     @property
     def origin(self) -> "GraphFailed":

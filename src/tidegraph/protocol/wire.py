@@ -11,7 +11,7 @@ from typing import Annotated, Final, NamedTuple
 
 import msgspec
 
-from tidegraph.protocol.begun import FileNews, FileNewsHeard, Heirs, SetAside
+from tidegraph.protocol.begun import Aside, FileNews, FileNewsHeard, Heirs, SetAside, Unwatched
 from tidegraph.protocol.control import Failed, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
@@ -436,6 +436,16 @@ class AskDatasets(Query):
     users: list[str]
 
 
+class AskAside(Query):
+    """Answered with all that has been set aside of the asker's own, once it has forgotten these."""
+
+    forget: list[int] = []
+
+
+class AsideList(msgspec.Struct, tag=True):
+    entries: list[Aside]
+
+
 class AskWhy(Query):
     """Answered with a ``TaskView``."""
 
@@ -598,6 +608,7 @@ class DriverView(msgspec.Struct):
     stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
     multiplexer_pid: int = 0  # if one is running
     unconfined: dict[str, list[int]] = {}  # workers, by what their tasks can do: see ``Unconfined``
+    unwatched: dict[str, list[int]] = {}  # workers, by the reason: see ``Unwatched``
     origin: int = 0  # the epoch in which its state began
     state_dir: str = ""
     state_error: str = ""  # why the state is not being kept as it should be
@@ -620,6 +631,7 @@ class Answer(Record):
         | TurnView
         | WritersView
         | Tops
+        | AsideList
         | JobReport
         | History
         | Explanation
@@ -644,6 +656,7 @@ WorkerToScheduler = (
     | IfKilled
     | Profiled
     | FileNews
+    | Unwatched
     | SetAside
     | Look
     | Draw
@@ -703,6 +716,7 @@ ClientToScheduler = (
     | AskRelease
     | AskWriters
     | AskTops
+    | AskAside
     | AskTurnHeld
 )
 

@@ -24,10 +24,11 @@ from typing import Any, Final
 import psutil
 
 from tidegraph.eventlog import LogSettings
+from tidegraph.protocol.begun import SetAside, Start
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.protocol.worker_io import UNWIND_SECONDS
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import libraries
+from tidegraph.runtime.executor import holding, libraries
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 from tidegraph.runtime.scheduler.driver import Driver
 from tidegraph.runtime.worker import launcher
@@ -218,9 +219,13 @@ async def _setting_aside_at_the_end(driver: Driver) -> AsyncIterator[None]:
     """A local cluster's tasks have all its scheduler's rights, so no executor is needed."""
 
     def end() -> None:
-        for file in filter(None, map(half_files.settle, driver.files.left_by_all())):
+        report = half_files.visit(SetAside(0, [*driver.files.left_by_all()]))
+        for file in filter(None, [*report.files, *(file for _, file in report.within)]):
             path = os.fsdecode(file.path)
+            if file.start is Start.MADE and half_files.set_aside(file):
+                path += ", which is now hidden beside it as .NAME.incomplete,"
             logging.getLogger(__name__).error("a stopped task may have left %s half written", path)
+        holding.discard(driver.files.kept_by_all())
         os._exit(0)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, end)

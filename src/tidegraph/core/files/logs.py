@@ -117,6 +117,8 @@ class Logs:
         if is_handed_on or self._facts.of(run).is_replaced:
             return False
         for log in logs:
+            if log.stage is not Stage.RUNNING:  # or else its recorder discards them
+                self.discards += [(log.worker, folder) for folder in log.discardable]
             self._save(LogEnded(log.id))
         return True
 
@@ -147,7 +149,10 @@ class Logs:
         log = self.by_id.get(settlement.log)
         if log is None or log.run[:2] != run[:2] or log.stage is Stage.RUNNING:
             return None
-        self._save(replace(log, stage=stage, debts=settlement.debts, taken=settlement.taken))
+        kept = [] if settlement.is_undone else log.kept  # which the undoer discards
+        self._save(
+            replace(log, stage=stage, debts=settlement.debts, taken=settlement.taken, kept=kept)
+        )
         return log
 
     def survey(self) -> None:
@@ -157,8 +162,7 @@ class Logs:
                 if not facts.worker(log.worker).is_member:
                     self._give_up(log)
             elif not facts.may_be_retried(log.run, log.call):
-                if log.stage < Stage.UNDOING:  # or else they may be all that is left of old files
-                    self.discards += [(log.worker, folder) for folder in log.kept]
+                self.discards += [(log.worker, folder) for folder in log.discardable]
                 self._save(LogEnded(log.id))
 
     def restore(self, note: ChangeLog | Changed | LogEnded) -> None:
@@ -225,7 +229,7 @@ class Logs:
                                 yield self.by_id[other], x
 
     def _holder_against(self, log: ChangeLog, change: Change) -> int:
-        if change.holds or (change.how is How.REMOVE and not change.is_cache):
+        if change.wants_turn:
             for other, theirs in self._others_at(log, change):
                 is_held = theirs.holds and (theirs.how is not How.LIST or change.before)
                 if is_held and other.stage is Stage.RUNNING:

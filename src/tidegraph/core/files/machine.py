@@ -35,7 +35,7 @@ from tidegraph.protocol.begun import (
     Told,
 )
 
-_NEED_LEAVE: Final = Event.INHERITS, Event.BEGINS, Event.ASKS, Event.UNDOES
+_NEED_LEAVE: Final = Event.INHERITS, Event.BEGINS, Event.UNDOES
 _QUESTIONS: Final = Event.ENTERS, Event.MEETS, Event.PAUSES
 _ENDINGS: Final = Event.RETURNED, Event.RAISED, Event.DIED
 _MOST_ASIDE: Final = 10_000  # that are remembered for one user. The files themselves stay
@@ -53,13 +53,13 @@ class FilesCore:
     def step(self, now: float, stimuli: list[FileStimulus]) -> list[FileInstruction]:
         facts = self.facts
         facts.now = now
+        facts.runs |= {x.run: x for x in stimuli if type(x) is Standing}
+        facts.workers |= {x.worker: x for x in stimuli if type(x) is Presence}
         for stimulus in stimuli:
             match stimulus:
                 case Standing():
-                    facts.runs[stimulus.run] = stimulus
                     self.begun.doubt(stimulus.run)
                 case Presence():
-                    facts.workers[stimulus.worker] = stimulus
                     self.begun.doubt_all()
                 case Told():
                     self._consider(stimulus)
@@ -73,7 +73,8 @@ class FilesCore:
                     self.logs.restore(stimulus)
                 case Aside():
                     self._remember(stimulus)
-        self._review()
+        if not all(map(_is_a_note, stimuli)):  # or else it has yet to hear of any worker
+            self._review()
         instructions, facts.instructions = facts.instructions, []
         return instructions
 
@@ -213,6 +214,10 @@ class FilesCore:
             del own[aside.id]
         elif len(own) > _MOST_ASIDE:
             self._remember(replace(next(iter(own.values())), folders=[]))
+
+
+def _is_a_note(stimulus: FileStimulus) -> bool:
+    return not isinstance(stimulus, Standing | Presence | Told | SetAside | Survey)
 
 
 def _was_written_in_place(change: Change) -> bool:

@@ -37,7 +37,7 @@ MOST_RUNS: Final = 4096
 ROW: Final = struct.Struct("5Q")  # size, fingerprint, microseconds, end, spare's descriptor
 ROW_WORDS: Final = 5
 PASSED_ON: Final = 1 << 32  # in place of a spare
-ROWS_AT: Final = 256
+ROWS_AT: Final = 320
 DATA_AT: Final = ROWS_AT + MOST_RUNS * ROW.size
 MAPPED: Final = 1 << 20
 """A result may reach past this, through the descriptor. Only a divided unit's values follow it."""
@@ -49,11 +49,12 @@ _NOTICE_AT: Final = 192
 _NOTICED_AT: Final = 200
 _RUN_AT: Final = 208
 
-GRAPH, TASK, RUNNING, CHANGING, STARTING, STOPPING = range(6)
+GRAPH, TASK, RUNNING, CHANGING, STARTING, NOTED, STOPPING = range(7)
 """The words of ``Journal.run``. All but the first two are assignments, or else 0.
 
 The executor says which run is under way. Its ``recorder`` says which was the last to change a path
-and to start a process, each before that happens. The worker says which it has told to stop.
+and to start a process, each before that happens, and of which it has an account to give. The worker
+says which it has told to stop.
 """
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)

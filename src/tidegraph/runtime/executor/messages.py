@@ -51,7 +51,7 @@ class Start(Record):
     variant: Variant = USUAL
     installed: Installed = msgspec.field(default_factory=installed)  # as the worker reported it
     shipped: str = ""  # a folder that it may make if it is not confined, and the worker removes
-    unwatched: str = ""  # as in ``Ready``, which it fills in for its variant
+    ready: "Ready | None" = None  # which it fills in
 
 
 class Descriptors(NamedTuple):
@@ -60,7 +60,7 @@ class Descriptors(NamedTuple):
     lifeline: int
     stdout: int
     stderr: int
-    recorder: int  # a second socket, over which that sends its pid and then ``FileNews``
+    recorder: int  # a second socket, over which that sends ``FileNews``
 
 
 class Attached(Record):
@@ -115,7 +115,8 @@ class Rest(Record):
 class Ready(Record):
     """The executor has started, and is about to read. No user code has run yet."""
 
-    unwatched: str = ""  # why it has no ``recorder``
+    recorder: int = 0  # its pid
+    unwatched: str = ""  # or else why it has none
 
 
 class Raised(Record):

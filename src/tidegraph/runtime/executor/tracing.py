@@ -14,7 +14,8 @@ from tidegraph import kernel
 from tidegraph.runtime.executor import system_calls
 
 _CONTINUE, _TO_NEXT_CALL = 7, 24
-_EVENT_MESSAGE, _GET_REGISTERS, _SET_REGISTERS, _SEIZE, _LISTEN = 0x4201, 0x4204, 0x4205, 0x4206, 0x4208  # fmt: skip
+_GET_REGISTERS, _SET_REGISTERS = 0x4204, 0x4205
+_EVENT_MESSAGE, _SEIZE, _LISTEN = 0x4201, 0x4206, 0x4208
 _OPTIONS: Final = 0x10009F  # tell calls from signals, follow all descendants, which end with us
 _FORK, _VFORK, _EXEC, _SECCOMP, _GROUP_STOP = 1, 2, 4, 7, 128  # events
 _AT_A_CALL: Final = signal.SIGTRAP | 0x80
@@ -45,10 +46,12 @@ class Stop:
 
 
 class Tracer:
-    def __init__(self, process: int, started: Callable[[], None], killed: Callable[[], None]):
-        """Those are called before a new process runs, and when a signal has ended one."""
+    def __init__(
+        self, process: int, started: Callable[[], None], ended: Callable[[int, bool], None]
+    ) -> None:
+        """Those are called as a process starts, and as a thread ends or is killed."""
         self.processes = {process}
-        self._process, self._started, self._killed = process, started, killed
+        self._process, self._started, self._on_end = process, started, ended
         self._machine = machine = system_calls.machine()
         self._registers = (ctypes.c_long * machine.registers)()
         self._span = _span_of(self._registers)
@@ -169,10 +172,8 @@ class Tracer:
         if thread == self._process:
             raise EOFError
         self._followed.pop(thread, None)
-        if thread in self.processes:
-            if os.WIFSIGNALED(status):
-                self._killed()
-            self.processes.remove(thread)
+        self._on_end(thread, os.WIFSIGNALED(status))
+        self.processes.discard(thread)
 
 
 def _span_of(memory: ctypes.Array | ctypes.c_int) -> ctypes.Array[ctypes.c_size_t]:  # type: ignore[type-arg]

@@ -19,7 +19,9 @@ import time
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.runtime.executor import cut_uploads, open_files, programs
+import psutil
+
+from tidegraph.runtime.executor import cut_uploads, programs
 
 _SIGNAL: Final = signal.SIGRTMIN + 5  # ``os.system`` ignores SIGINT, and tasks use the usual ones
 _CLOSING_SECONDS: Final = 3.0  # of the run's five, for its subprocesses to close their files
@@ -67,7 +69,7 @@ def interrupt_fork(*_: object) -> None:
     global _has_begun
     _has_begun = True
     cut_uploads.cut_own(KeyboardInterrupt)
-    _spare_writers({program.pid for program in list(open_files.programs)})
+    _spare_writers({child.pid for child in psutil.Process().children()})
     if pools := sys.modules.get("concurrent.futures.process"):  # whose worker would take more work
         vars(pools)["_sendback_result"] = lambda *_, **__: end_if_begun()
     raise KeyboardInterrupt

@@ -13,7 +13,7 @@ import msgspec
 from tidegraph.errors import PythonMismatch
 from tidegraph.graph.recipes import surroundings
 from tidegraph.graph.recipes.environment import unpack_preamble
-from tidegraph.protocol.begun import FileNews
+from tidegraph.protocol.begun import FileNews, Unwatched
 from tidegraph.protocol.wire import (
     MISSING,
     PIECE_BYTES,
@@ -89,7 +89,7 @@ class Blobs:
 
     def __init__(
         self,
-        send: Callable[[PullBlob | Draw | CacheWrites | FileNews | Look], None],
+        send: Callable[[PullBlob | Draw | CacheWrites | FileNews | Unwatched | Look], None],
         pool: SegmentPool,
         limit: int,
     ) -> None:

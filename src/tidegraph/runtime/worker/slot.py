@@ -30,6 +30,8 @@ from tidegraph.runtime.executor.journal import (
     MOST_RUNS,
     PASSED_ON,
     ROW_WORDS,
+    RUNNING,
+    STOPPING,
     clock,
 )
 from tidegraph.runtime.executor.messages import USUAL, Batch, Raised, Variant
@@ -219,6 +221,7 @@ class Slot:
             child.kill()
         elif child.pid:
             out.interrupted = True
+            journal.run[STOPPING] = journal.run[RUNNING]
             unwinding.request(child.pid)
         else:  # it has sent that, and we have yet to read it
             self._loop.call_later(0.01, self.interrupt, generation)
@@ -255,7 +258,7 @@ class Slot:
             return
         self._time_start(executor, elapsed)
         if self._out is not None and self._out.timeouts:
-            held_up = executor.awaits_blob or now > self._lease
+            held_up = executor.is_held_up or now > self._lease
             self._time_run(self._out, 0.0 if held_up else elapsed)
         if self._out is not None:
             self._time_silence(self._out, elapsed)

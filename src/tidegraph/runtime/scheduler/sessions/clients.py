@@ -323,6 +323,8 @@ class ClientSession(Party):
         if synced := self.news_of(self._context.state.mark):
             self.send(synced)
         for message in messages:
+            if type(message) is GraphFailed:
+                message = self._context.files.with_files(message)
             by_graph.setdefault(message.graph, []).append(message)
         for graph, news in by_graph.items():
             data = self._context.graphs.get(graph)

@@ -12,6 +12,8 @@ from tidegraph.protocol.scheduler_io import CancelRequested
 from tidegraph.protocol.views import GraphView, TaskView
 from tidegraph.protocol.wire import (
     Answer,
+    AsideList,
+    AskAside,
     AskCancel,
     AskDatasets,
     AskDrain,
@@ -47,7 +49,16 @@ _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
 _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
 
 _Found = (
-    StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | Tops | bool
+    StatusReport
+    | GraphView
+    | TaskView
+    | KeyBlobs
+    | AsideList
+    | Datasets
+    | Recipe
+    | WritersView
+    | Tops
+    | bool
 )
 
 
@@ -197,6 +208,9 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             if unknown := sharing.strangers(context, users):
                 raise _Refused(f"this cluster has no user {unknown[0][:200]!r}")
             return Datasets(sharing.open_to(context, client))
+        case AskAside(forget=ids):
+            context.files.forget_aside(client.user, ids)
+            return AsideList(context.files.aside(client.user))
         case AskSaved(graph=graph):
             return _obstacle_to_saving(context, client, graph)
         case AskWriters(folders=folders):

@@ -17,7 +17,7 @@ from tidegraph.net.failures import ProtocolError, Rejected
 from tidegraph.net.sockets import split_address
 from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
-from tidegraph.protocol.begun import FileNews, SetAside
+from tidegraph.protocol.begun import FileNews, SetAside, Unwatched
 from tidegraph.protocol.control import (
     Assign,
     Cancel,
@@ -122,6 +122,7 @@ class WorkerSession(Party):
         self._context = context
         self._remove = remove
         self.hello = hello
+        self.unwatched = ""  # as in ``Unwatched``
         self.gaps: list[str] = []  # in its tasks' confinement
         self.counters: dict[str, int] = {}
         self._dismissed = self._is_leaving = self._has_drained = False
@@ -220,6 +221,8 @@ class WorkerSession(Party):
                 self._note_caching(message)
             case FileNews():
                 self._context.files.heard(self, message)
+            case Unwatched():
+                self.unwatched = message.reason
             case SetAside():
                 self._context.files.were_set_aside(message)
             case Look():
