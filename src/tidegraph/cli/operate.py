@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from tidegraph.cli.messages import printable
 from tidegraph.cli.paths import FILE
 from tidegraph.cli.settings import Command, Job, cluster_file, job, seconds, setting
 
@@ -165,6 +166,31 @@ def retry(jobs: tuple[Job, ...], wait: bool, cluster_file: Path) -> None:
             click.echo(f"Retrying job {each.retry().id}.")
         for each in found if wait else ():
             each.wait()
+
+
+@click.command(cls=Command)
+@click.option("--recover", nargs=2, metavar="ID FOLDER", help="Copy those into a new folder.")
+@click.option("--discard", multiple=True, metavar="ID", help="Delete those.")
+@cluster_file
+def aside(recover: tuple[str, str] | None, discard: tuple[str, ...], cluster_file: Path) -> None:
+    """List the files that were set aside when your lost runs were undone, or get them back."""
+    from tidegraph.client.client import Client
+
+    with Client(cluster_file, progress=False) as client:
+        try:
+            if recover:
+                client.recover_aside(*recover)
+            for each in discard:
+                client.discard_aside(each)
+        except KeyError as error:
+            raise click.ClickException(error.args[0]) from None
+        except OSError as error:
+            raise click.ClickException(str(error).partition("\n")[0]) from None
+        for x in () if recover or discard else client.list_aside():
+            click.echo(printable(f"{x.id}  {x.time:%Y-%m-%d %H:%M:%S}  {x.host}  {x.task}"))
+            more = [f"and {x.total - len(x.paths)} more"] * (x.total > len(x.paths))
+            for line in x.paths + more:
+                click.echo(printable(f"    {line}"))
 
 
 @click.command(cls=Command)

@@ -25,6 +25,7 @@ from tidegraph.client import (
     retrying,
     submission,
 )
+from tidegraph.client.aside import SettingAside
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
@@ -68,7 +69,7 @@ _PLAIN: Final = (list, tuple, set, frozenset)
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
-class Client(Publishing):
+class Client(Publishing, SettingAside):
     """Runs Dask graphs and collections on a cluster. Any number of threads may share one.
 
     ``cluster`` is a ``LocalCluster`` or the path of a cluster file. By default it is the file named

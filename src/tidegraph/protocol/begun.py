@@ -15,6 +15,7 @@ from tidegraph.protocol.names import Record
 LONGEST_PATH: Final = 4096
 MOST_UNAWAITED: Final = 1024  # pieces of an executor's news in a row
 MOST_CHANGES: Final = 20_000  # in one log
+ASIDE_FILES: Final = b"files"  # in each of ``Aside.folders``
 TURN_SECONDS: Final = 120.0  # that a run waits for one other to be done with a path
 
 

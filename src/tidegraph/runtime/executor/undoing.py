@@ -19,12 +19,18 @@ from xxhash import xxh3_64_intdigest
 
 from tidegraph.core.files.records import upwards
 from tidegraph.graph import access
-from tidegraph.protocol.begun import Change, ChangeLog, Debt, How, Settlement, Sight, Stage
+from tidegraph.protocol.begun import (
+    ASIDE_FILES,
+    Change,
+    ChangeLog,
+    Debt,
+    How,
+    Settlement,
+    Sight,
+    Stage,
+)
 from tidegraph.runtime import change_lists, half_files
 from tidegraph.runtime.executor.holding import Holding
-
-FILES: Final = b"files"
-"""In a folder of files that are set aside, each is in here, under its whole former path."""
 
 _SLACK_SECONDS: Final = 3.0  # between two machines' clocks
 
@@ -50,9 +56,11 @@ class SetAside:
             how(path, place)
 
         try:
-            place = self.holding.put(path, FILES + path, once)
+            place = self.holding.put(path, ASIDE_FILES + path, once)
         except (FileExistsError, NotADirectoryError):  # the run had used that name twice
-            place = self.holding.put(path, b"%s/%d%s" % (FILES, next(self._count), path), once)
+            place = self.holding.put(
+                path, b"%s/%d%s" % (ASIDE_FILES, next(self._count), path), once
+            )
         self.paths.append(path)
         return place
 

@@ -209,8 +209,8 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
                 raise _Refused(f"this cluster has no user {unknown[0][:200]!r}")
             return Datasets(sharing.open_to(context, client))
         case AskAside(forget=ids):
-            context.files.forget_aside(client.user, ids)
-            return AsideList(context.files.aside(client.user))
+            context.files.forget_aside(client.welcome.user, ids)
+            return AsideList(context.files.aside(client.welcome.user))
         case AskSaved(graph=graph):
             return _obstacle_to_saving(context, client, graph)
         case AskWriters(folders=folders):
