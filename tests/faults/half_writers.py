@@ -9,6 +9,7 @@ import pytest
 
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
+from tidegraph import keep_files
 
 # Each writer stores two ones, and calls ``midway`` between them.
 
@@ -100,6 +101,7 @@ def crash(tmp_path_factory):
     def once():
         if not marker.exists():
             marker.touch()
+            keep_files(marker)
             os.kill(os.getpid(), signal.SIGKILL)
 
     yield once
