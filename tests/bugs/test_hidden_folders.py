@@ -20,6 +20,7 @@ from tests.faults.rig import BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -63,7 +64,7 @@ def test_another_clusters_later_write_prevails(client, tmp_path, make, held, lat
 
 def test_a_program_that_runs_again_after_a_lost_write_sees_no_fence(client, tmp_path):
     def count_hidden(block):
-        with suppress(FileExistsError):
+        with suppress(FileExistsError), unrecorded():
             (tmp_path / "crashed").mkdir()
             os.replace = lambda *names, **places: (
                 os.kill(os.getpid(), signal.SIGKILL)

@@ -17,6 +17,7 @@ import pytest
 
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError, as_completed, at_most_once, wait
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -35,7 +36,7 @@ def await_file(path):
 
 
 def add_a_line(folder, seconds=2.0):
-    with open(folder / "ledger", "a") as ledger:
+    with unrecorded(), open(folder / "ledger", "a") as ledger:
         (folder / "began").touch()
         await_file(folder / "raised")
         time.sleep(seconds)

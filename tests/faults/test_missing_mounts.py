@@ -23,6 +23,7 @@ from tests.support.waiting import eventually
 from tidegraph import at_most_once
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.executor import mounts
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def from_zarr(data):
@@ -88,7 +89,8 @@ def start_on_a_blind_worker(rig, work, name):
     """Gives the job, and a file with a byte for each run, whose writing no executor sees."""
 
     def prelude(source):
-        os.write(file := os.open(runs, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b".")
+        with unrecorded():
+            os.write(file := os.open(runs, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b".")
         os.close(file)
         while not os.access(gate, os.F_OK):
             time.sleep(0.01)

@@ -30,6 +30,7 @@ from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 ROWS, PARTS = 2000, 4
 SCHEMA = {"name": "n", "doc": "", "type": "record", "fields": [{"name": "n", "type": "int"}]}
@@ -65,11 +66,12 @@ def _is_write(arguments):
 
 def _count_down(folder):
     try:  # a trap that another worker has just sprung must not be armed again
-        with open(os.open(f"{folder}.armed", os.O_WRONLY | os.O_APPEND), "w") as file:
+        with unrecorded(), open(os.open(f"{folder}.armed", os.O_WRONLY | os.O_APPEND), "w") as file:
             file.write(".")
         if os.path.getsize(f"{folder}.armed") < 2:
             return
-        os.rename(f"{folder}.armed", f"{folder}.sprung")
+        with unrecorded():
+            os.rename(f"{folder}.armed", f"{folder}.sprung")
     except FileNotFoundError:
         return
     die()

@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 import pytest
-
 from tidegraph.core.begun import BegunCore
+
 from tidegraph.protocol.begun import BegunFile, Event, FileNews, Place, Run, SetAside, Start
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 

@@ -15,6 +15,7 @@ from tests.worker.rig import Bench
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.protocol.worker_io import Execute
 from tidegraph.runtime.executor.passing import exclusive_bytes
+from tidegraph.runtime.executor.recording import unrecorded
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.values import decode, encode
 from tidegraph.values.segments import LARGE
@@ -240,7 +241,7 @@ def chain(folder, last):
     """Once the first results have shown that the graph's values are large, the rest are inner."""
 
     def step(number, array):
-        with open(folder / "starts", "a") as log:
+        with unrecorded(), open(folder / "starts", "a") as log:
             print(number, file=log)
         array += 1
         return array
