@@ -155,6 +155,11 @@ class Logs:
         )
         return log
 
+    def lose(self, worker: int) -> None:
+        for log in [x for x in self.by_id.values() if x.worker == worker]:
+            if log.stage is Stage.RUNNING:
+                self._give_up(log)
+
     def survey(self) -> None:
         facts = self._facts
         for log in list(self.by_id.values()):

@@ -61,6 +61,8 @@ class FilesCore:
                     self.begun.doubt(stimulus.run)
                 case Presence():
                     self.begun.doubt_all()
+                    if not stimulus.is_member:
+                        self.logs.lose(stimulus.worker)
                 case Told():
                     self._consider(stimulus)
                 case SetAside():

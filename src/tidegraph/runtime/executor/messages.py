@@ -124,6 +124,7 @@ class Raised(Record):
 
     failure: bytes  # or what it lists, after a ``Look``, or the answer to ``SetAside``
     unseen: int = 0  # see ``mounts``
+    has_written: bool = False  # so a retry may undo files that this process counts on
 
 
 class WantBlob(Record):

@@ -49,6 +49,7 @@ _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
 _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
 _SET_NAME: Final = 15
 _OURS: Final = HOME.encode()
+_BYTECODE: Final = b"/__pycache__/"  # the interpreter's own, which it checks and makes again
 _NO_FILES: Final = b"/proc/", b"/sys/"
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5  # between looks at which files are open
 _STEPS: Final = 128  # calls that a thread is followed for, to see it append and close
@@ -208,7 +209,7 @@ class _Recorder:
         source = self._tracer.path(stop, *shape.source) if shape.source else b""
         if path is None or source is None:
             return None
-        is_ours = _OURS in path or _OURS in source
+        is_ours = _OURS in path or _OURS in source or _BYTECODE in path + b"/"
         follows = kind is Kind.LOOK or (
             kind is Kind.OPEN and not flags & (os.O_EXCL | os.O_NOFOLLOW)
         )

@@ -33,6 +33,7 @@ from tidegraph.runtime import change_lists, half_files
 from tidegraph.runtime.executor.holding import Holding
 
 _SLACK_SECONDS: Final = 3.0  # between two machines' clocks
+_GIVING_UP_SECONDS: Final = 0.1  # by which a worker's executors may outlast its connection
 
 
 class Unmended(Exception):
@@ -274,7 +275,11 @@ class Undoing:
         for path, change in names.items():
             if (found := self._look(path)) is None or (change.source and change.how is How.MAKE):
                 continue
+            is_over = not self._log.may_grow and (change.after or self._log.stage is Stage.LOST)
+            is_mended = is_over and path not in self._foreign and self._is_later(change, found)
             if change.before and self._is_as(change.before, found):
+                continue
+            if is_mended and not stat.S_ISDIR(found.st_mode):  # by its user, since the run ended
                 continue
             debt = Debt(path, change.name, change.how is How.MAKE and not change.mode & 0o077)
             is_last = change is self._changes[-1] and change.how is How.MAKE and change.is_afresh
@@ -309,10 +314,9 @@ class Undoing:
 
     def _is_later(self, change: Change, found: os.stat_result) -> bool:
         """Only a machine's own disk has the clock that its worker has."""
-        is_exact = (
-            bool(half_files.place_of(os.fsdecode(change.path)).disk) and not self._log.may_grow
-        )
-        end = self._log.time + (0 if is_exact else _SLACK_SECONDS)
+        end = self._log.time + _GIVING_UP_SECONDS * self._log.may_grow
+        if not half_files.place_of(os.fsdecode(change.path)).disk:
+            end += _SLACK_SECONDS
         return self._first_seen[found.st_ino].st_ctime_ns > end * 1e9
 
 

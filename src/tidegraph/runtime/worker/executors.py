@@ -118,7 +118,7 @@ class Executor:
         self.variant = variant
         self.graph = 0  # of its latest batch
         self.holder = holder
-        self.retired = False  # its client has ended, and so will it once it is idle
+        self.retired = False  # it will end once it is idle, as when its client has
         self.worked_at = self.measured_at = clock()
         self.resting = True
         self.ready = False  # it has started, so its end is not the machine's fault
@@ -236,6 +236,7 @@ class Executor:
             raise ValueError("it asks again without waiting for the answer")
         if message is None or isinstance(message, Raised):
             self._writer = None
+            self.retired |= bool(message and message.has_written)
             self.holder.batch_ended(message)
         elif isinstance(message, FileNews):
             self._link.read()

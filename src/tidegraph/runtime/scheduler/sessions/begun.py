@@ -58,8 +58,7 @@ class BegunFiles:
         self._make = partial(LoggedCore, FilesCore, settings, epoch)
         self._log: LogSettings | None = log  # which is begun only once there is something to log
         self._logged = self._make(LogSettings())
-        self._heard_at: dict[int, float] = {}
-        self._looked_at = 0.0
+        self._looked_at, self._members = 0.0, 0
 
     @property
     def _files(self) -> FilesCore:
@@ -76,7 +75,6 @@ class BegunFiles:
         g = self._core.graphs.get(news.run.graph)
         if news.call and not (g and g.submit.separate):
             news = replace(news, call=0)
-        self._heard_at[worker.id] = time.time()
         others = self._all_news() if news.event in _ABOUT_OTHERS else []
         told = Told(worker.id, g.user.name if g else None, news)
         self._step([*others, *self._news([news.run], [worker.id]), told])
@@ -107,15 +105,14 @@ class BegunFiles:
         self._step([*self._all_news(), report])
 
     def survey(self) -> None:
-        now, known = time.time(), (x for x in self._heard_at if x in self._core.workers)
-        self._heard_at = {x: now if self._is_in_touch(x) else self._heard_at[x] for x in known}
         if self._files.facts.runs or self._files.runs() or not self._files.is_idle:
             self._step([*self._all_news(), Survey()])
         self._logged.catch_up(self._core.now)
 
     def review(self) -> None:
         """After each of the scheduler's steps."""
-        if self._log is None and not self._files.is_idle:
+        has_lost, self._members = len(self._core.workers) < self._members, len(self._core.workers)
+        if self._log is None and (has_lost or not self._files.is_idle):
             self._step(self._all_news())
 
     def left_by_all(self) -> list[BegunFile]:
@@ -162,8 +159,9 @@ class BegunFiles:
         news: list[FileStimulus] = [x for x in map(self._standing, runs) if x != facts.of(x.run)]
         for worker in workers:
             now = Presence(worker, worker in self._core.workers, self._is_in_touch(worker))
-            if now != replace(facts.worker(worker), last_heard=0.0):
-                news.append(replace(now, last_heard=self._heard_at.get(worker, 0.0)))
+            if now != replace(known := facts.worker(worker), last_heard=0.0):
+                last_heard = time.time() if known.is_in_touch else known.last_heard
+                news.append(replace(now, last_heard=last_heard))
         return news
 
     def _standing(self, run: Run) -> Standing:

@@ -14,6 +14,7 @@ from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
 from tidegraph.protocol.jobs import (
     Attach,
+    CallFailed,
     ClientMessage,
     Close,
     Ending,
@@ -325,6 +326,8 @@ class ClientSession(Party):
         for message in messages:
             if type(message) is GraphFailed:
                 message = self._context.files.with_files(message)
+            elif type(message) is CallFailed:
+                message = CallFailed(message.graph, self._context.files.with_files(message.failure))
             by_graph.setdefault(message.graph, []).append(message)
         for graph, news in by_graph.items():
             data = self._context.graphs.get(graph)
