@@ -213,7 +213,8 @@ class Rig(contextlib.ExitStack):
         assert self.count("bytes_shared") == 0
         assert "Traceback" not in self.messages()
         self.close()
-        assert not [error for log in find_logs(self.folder) if (error := check(log).error)]
+        logs = find_logs(self.folder, of_files_too=True)
+        assert not [error for log in logs if (error := check(log).error)]
 
     def messages(self) -> str:
         return (self.folder / "messages").read_text()

@@ -474,6 +474,56 @@ def test_some_files_take_no_turn(client, tmp_path, pause, kind):
     future.result(PATIENCE)
 
 
+@contextlib.contextmanager
+def by_flock(folder):
+    with open(folder / "guard", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+@contextlib.contextmanager
+def by_mkdir(folder):
+    (folder / "guard").mkdir()
+    yield
+    (folder / "guard").rmdir()
+
+
+@pytest.mark.parametrize("locked", [by_flock, by_mkdir])
+def test_the_turn_at_a_file_that_is_updated_under_a_lock_ends_with_that(
+    client, tmp_path, pause, locked
+):
+    def count(then):
+        with locked(tmp_path):
+            path.write_text(str(int(path.read_text()) + 1))
+        then(False)
+
+    (path := tmp_path / "count").write_text("0")
+    future = client.submit(count, pause)
+    with pause.meanwhile():
+        client.submit(count, bool).result(PATIENCE)
+    assert future.exception(PATIENCE) is None and path.read_text() == "2"
+
+
+def test_an_update_raises_if_the_file_changes_as_it_awaits_its_turn(client, tmp_path, pause):
+    def first():
+        path.write_text("1"), pause(False), path.write_text("2")
+
+    def second():
+        old = path.read_text()
+        (tmp_path / "read").mkdir()
+        path.write_text(old + "0")
+
+    path = tmp_path / "count"
+    future = client.submit(first)
+    with pause.meanwhile():
+        late = client.submit(second)
+        eventually((tmp_path / "read").exists, PATIENCE)
+        time.sleep(1)  # for it to ask
+    assert future.exception(PATIENCE) is None
+    assert f"another task has written {path}" in str(late.exception(PATIENCE))
+    assert path.read_text() == "2"
+
+
 # Being watched changes nothing else.
 
 

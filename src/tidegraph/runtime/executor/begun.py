@@ -33,7 +33,7 @@ _NOTHING: Final = Account()
 class ContestedFile(RuntimeError):
     def __str__(self) -> str:
         return (
-            f"another task has written {self.args[0]} and is still running, so this one may not "
+            f"another task has written {self.args[0]} while this one ran, so this one may not "
             "empty or remove it. Give each task a file of its own, or have them call "
             "tidegraph.keep_files(path) once they are done with it"
         )

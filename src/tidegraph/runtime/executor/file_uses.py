@@ -1,7 +1,8 @@
 """The few things about a task's use of local files that the kernel cannot say.
 
-Those are which files are the ``logging`` module's, what a listing is made for, and which call of a
-library's reads a path. The last is for ``early_reads`` and ``shipped``, which raise in its place.
+Those are which files are the ``logging`` module's, which it reads before it writes them, what a
+listing is made for, and which call of a library's reads a path. The last is for ``early_reads`` and
+``shipped``, which raise in its place.
 """
 
 import _io
@@ -12,7 +13,7 @@ import io
 import logging
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
@@ -25,12 +26,23 @@ from tidegraph.runtime.executor import (
     uploads,
 )
 from tidegraph.runtime.executor.file_watch import Finish, Use, report
+from tidegraph.runtime.executor.journal import RUNNING
+
+_MOST_READ: Final = 4096
 
 _logs: Final[dict[str, None]] = {}
+_read: Final[dict[str, int]] = {}  # the run that last read each name
+_words: Sequence[int] = ()  # as in ``Journal.run``
 
 
-def watch(watcher: Callable[[str, Use], Finish | None], minds_reads: Callable[[], object]) -> None:
+def watch(
+    watcher: Callable[[str, Use], Finish | None],
+    minds_reads: Callable[[], object],
+    words: Sequence[int],
+) -> None:
     """The watcher is given each real path before it is used, and may raise."""
+    global _words
+    _words = words
     file_watch.watcher, file_watch.minds_reads = watcher, minds_reads
     os.register_at_fork(after_in_child=_disown)
     watched = _Hooked(_opens, open)
@@ -62,6 +74,8 @@ def mind_looks() -> None:
 
 
 def _disown() -> None:
+    global _words
+    _words = [-1] * len(_words)  # since a fork has no journal
     file_watch.watcher, file_watch.minds_reads = None, bool
 
 
@@ -97,9 +111,18 @@ def _use_in(mode: Any) -> Use:
 
 
 def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
-    if mode not in ("r", "rb") or file_watch.minds_reads():
-        report(file, _use_in(mode))
-    return original(file, mode, *args, **named)
+    use = Use.READ if mode in ("r", "rb") else _use_in(mode)
+    if use is Use.WRITE or file_watch.minds_reads():
+        report(file, use)
+    name = os.fspath(file) if isinstance(file, str | os.PathLike) else None
+    if use is Use.WRITE and name and recording.is_on and _read.get(name) == _words[RUNNING]:
+        recording.ask(recording.Updates(os.fsencode(os.path.realpath(name))))
+    opened = original(file, mode, *args, **named)
+    if use is Use.READ and name:
+        if len(_read) > _MOST_READ:
+            _read.clear()
+        _read[name] = _words[RUNNING]
+    return opened
 
 
 def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:

@@ -61,6 +61,9 @@ class Outputs:
         links = (self._links or {}).get(path, ())
         return any(b"\nlock:" in _read(link.replace(b"/fd/", b"/fdinfo/")) for link in links)
 
+    def locked(self) -> set[bytes]:
+        return set(filter(self.is_locked, self._links or ()))
+
     @functools.cached_property
     def _links(self) -> dict[bytes, list[bytes]] | None:
         """None if one keeps them secret, or is being killed, which closes files too."""

@@ -40,7 +40,15 @@ from tidegraph.runtime.executor.journal import (
 )
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile
 from tidegraph.runtime.executor.messages import Descriptors
-from tidegraph.runtime.executor.recording import Account, Discard, Exempt, Keep, Report, Watch
+from tidegraph.runtime.executor.recording import (
+    Account,
+    Discard,
+    Exempt,
+    Keep,
+    Report,
+    Updates,
+    Watch,
+)
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
 from tidegraph.runtime.executor.system_calls import WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
@@ -135,7 +143,7 @@ class _Recorder:
     def serve(self) -> None:
         pause, due = _FIRST_PAUSE, 0.0
         while True:
-            is_looking = self._log.unclosed and not self._is_stopping()
+            is_looking = (self._log.unclosed or self._log.updated) and not self._is_stopping()
             stops = self._tracer.wait(max(due - time.monotonic(), 0) if is_looking else None)
             self._catch_up()
             if held := [(stop, call) for stop in stops if (call := self._consider(stop))]:
@@ -256,6 +264,8 @@ class _Recorder:
                 sights = plan.sights if plan and has_waited and tries_left else ()
                 if plan and (error or not all(half_files.is_as(*sight) for sight in sights)):
                     plan.done(False)
+                    if call.path in self._log.updated and not error:  # by what it read before
+                        self._contested, error = call.path, errno.EDEADLK
                     if not error:
                         held.append((stop, call))
                         continue
@@ -332,7 +342,7 @@ class _Recorder:
     # Between stops.
 
     def _note_open(self) -> None:
-        if self._log.unclosed and not self._is_stopping():
+        if (self._log.unclosed or self._log.updated) and not self._is_stopping():
             opened = programs.Outputs(self._tracer.processes)
 
             def is_open(file: Written) -> bool:
@@ -341,6 +351,7 @@ class _Recorder:
                 return opened.has(file.path, may_be_mapped=file.may_be_mapped)
 
             self._log.note_open(is_open, opened.is_locked)
+            self._log.note_unlocking(opened.is_locked)
 
     def _note_start(self) -> None:
         self._catch_up()
@@ -384,6 +395,10 @@ class _Recorder:
                 self._reset(Payments(request.debts))
                 self._left.watched |= frozenset(request.inherited)
                 self._read = set() if request.debts else None
+            case Updates():
+                self._log.note_update(
+                    request.path, programs.Outputs(self._tracer.processes).locked()
+                )
             case Keep():
                 return self._keep(request.paths)
             case Report():

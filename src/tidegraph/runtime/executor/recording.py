@@ -40,6 +40,12 @@ class Watch(Record):
     debts: list[Debt] = []
 
 
+class Updates(Record):
+    """The run has read this file, and is about to write it."""
+
+    path: bytes
+
+
 class Keep(Record):
     paths: list[bytes]  # or else all
 
@@ -67,7 +73,7 @@ class Account(Record):
     has_unclosed: bool = False
 
 
-Request = Exempt | Watch | Keep | Report | Discard
+Request = Exempt | Watch | Updates | Keep | Report | Discard
 
 
 class _Thread(threading.local):

@@ -75,6 +75,7 @@ class RunLog:
         self.has_begun = False  # the scheduler has had some
         self.files: dict[bytes, Written] = {}
         self.unclosed: set[Written] = set()
+        self.updated: dict[bytes, tuple[set[bytes], set[bytes]]] = {}  # see ``note_update``
         self.kept = Holding("kept")
         self._payments, self._cache = payments, cache + b"/" if cache else b"//"
         self._news, self._begun = dict[int, Change](), dict[bytes, BegunFile]()
@@ -141,6 +142,27 @@ class RunLog:
                 self._shrink(file)
             elif holds != file.change.holds:
                 self._revise(file, holds=holds)
+
+    def note_update(self, path: bytes, locked: set[bytes]) -> None:
+        """A file that is read and rewritten under a lock is shared on purpose.
+
+        So the run's turn at it ends with any lock that it has now: one of those, or a name that
+        it has made, as with ``mkdir``.
+        """
+        if not ((file := self.files.get(path)) and file.change.holds and path not in self.updated):
+            named = {own for own, file in self.files.items() if file.is_own}
+            self.updated[path] = locked - {path}, named
+
+    def note_unlocking(self, is_locked: Callable[[bytes], bool]) -> None:
+        for path, (locked, named) in list(self.updated.items()):
+            is_closed = (file := self.files.get(path)) and file not in self.unclosed
+            if (
+                file
+                and is_closed
+                and not (all(map(is_locked, locked)) and named <= self.files.keys())
+            ):
+                self._revise(file, holds=False)
+                del self.updated[path]
 
     def forget(self, paths: Iterable[bytes]) -> None:
         """They are to stay as they are, so from now on they are like anybody else's."""
