@@ -133,18 +133,17 @@ def dashboard(part: str | None, cluster_file: Path) -> None:
 
 @click.command(cls=Command)
 @click.argument("jobs", metavar="JOB...", nargs=-1, required=True, type=job)
+@click.option("--force", is_flag=True, help="Kill tasks that may be writing, instead of waiting.")
 @cluster_file
-def cancel(jobs: tuple[Job, ...], cluster_file: Path) -> None:
+def cancel(jobs: tuple[Job, ...], force: bool, cluster_file: Path) -> None:
     """Cancel jobs, by the ids that status and Job.id give."""
+    from tidegraph.cli.cancelling import cancel_jobs
     from tidegraph.cli.remote import Conversation, converse
-    from tidegraph.protocol.job_ids import format_job_id
-    from tidegraph.protocol.wire import AskCancel
 
     async def talk(scheduler: Conversation) -> None:
         for doomed in jobs:
             doomed.require_origin(scheduler.origin)
-            await scheduler.ask(AskCancel, doomed.graph)
-            click.echo(f"Cancelled job {format_job_id(scheduler.origin, doomed.graph)}.")
+        await cancel_jobs(scheduler, [doomed.graph for doomed in jobs], force)
 
     converse(cluster_file, talk)
 

@@ -178,7 +178,7 @@ class Event(enum.IntEnum):
     CHANGES = 3  # local paths
     RETURNED = 4  # so all its files are finished
     RAISED = 5  # and its error names them. They stay, as in a serial run, unless it is retried
-    DIED = 6  # or has unwound, having been told to stop
+    DIED = 6
     ENTERS = 7  # it is about to start, and asks which paths to watch for
     MEETS = 8  # such a path, or the folder of one
     AMENDS = 9  # what it had said of the file
@@ -189,6 +189,7 @@ class Event(enum.IntEnum):
     UNDOES = 14  # an earlier run's log
     SETTLES = 15  # such a log
     SETS_ASIDE = 16  # some files
+    ACTS = 17  # for the first time in its batch. Its worker answers: see ``WantsLeave``
 
 
 class Changes(Record):
@@ -198,7 +199,6 @@ class Changes(Record):
     finished: list[BegunFile] = []
     kept: list[bytes] = []  # as in ``ChangeLog``
     is_first: bool = False
-    must_finish: bool = False  # it has had other effects, so being cancelled does not stop it
 
 
 class Settlement(Record):
@@ -312,6 +312,11 @@ class Standing(Record):
     is_attended: bool = False  # its client is in touch, or it needs none
     submitted_at: float = math.inf
     repeats: Repeats = Repeats.NO
+    is_finishing: bool = False  # it has been cancelled, and may have been left to go on
+
+    @property
+    def may_write(self) -> bool:
+        return self.is_current or self.is_finishing
 
 
 class Presence(Record):

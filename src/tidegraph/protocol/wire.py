@@ -19,7 +19,7 @@ from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, TaskView
+from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, Stops, TaskView
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
@@ -422,10 +422,11 @@ class Query(Record):
     request: int
 
 
-class AskUnwinding(Query):
-    """Answered with whether some cancelled run of this graph has yet to unwind."""
+class AskStopping(Query):
+    """Answered with ``Stops``, for these graphs or else for all of this client's."""
 
-    graph: int
+    graphs: list[int]
+    workers: list[int] = []  # that had such runs when it last asked
 
 
 class AskProgress(Query):
@@ -511,6 +512,13 @@ class AskStory(Query):
 
 class AskCancel(Query):
     graph: int
+
+
+class AskKill(Query):
+    """As in ``KillRequested``."""
+
+    graph: int
+    tasks: list[int] = []
 
 
 class AskDrain(Query):
@@ -662,10 +670,10 @@ class Answer(Record):
         | WritersView
         | Tops
         | AsideList
+        | Stops
         | JobReport
         | History
         | Explanation
-        | bool
         | None
     ) = None
     error: str = ""  # one line, if the query was refused
@@ -729,7 +737,7 @@ ClientToScheduler = (
     | PullBlob
     | RelayPull
     | AskProgress
-    | AskUnwinding
+    | AskStopping
     | AskSaved
     | AskStored
     | AskStatus
@@ -741,6 +749,7 @@ ClientToScheduler = (
     | AskHistory
     | AskStory
     | AskCancel
+    | AskKill
     | AskDrain
     | AskTurn
     | EndTurn

@@ -247,7 +247,7 @@ class Begun:
     def _amend(self, entry: FileEntry) -> None:
         other = self._in_place_of(entry.file)
         if other is None:
-            if self._facts.of(entry.run).is_current:
+            if self._facts.of(entry.run).may_write:
                 self._begin(entry)
         elif other.run == entry.run and other.is_running:
             self._put(replace(other, file=entry.file))
@@ -256,7 +256,7 @@ class Begun:
         """False if another run may have taken over, so that this one must not count on it."""
         other = self._user(entry.user).records.by_key.get(entry.key)
         if other is None or other.run != entry.run or not other.is_running:
-            return self._facts.of(entry.run).is_current
+            return self._facts.of(entry.run).may_write
         self._end(other)
         return True
 

@@ -76,8 +76,7 @@ class Logs:
         assert type(about) is Changes
         standing, log = facts.of(news.run), self.by_id.get(about.log)
         if log is None:
-            may_begin = about.is_first and (standing.is_current or about.must_finish)
-            if standing.is_replaced or not may_begin:
+            if not (about.is_first and standing.may_write):
                 return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))
             log = ChangeLog(about.log, user, news.run, worker, news.time, facts.now)
         is_its_own = (log.run, log.worker, log.stage) == (news.run, worker, Stage.RUNNING)
@@ -105,7 +104,7 @@ class Logs:
     def keep(self, run: Run, log: int) -> bool:
         """False if it is too late."""
         if not ((found := self.by_id.get(log)) and found.stage is Stage.RUNNING):
-            return found is None and self._facts.of(run).is_current
+            return found is None and self._facts.of(run).may_write
         if found.run == run:
             self._save(LogEnded(log))
         return True

@@ -154,7 +154,7 @@ class FilesCore:
         """None if it has to wait."""
         begun, logs, worker, news = self.begun, self.logs, told.worker, told.news
         standing = self.facts.of(run := news.run)
-        if news.is_awaited and news.event in _NEED_LEAVE and not standing.is_current:
+        if news.is_awaited and news.event in _NEED_LEAVE and not standing.may_write:
             return FileNewsHeard(0, is_superseded=True)
         match news.event, news.about:
             case Event.CHANGES, Changes() as about:

@@ -20,10 +20,10 @@ from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
 from tidegraph.runtime.executor.inheritance import Inheritance
-from tidegraph.runtime.executor.journal import NOTED, RUNNING
+from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
-from tidegraph.runtime.executor.recording import Account, Discard, Report, Watch
+from tidegraph.runtime.executor.recording import Account, Discard, HasOutlets, Report, Watch
 from tidegraph.runtime.executor.shards import Cell
 from tidegraph.runtime.executor.system_calls import stop_at
 
@@ -53,13 +53,10 @@ class BegunFiles:
     ) -> None:
         """Those words are ``Journal.run``. ``unwatched`` is why there is no recorder."""
         self._channel, self._words, self._running, self._key = channel, words, running, key
-        self._teller = Teller(
-            channel, lambda: self.run or running(), await_lease, lambda: self.is_stopped
-        )
+        self._teller = Teller(channel, lambda: self.run or running(), await_lease)
         self._inheritance = Inheritance(self._teller, await_lease, key, unwatched)
         self._lock = threading.RLock()
         self.is_in_batch = False  # at other times nobody can hear an answer
-        self.is_stopped = False  # the run is being made to unwind
         self.run: Run | None = None  # once it has to be ended
         self._entered = 0, 0  # an edition, and the graph that last waited for it
         self._watched: frozenset[str] = frozenset()
@@ -68,6 +65,7 @@ class BegunFiles:
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
         self._account: Account = _NOTHING
+        words[OUTLETS] = 1
         self._reset()
 
     @property
@@ -105,6 +103,11 @@ class BegunFiles:
                 file_uses.mind_listings()
                 store_uses.mind_readers(self._wrote_chunk)
 
+    def ask_leave(self) -> None:
+        """For a run that is about to start, if it could act without its recorder's knowing."""
+        if not recording.is_on or recording.ask(HasOutlets()):
+            self._teller.put(Event.ACTS)
+
     def use(self, path: str, use: Use) -> Finish | None:
         """The task is about to. Gives what to call once the file is closed."""
         if use in PASSIVE and not self.minds_reads():
@@ -139,14 +142,13 @@ class BegunFiles:
                 raise ContestedFile(os.fsdecode(account.contested))
             self.left.conclude()
             self._inheritance.conclude(account)
-            self._end(Event.DIED if self.is_stopped else Event.RETURNED)
+            self._end(Event.RETURNED)
 
     def fail(self, error: BaseException) -> BaseException:
         """It has raised this. Gives the error to send to its user."""
         if not self.run and self._words[NOTED] != self._running().assignment:
             return error
         with self._at_work():
-            self.is_stopped |= not isinstance(error, Exception | SystemExit)
             account = self._take_account(has_returned=False)
             self._own.fail()
             if not isinstance(error, UnfinishedFile | ContestedFile):  # the kernel had no words
@@ -166,9 +168,8 @@ class BegunFiles:
         with self._lock:
             if self.run:
                 with self._at_work():
-                    ending = Event.RAISED if has_raised else Event.RETURNED
-                    self._end(Event.DIED if self.is_stopped else ending)
-            self.is_in_batch = self.is_stopped = False
+                    self._end(Event.RAISED if has_raised else Event.RETURNED)
+            self.is_in_batch = False
 
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
@@ -188,13 +189,11 @@ class BegunFiles:
         return self._account
 
     def _from_any_thread(self, finish: Finish) -> Finish:
-        process, own, was_stopped = os.getpid(), self._own, self.is_stopped
+        process, own = os.getpid(), self._own
 
         def closed(closing: Closing) -> None:
             if os.getpid() != process:
                 return
-            if self.is_stopped and not was_stopped:
-                closing = closing._replace(is_cut=True)
             if file_watch.thread.is_ours or self._channel.is_asking():  # a finaliser has cut in
                 self._deferred.append(lambda: finish(closing))
                 return
@@ -235,8 +234,6 @@ class BegunFiles:
         has_records = self._own.files() or account.has_log or self._inheritance.has_records
         if has_records and event is Event.RAISED:
             self._leave()
-        elif has_records and event is Event.DIED:
-            self._teller.tell(event)
         elif has_records and not self._teller.put(event).is_superseded and account.has_kept:
             recording.ask(Discard())
         self._reset()

@@ -1,5 +1,7 @@
 """Tell the scheduler of the running task's files, by way of the worker. See ``protocol.begun``."""
 
+import os
+import signal
 from collections.abc import Callable
 
 from tidegraph.protocol.begun import (
@@ -13,7 +15,6 @@ from tidegraph.protocol.begun import (
     Run,
     Settlement,
 )
-from tidegraph.runtime.executor import unwinding
 from tidegraph.runtime.executor.channel import Channel
 
 _About = Changes | Settlement | Aside | None
@@ -21,14 +22,9 @@ _About = Changes | Settlement | Aside | None
 
 class Teller:
     def __init__(
-        self,
-        channel: Channel,
-        run: Callable[[], Run],
-        await_lease: Callable[[], None],
-        is_stopped: Callable[[], bool],
+        self, channel: Channel, run: Callable[[], Run], await_lease: Callable[[], None]
     ) -> None:
         self._channel, self._run, self._await_lease = channel, run, await_lease
-        self._is_stopped = is_stopped  # if so, its cleaning up is neither refused nor kept waiting
         self._unawaited = 0
 
     def ask(
@@ -37,7 +33,7 @@ class Teller:
         """Like ``put``, but raises if the run may not go on."""
         if (heard := self.put(event, about, file, call)).is_superseded:
             if event in (Event.BEGINS, Event.FINISHED):
-                unwinding.begin_now()  # or its signal would cut into the cleaning up
+                os.kill(os.getpid(), signal.SIGKILL)  # an exception would complete its half uploads
             raise InterruptedError("this run has been cancelled or replaced, so may begin no file")
         return heard
 
@@ -45,9 +41,6 @@ class Teller:
         self, event: Event, about: _About = None, file: BegunFile | None = None, call: int = 0
     ) -> FileNewsHeard:
         """Waits until it is durable."""
-        if self._is_stopped():
-            self.tell(event, file, about)
-            return FileNewsHeard(0)
         heard = self._ask(FileNews(self._run(), event, file, call=call, about=about))
         if not heard.is_superseded:
             self._await_lease()

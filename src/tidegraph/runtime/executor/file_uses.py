@@ -18,7 +18,6 @@ from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import (
-    cut_uploads,
     early_reads,
     file_watch,
     recording,
@@ -48,7 +47,7 @@ def watch(
     watched = _Hooked(_opens, open)
     for module in (builtins, io, _io):
         vars(module)["open"] = watched
-    for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS, cut_uploads.HOOKS):
+    for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS):
         Hooks(hooks, everywhere=False).activate(True)
 
 

@@ -26,7 +26,7 @@ class Use(enum.Enum):
 
 class Closing(NamedTuple):
     error: BaseException | None = None  # that was passing
-    is_cut: bool = False  # its run had been told to stop, or let go of its upload unclosed
+    is_cut: bool = False  # its run let go of its upload unclosed
 
 
 Finish = Callable[[Closing], None]

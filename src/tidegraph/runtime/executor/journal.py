@@ -49,12 +49,12 @@ _NOTICE_AT: Final = 192
 _NOTICED_AT: Final = 200
 _RUN_AT: Final = 208
 
-GRAPH, TASK, RUNNING, CHANGING, STARTING, NOTED, STOPPING = range(7)
-"""The words of ``Journal.run``. All but the first two are assignments, or else 0.
+GRAPH, TASK, RUNNING, CHANGING, ACTING, NOTED, STOPPING, LEAVE, OUTLETS = range(9)
+"""The words of ``Journal.run``. From the third to the seventh they are assignments, or else 0.
 
 The executor says which run is under way. Its ``recorder`` says which was the last to change a path
-and to start a process, each before that happens, and of which it has an account to give. The worker
-says which it has told to stop.
+and to act in any way, each before that happens, and of which it has an account to give. The worker
+says which it is killing, and whether the batch has leave to act. See ``outlets`` for the last.
 """
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
@@ -90,7 +90,7 @@ class Journal:
 
     def begin(self, runs: int) -> None:
         """Prepare for a batch, while the executor is idle."""
-        self._issued = runs
+        self._issued, self.run[LEAVE] = runs, 0
         _libc.sem_init(self._tickets, 1, runs)
         _libc.sem_init(self._finished, 1, 0)
 

@@ -1,46 +1,13 @@
-"""Look at the processes that a run has started, from its executor or its worker."""
+"""Look at the files that an executor and its tasks' programs have open, from its recorder."""
 
 import contextlib
 import functools
 import os
 import stat
 from collections.abc import Iterable
-from pathlib import Path
 from typing import Final
 
 _KILLED_BY_A_SIGNAL: Final = 0x400  # PF_SIGNALED
-
-
-def of(executor: int) -> set[int]:
-    found = set()
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        with contextlib.suppress(OSError):
-            if pid != executor and os.getpgid(pid) == executor:
-                found.add(pid)
-    return found
-
-
-def is_fork(pid: int, executor: int) -> bool:
-    with contextlib.suppress(OSError):
-        return len({Path(f"/proc/{x}/cmdline").read_bytes() for x in (pid, executor)}) == 1
-    return False
-
-
-def writes_a_file(pid: int) -> bool:
-    return _has_a_file(pid, stat.S_IWUSR)
-
-
-def updates_a_file(pid: int) -> bool:
-    return _has_a_file(pid, stat.S_IRUSR | stat.S_IWUSR)
-
-
-def _has_a_file(pid: int, access: int) -> bool:
-    for descriptor in descriptors_of(pid):
-        with contextlib.suppress(OSError):
-            is_so_open = descriptor.lstat().st_mode & access == access
-            if is_so_open and descriptor.is_file() and descriptor.stat().st_nlink:
-                return True
-    return False
 
 
 class Outputs:
@@ -102,25 +69,3 @@ def _read(path: bytes) -> bytes:
     with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
         return file.readall()
     return b""
-
-
-def descriptors_of(pid: int) -> list[Path]:
-    """Apart from those that a fork only shares with its executor."""
-    with contextlib.suppress(OSError):  # it has ended, or runs as another user
-        found = [x for x in Path(f"/proc/{pid}/fd").iterdir() if int(x.name) > 2]
-        if pid == (executor := os.getpgid(pid)) or not is_fork(pid, executor):
-            return found
-        return [x for x in found if _link(x) != _link(Path(f"/proc/{executor}/fd", x.name))]
-    return []
-
-
-def _link(descriptor: Path) -> str:
-    with contextlib.suppress(OSError):
-        return os.readlink(descriptor)
-    return ""
-
-
-def send(pids: set[int], number: int) -> None:
-    for pid in pids:
-        with contextlib.suppress(OSError):
-            os.kill(pid, number)

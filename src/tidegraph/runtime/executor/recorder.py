@@ -28,11 +28,13 @@ from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Use
 from tidegraph.runtime.executor.journal import (
+    ACTING,
     CHANGING,
     GRAPH,
+    LEAVE,
     NOTED,
+    OUTLETS,
     RUNNING,
-    STARTING,
     STOPPING,
     TASK,
     Journal,
@@ -40,10 +42,12 @@ from tidegraph.runtime.executor.journal import (
 )
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile
 from tidegraph.runtime.executor.messages import Descriptors
+from tidegraph.runtime.executor.outlets import NETWORK, Outlets
 from tidegraph.runtime.executor.recording import (
     Account,
     Discard,
     Exempt,
+    HasOutlets,
     Keep,
     Report,
     Updates,
@@ -128,7 +132,7 @@ class _Recorder:
         self._journal = Journal(descriptors.journal)
         self._words = self._journal.run
         self._channel = Channel(descriptors.recorder)
-        self._teller = Teller(self._channel, lambda: self._run, self._await_lease, bool)
+        self._teller = Teller(self._channel, lambda: self._run, self._await_lease)
         self._calls = system_calls.machine().calls
         self._shapes = system_calls.shapes(system_calls.machine())
         self._exempt: set[int] = set()  # threads
@@ -139,6 +143,7 @@ class _Recorder:
         self._log = RunLog(Payments(), b"")
         self._reset(Payments())
         self._tracer = Tracer(executor, self._note_start, self._note_end)
+        self._outlets = Outlets(executor, self._tracer)
 
     def serve(self) -> None:
         pause, due = _FIRST_PAUSE, 0.0
@@ -185,9 +190,17 @@ class _Recorder:
             self._returned(stop)
             return None
         shape = self._shapes.get(stop.number)
+        if shape and shape.kind is Kind.OPEN and stop.arguments[shape.flags] & os.O_RDWR:
+            self._outlets.may_have_mapped = True
         if shape and shape.kind is Kind.UNLINK and recording.is_a_request(stop.arguments):
             self._tracer.answer(stop, self._reply(stop))
-        elif self._words[RUNNING] and stop.thread not in self._exempt:
+        elif shape and shape.kind in NETWORK:
+            if self._outlets.reaches_out(stop, shape.kind):
+                self._act()
+        elif not self._words[RUNNING] or stop.thread in self._exempt:
+            if shape and shape.kind in (Kind.OPEN, Kind.CREAT):
+                self._note_unrecorded(stop, shape)
+        else:
             try:
                 if (call := self._decode(stop, shape)) is not None:
                     return call
@@ -197,6 +210,15 @@ class _Recorder:
                 return Call(Kind.NEW_ROOT, b"it ran a program that cannot be watched")
         self._release(stop)
         return None
+
+    def _note_unrecorded(self, stop: Stop, shape: system_calls.Shape) -> None:
+        if shape.flags >= 0 and not stop.arguments[shape.flags] & WRITING:
+            return
+        if stop.thread not in self._exempt:
+            self._words[OUTLETS] = 1
+            return
+        with contextlib.suppress(PermissionError):
+            self._outlets.excuse(self._tracer.path(stop, *shape.path))
 
     def _decode(self, stop: Stop, shape: system_calls.Shape | None) -> Call | None:
         if stop.number < 0 or (shape and shape.kind is Kind.NEW_ROOT):
@@ -256,6 +278,9 @@ class _Recorder:
         for tries_left in reversed(range(_MOST_TRIES)):
             plans = [(stop, call, self._plan(call)) for stop, call in held]
             has_waited, error = self._log.must_wait, 0
+            if self._log.is_blind or any(plan for _, _, plan in plans):
+                has_waited |= not self._words[LEAVE]
+                self._act()
             if has_waited:
                 self._note_open()
                 error = self._send()
@@ -294,8 +319,6 @@ class _Recorder:
         log, must_wait = self._log, self._log.must_wait or news is not None
         if not (self._is_superseded or self._contested) and (news := news or log.take_news()):
             self._words[NOTED] = self._words[CHANGING] = self._run.assignment
-            must_finish = self._run.assignment in (self._words[STARTING], self._words[STOPPING])
-            news = msgspec.structs.replace(news, must_finish=must_finish)
             if must_wait:
                 self._heard(self._teller.put(event, news))
             else:
@@ -355,7 +378,16 @@ class _Recorder:
 
     def _note_start(self) -> None:
         self._catch_up()
-        self._words[STARTING] = self._words[RUNNING]
+        self._act()
+
+    def _act(self) -> None:
+        """Hold the caller until its batch has leave. Between runs, it only leaves an outlet."""
+        words = self._words
+        words[OUTLETS] = 1
+        if running := words[RUNNING]:
+            words[ACTING] = running
+            if not words[LEAVE]:
+                self._teller.put(Event.ACTS)
 
     def _note_end(self, thread: int, was_killed: bool) -> None:
         self._exempt.discard(thread)
@@ -405,6 +437,9 @@ class _Recorder:
                 return self._account(request)
             case Discard():
                 holding.discard(self._log.kept.folders)
+            case HasOutlets():
+                self._words[OUTLETS] = has_outlets = self._outlets.are_open()
+                return has_outlets
         return True
 
     def _keep(self, paths: list[bytes]) -> bool:

@@ -60,6 +60,10 @@ class Discard(Record):
     """The run's log has ended, and what it kept may go."""
 
 
+class HasOutlets(Record):
+    """See ``outlets``."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: str = ""
@@ -73,7 +77,7 @@ class Account(Record):
     has_unclosed: bool = False
 
 
-Request = Exempt | Watch | Updates | Keep | Report | Discard
+Request = Exempt | Watch | Updates | Keep | Report | Discard | HasOutlets
 
 
 class _Thread(threading.local):

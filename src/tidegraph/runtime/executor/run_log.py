@@ -81,7 +81,7 @@ class RunLog:
         self._news, self._begun = dict[int, Change](), dict[bytes, BegunFile]()
         self._finished: list[BegunFile] = []
         self._count = self._size = self._path_bytes = self._kept_bytes = 0
-        self._is_blind = False
+        self.is_blind = False
         self._names = Counter[bytes]()  # by folder of its own, at any depth
         self._listings: dict[bytes, tuple[int, int]] = {}  # each one's descriptor and inode
         self._listed: set[bytes] = set()  # names in those, of which there is no more to say
@@ -96,7 +96,7 @@ class RunLog:
 
     def plan(self, call: Call) -> Plan | None:
         """None if it changes nothing that matters."""
-        if self._is_blind:
+        if self.is_blind:
             return None
         found = _look(call.path)
         match call.kind:
@@ -115,9 +115,9 @@ class RunLog:
         return None
 
     def lose_sight(self, reason: str) -> None:
-        if not self._is_blind:
+        if not self.is_blind:
             self._add(Change(0, How.UNKNOWN, reason.encode()))
-        self._is_blind = True
+        self.is_blind = True
 
     def appended(self, file: Written, size: int) -> None:
         if file.change.how is How.EDIT:
@@ -287,11 +287,7 @@ class RunLog:
         path, source, moved = call.path, call.source, _look(call.source)
         if call.flags & ~_NO_REPLACE:
             self.lose_sight(f"it exchanged {os.fsdecode(path)} and {os.fsdecode(source)}")
-        if (
-            not moved
-            or self._is_blind
-            or (found and (call.flags or os.path.samestat(found, moved)))
-        ):
+        if not moved or self.is_blind or (found and (call.flags or os.path.samestat(found, moved))):
             return None
         self._payments.wrote(source, is_afresh=True)
         self._payments.wrote(path, is_afresh=True)

@@ -1,4 +1,4 @@
-"""The system calls that name a path, and the filters that make the kernel stop at them.
+"""The system calls that name a path or reach a peer, and the filters that stop at them.
 
 A filter needs no privileges, binds every thread and descendant, and cannot be taken off. It gives
 ``SECCOMP_RET_TRACE`` and not a notification, since a signal makes a call that awaits a listener
@@ -36,6 +36,9 @@ class Kind(enum.Enum):
     RENAME = enum.auto()
     NEW_ROOT = enum.auto()  # after which its paths are not ours
     LOOK = enum.auto()
+    SOCKET = enum.auto()
+    CONNECT = enum.auto()
+    LISTEN = enum.auto()
 
 
 class Shape(NamedTuple):
@@ -69,6 +72,9 @@ _SHAPES: Final = {
     "renameat2": Shape(Kind.RENAME, (2, 3), (0, 1), flags=4),
     "chroot": Shape(Kind.NEW_ROOT),
     "pivot_root": Shape(Kind.NEW_ROOT),
+    "socket": Shape(Kind.SOCKET),
+    "connect": Shape(Kind.CONNECT),
+    "listen": Shape(Kind.LISTEN),
     "stat": Shape(Kind.LOOK),
     "lstat": Shape(Kind.LOOK),
     "newfstatat": Shape(Kind.LOOK, (0, 1), flags=3),
@@ -97,12 +103,13 @@ MACHINES: Final = {
         """open=2 openat=257 creat=85 truncate=76 mknod=133 mknodat=259 mkdir=83 mkdirat=258
         symlink=88 symlinkat=266 link=86 linkat=265 unlink=87 rmdir=84 unlinkat=263 rename=82
         renameat=264 renameat2=316 chroot=161 pivot_root=155 stat=4 lstat=6 newfstatat=262
-        statx=332 access=21 faccessat=269 faccessat2=439 close=3 write=1 writev=20 clone=56"""
+        statx=332 access=21 faccessat=269 faccessat2=439 close=3 write=1 writev=20 clone=56
+        socket=41 connect=42 listen=50"""
     )),
     "aarch64": Machine(0xC00000B7, 34, 8, (0, 1, 2, 3, 4, 5), 0, _numbers(
         """openat=56 truncate=45 mknodat=33 mkdirat=34 symlinkat=36 linkat=37 unlinkat=35
         renameat=38 renameat2=276 chroot=51 pivot_root=41 newfstatat=79 statx=291 faccessat=48
-        faccessat2=439 close=57 write=64 writev=66 clone=220"""
+        faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201"""
     )),
 }  # fmt: skip
 
@@ -118,7 +125,7 @@ def shapes(machine: Machine) -> dict[int, Shape]:
 
 
 def program(machine: Machine, *, for_looks: bool) -> list[tuple[int, ...]]:
-    """It stops the calls that change a path, or else those that read or test one."""
+    """It stops the calls that change a path or reach a peer, or else those that look at a path."""
     other = _RETURN, _TRACE | OTHER_MACHINE
     lines: list[tuple[int, ...]] = [(_LOAD, _MACHINE_AT), (_IF_EQUAL, machine.architecture, 3, 2)]
     lines += [other, (_LOAD, _CALL_AT), (_IF_AT_LEAST, _OTHER_CONVENTION, 5, 6), other]

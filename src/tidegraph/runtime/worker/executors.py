@@ -26,7 +26,7 @@ from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.wire import CacheWrites, Draw, Look, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor import shipped
-from tidegraph.runtime.executor.journal import Journal, clock
+from tidegraph.runtime.executor.journal import LEAVE, Journal, clock
 from tidegraph.runtime.executor.messages import (
     USUAL,
     Attached,
@@ -107,6 +107,9 @@ class Holder(Protocol):
 
     def stop_for_argument(self, size: int) -> bool: ...
 
+    def wants_leave(self, assignment: int) -> bool:
+        """False if there is no batch to have it."""
+
     def executor_gone(self, executor: "Executor", status: int) -> None: ...
 
 
@@ -134,6 +137,7 @@ class Executor:
         self.recorder = 0  # its pid
         self._writer: Run | None = None  # the latest run of its batch to have had files
         self._sources = NewsSource(), NewsSource()  # itself and its recorder
+        self._acts: list[Waiter] = []  # that await leave
         self.handover = Handover(pool.segments)
         self._pool = pool
         self._graphs: set[int] = set()
@@ -183,9 +187,18 @@ class Executor:
             self.send(CloseGraph(graph))
 
     def end_batch(self) -> None:
+        self._answer_acts()
         self.handover.end_batch()
         self.worked_at, self.resting, self.used = clock(), False, True
         self.is_busy = False
+
+    def give_leave(self) -> None:
+        self.journal.run[LEAVE] = 1
+        self._answer_acts()
+
+    def _answer_acts(self) -> None:
+        while self._acts and not self.child.dying:
+            self._acts.pop()(FileNewsHeard(0))
 
     def rest_if_due(self, now: float) -> None:
         """Resting gives back its heap, which its graph's next turn would have to get again."""
@@ -302,6 +315,11 @@ class Executor:
         self, news: FileNews, source: NewsSource, unanswered: bool, pass_on: Waiter
     ) -> None:
         source.check(news, self.client, unanswered)
+        if news.event is Event.ACTS:
+            self._acts.append(source.waiter(news, pass_on))
+            if not self.holder.wants_leave(news.run.assignment):
+                self._answer_acts()
+            return
         if news.event in (Event.BEGINS, Event.AMENDS, Event.CHANGES, Event.UNDOES):
             self._writer = news.run
         self._pool.blobs.files.tell(news, source.waiter(news, pass_on))
@@ -381,6 +399,9 @@ class _Errand:
         self._executor.child.kill()
 
     def stop_for_argument(self, size: int) -> bool:
+        return False
+
+    def wants_leave(self, assignment: int) -> bool:
         return False
 
     def executor_gone(self, executor: Executor, status: int) -> None:
@@ -644,6 +665,9 @@ class ExecutorPool:
         """An idle executor has no batch, whatever it says."""
 
     def stop_for_argument(self, size: int) -> bool:
+        return False
+
+    def wants_leave(self, assignment: int) -> bool:
         return False
 
     def executor_gone(self, executor: Executor, status: int) -> None:

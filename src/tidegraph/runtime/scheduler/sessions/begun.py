@@ -184,9 +184,10 @@ class BegunFiles:
             is_due=not is_over and views.holder_of(self._core, run.graph, task, latest) is None,
             is_over=is_over,
             has_client=has_client,
-            is_attended=bool(is_awaited) and not (g.is_let_go and g.repairs.stopping),
+            is_attended=bool(is_awaited) and not (g.is_unwanted and g.repairs.stops),
             submitted_at=float(g.submitted_at),
             repeats=Repeats.ALL if is_harmless or (repeats and not retries) else repeats,
+            is_finishing=not is_replaced and bool(g.repairs.stopping or g.repairs.stops),
         )
 
     def _is_in_touch(self, worker: int) -> bool:

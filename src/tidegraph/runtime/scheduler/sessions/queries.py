@@ -8,8 +8,8 @@ from tidegraph.core.scheduler import views
 from tidegraph.net.auth.credentials import Role
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.reports import Explanation, History, JobReport
-from tidegraph.protocol.scheduler_io import CancelRequested
-from tidegraph.protocol.views import GraphView, TaskView
+from tidegraph.protocol.scheduler_io import CancelRequested, KillRequested
+from tidegraph.protocol.views import GraphView, Stops, TaskView
 from tidegraph.protocol.wire import (
     Answer,
     AsideList,
@@ -19,14 +19,15 @@ from tidegraph.protocol.wire import (
     AskDrain,
     AskHistory,
     AskKeyBlobs,
+    AskKill,
     AskProgress,
     AskRecipe,
     AskReport,
     AskSaved,
     AskStatus,
+    AskStopping,
     AskStory,
     AskTops,
-    AskUnwinding,
     AskWhy,
     AskWriters,
     Datasets,
@@ -46,6 +47,7 @@ from tidegraph.runtime.scheduler.storage.graphs import GraphData
 _QUERY_COST = 100
 _STATUS_COST = 1000
 _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
+_MOST_NAMED = 64
 _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
 
 _Found = (
@@ -58,7 +60,7 @@ _Found = (
     | Recipe
     | WritersView
     | Tops
-    | bool
+    | Stops
 )
 
 
@@ -142,6 +144,9 @@ def _order(context: Context, client: Party, query: Query) -> None:
     match query:
         case AskCancel(graph=graph):
             context.inbox.post(CancelRequested(_visible(context, client, graph).id))
+        case AskKill(graph=graph, tasks=tasks):
+            if context.graphs.get(graph):  # or else it has just ended
+                context.inbox.post(KillRequested(_visible(context, client, graph).id, tasks))
         case AskDrain(worker=worker, grace=grace):
             if client.principal.role is not Role.ADMIN:
                 raise _Refused("only an administrator may drain a worker")
@@ -221,8 +226,8 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):
             return _recipe(context, client, graph, task)
-        case AskUnwinding(graph=graph):
-            return views.is_unwinding(core, client.id, graph)
+        case AskStopping():
+            return _stops(context, client, query)
         case AskProgress(graph=graph):
             view = views.progress(core, _visible(context, client, graph).id)
             if view is not None:
@@ -236,6 +241,19 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
     if view is None:
         raise _Refused(f"there is no {missing}")
     return view
+
+
+def _stops(context: Context, client: Party, query: AskStopping) -> Stops:
+    asked = query.graphs or [x for x, g in context.core.graphs.items() if g.client == client.id]
+    found = {x: data for x in asked if (data := context.graphs.get(x))}
+    visible = [x for x, data in found.items() if client.principal.may_watch(data.user)]
+    stops = views.stops(context.core, visible, query.workers)
+    for stop in stops.going_on:
+        if description := found[stop.graph].description:
+            groups, names = context.core.graphs[stop.graph].group, description.operations
+            own = (groups[task] for task in stop.tasks[:_MOST_NAMED] if 0 <= task < len(groups))
+            stop.operations = [names[group] for group in own if group < len(names)]
+    return stops
 
 
 def _recipe(context: Context, client: Party, graph: int, task: int) -> Recipe:
