@@ -5,6 +5,7 @@ data. Whatever can be large travels in pieces, so that nothing waits long behind
 
 A client submits a graph as ``Submit``, ``Description``, ``Preamble``, ``Structure`` chunks and
 ``RecipeChunk``s. It sends every piece of a blob before the first recipe that needs the blob.
+That includes those of the stored blobs in its ``Description`` which ``AskStored`` finds lacking.
 """
 
 from typing import Annotated, Final, NamedTuple
@@ -31,6 +32,9 @@ DATASET_BLOB: Final = 3
 
 FINGERPRINTS_BLOB: Final = 4
 """The blob that the scheduler makes itself, of the fingerprints that it has for a graph."""
+
+MOST_STORED: Final = 4096
+"""Stored blobs that one graph may name."""
 
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
@@ -92,6 +96,7 @@ class Welcome(Record):
     storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
     former_storage: list[str] = []  # others that have jobs' results, and copies of the state
     client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
+    shared: list[str] = []  # folders without which a worker takes no task
 
 
 class Synced(Record):
@@ -135,12 +140,15 @@ class Mounts(Record):
     """A worker's have changed. Local storage is named by its kernel, a space, and more."""
 
     table: dict[str, str]  # the storage, by mount point
+    lacking: dict[str, str] = {}  # declared shared folders, each with why
 
 
 class Doubts(Record):
-    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.foresight``."""
+    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.unseen_paths``."""
 
     points: list[str]
+    # Those that most others have, if the cluster declares no folders. With whether they are remote.
+    usual: dict[str, bool] = {}
 
 
 class WorkerVersions(Record):
@@ -190,6 +198,7 @@ class Preamble(Record):
     retried: int = 0  # times. It is sent again after each, and executors then open it afresh
     prefix: str = ""  # of the analyst's own environment, if its tasks run in one
     is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
+    stored: dict[bytes, int] = {}  # for a worker: by digest, the "graph" whose blob 0 each is
 
 
 class RecipeChunk(Record):
@@ -225,6 +234,18 @@ class BlobPiece(Record):
     key_names: bool = False
 
 
+class StoredPiece(Record):
+    """Part of a blob that is kept once for all of a user's graphs, in order.
+
+    It is dropped unless one of those names it. Its digest is that of ``xxh3_128``.
+    """
+
+    digest: bytes
+    offset: int
+    size: int
+    data: bytes
+
+
 class PullBlob(Record):
     """Ask for up to ``PIECE_BYTES``. Pulls may be pipelined, and are answered in order."""
 
@@ -247,10 +268,6 @@ class Draw(Record):
         return self == first or self.task == first.task < 0
 
 
-UNDER_WAY: Final = 2**31 - 1
-"""In ``Look.before``, for any task that has started, and so need not be able to move."""
-
-
 class Look(Record):
     """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
 
@@ -260,8 +277,9 @@ class Look(Record):
     witnesses: int = 0  # how many have been asked
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
-    before: tuple[int, int] | None = None  # a graph's task that has not started: list this folder
+    lists: bool = False  # it is a folder, whose entries are wanted
     names: bytes = b""  # then in an answer, joined by slashes
+    before: tuple[int, int] | None = None  # instead: could this task of this graph start elsewhere?
 
 
 class CacheWrites(Record):
@@ -316,6 +334,7 @@ class Description(Record):
     compile_seconds: float
     turn: str = ""  # if it writes: see ``AskTurn``
     targets: Targets | None = None  # of that turn, if a retry could have it again
+    stored: list[bytes] = []  # the digests of the stored blobs that its tasks may pull
 
 
 class SampledRun(NamedTuple):
@@ -422,6 +441,12 @@ class AskSaved(Query):
     That includes the persisted graphs that it reads. A ``GraphView`` in the answer promises
     nothing: it is that of one which is still arriving, or the graph's own if it has failed.
     """
+
+    graph: int
+
+
+class AskStored(Query):
+    """Answered at once with what is ``Lacking`` of the asker's own graph's stored blobs."""
 
     graph: int
 
@@ -577,6 +602,10 @@ class KeyBlobs(msgspec.Struct, tag=True):
     blobs: list[int]
 
 
+class Lacking(msgspec.Struct, tag=True):
+    digests: list[bytes]
+
+
 class Datasets(msgspec.Struct, tag=True):
     """Those that the asker may open."""
 
@@ -609,9 +638,11 @@ class DriverView(msgspec.Struct):
     multiplexer_pid: int = 0  # if one is running
     unconfined: dict[str, list[int]] = {}  # workers, by what their tasks can do: see ``Unconfined``
     unwatched: dict[str, list[int]] = {}  # workers, by the reason: see ``Unwatched``
+    lacking: list[str] = []  # a sentence on each shared folder for want of which workers are paused
     origin: int = 0  # the epoch in which its state began
     state_dir: str = ""
     state_error: str = ""  # why the state is not being kept as it should be
+    stored: int = 0  # bytes of the blobs that are kept by their digests
 
 
 class StatusReport(msgspec.Struct, tag=True):
@@ -626,6 +657,7 @@ class Answer(Record):
         | GraphView
         | TaskView
         | KeyBlobs
+        | Lacking
         | Datasets
         | Recipe
         | TurnView
@@ -689,7 +721,7 @@ SchedulerToWorker = (
     | RelayRefused
 )
 
-Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece
+Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece | StoredPiece
 """What a client sends that takes effect exactly once, even across a restart."""
 
 ClientToScheduler = (
@@ -701,6 +733,7 @@ ClientToScheduler = (
     | AskProgress
     | AskUnwinding
     | AskSaved
+    | AskStored
     | AskStatus
     | AskDatasets
     | AskWhy

@@ -34,7 +34,7 @@ from tidegraph.protocol.control import (
     Unreachable,
     WorkerMessage,
 )
-from tidegraph.protocol.names import Record, client_of
+from tidegraph.protocol.names import FIRST_STORED, Record, client_of
 from tidegraph.protocol.resources import checked_resources
 from tidegraph.protocol.scheduler_io import (
     DrainOrdered,
@@ -45,7 +45,9 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import (
     FINGERPRINTS_BLOB,
+    MISSING,
     Activity,
+    BlobPiece,
     CacheWrites,
     ClientEnded,
     Doubts,
@@ -139,8 +141,18 @@ class WorkerSession(Party):
         self._looking: asyncio.Task[None] | None = None
         self._disk_wait = DiskWait(context.graphs, self._refuse)
         # As it was last told, unless that was by a predecessor.
-        self._doubts: list[str] | None = None if self.id in context.core.returning else []
+        self._doubts = None if self.id in context.core.returning else Doubts([])
+        self._declares = bool(welcome.shared)
         context.mounts.note(self.id, hello.mounts)
+
+    def _new_doubts(self) -> list[Doubts]:
+        mounts = self._context.mounts
+        points = mounts.suspects(self.id)
+        doubts = Doubts(points, mounts.usual(self.id) if points and not self._declares else {})
+        if doubts == self._doubts or (self._context.core.returning and not points):
+            return []
+        self._doubts = doubts
+        return [doubts]
 
     def is_draining(self) -> bool:
         """The core may not have heard yet."""
@@ -200,7 +212,7 @@ class WorkerSession(Party):
             case Writable():
                 self._context.writable.note(self.id, message, self._context.workers)
             case Mounts():
-                self._context.mounts.note(self.id, message.table)
+                self._context.mounts.note(self.id, message.table, message.lacking)
             case Preloaded():
                 self._context.preloaded = max(self._context.preloaded, message.libraries, key=len)
             case Activity() | Profiled():
@@ -230,7 +242,7 @@ class WorkerSession(Party):
             case PullBlob() if message.blob == FINGERPRINTS_BLOB:
                 self.send([fingerprints.piece(self._context.core, message)])
             case PullBlob() if (data := self._context.graphs.get(message.graph)) and data.is_bare:
-                self._context.inbox.post(partial(self._refuse_pull, message))
+                self._context.inbox.post(partial(self._refuse_pull, missing_piece(message)))
             case PullBlob():
                 self.pull(message)
             case RelayPull():
@@ -273,7 +285,14 @@ class WorkerSession(Party):
 
     def unreadable(self, pull: PullBlob, error: OSError) -> None:
         self._context.graphs.spool_failed(pull.graph, error)
-        self._context.inbox.post(partial(self._refuse_pull, pull))
+        self._context.stored.spool_failed(pull.graph, error)
+        self._context.inbox.post(partial(self._refuse_pull, missing_piece(pull)))
+
+    def answer(self, piece: BlobPiece) -> None:
+        if piece.size == MISSING and piece.graph >= FIRST_STORED:
+            self._refuse_pull(piece)
+        else:
+            self.send([piece])
 
     def link_changed(self, up: bool) -> None:
         self._context.inbox.post(LinkChanged(self.id, up))
@@ -313,7 +332,7 @@ class WorkerSession(Party):
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
                 assert data is not None, "the core used a graph after ForgetGraph"
-                if data.is_bare and type(message) is Assign:
+                if (data.is_bare or data.lacks_stored) and type(message) is Assign:
                     self._refuse(message)
                     continue
                 retried = views.times_retried(self._context.core, data.id)
@@ -327,7 +346,11 @@ class WorkerSession(Party):
                     borrows = views.borrows(self._context.core, data.id)
                     is_kept = views.is_kept(self._context.core, data.id)
                     preamble = msgspec.structs.replace(
-                        data.preamble, age=age, borrows=borrows, is_kept=is_kept
+                        data.preamble,
+                        age=age,
+                        borrows=borrows,
+                        is_kept=is_kept,
+                        stored=dict(data.stored),
                     )
                     outgoing.append(preamble)
                     data.warned.discard(self.id)
@@ -335,10 +358,7 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    doubts = self._context.mounts.suspects(self.id)
-                    if doubts != self._doubts and (doubts or not self._context.core.returning):
-                        self._doubts = doubts
-                        outgoing.append(Doubts(doubts))
+                    outgoing += self._new_doubts()
                     outgoing += self._context.files.heirs_in(message, data.user)
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
@@ -362,12 +382,16 @@ class WorkerSession(Party):
         self._context.inbox.post(FromWorker(self.id, [Returned(assign.graph, assign.tasks, names)]))
         self._context.inbox.post(SpoolFailed(assign.graph, assign.tasks))
 
-    def _refuse_pull(self, pull: PullBlob) -> None:
+    def _refuse_pull(self, missing: BlobPiece) -> None:
         """It does not say whose it is. The runs fail first, so that their error names the disk."""
         inbox = self._context.inbox
-        if tasks := stakes.runs_on(self._context.core, pull.graph, self.id):
-            inbox.post(SpoolFailed(pull.graph, tasks))
-        inbox.post(partial(self.send, [missing_piece(pull)]))
+        graphs = [missing.graph]
+        if missing.graph >= FIRST_STORED:
+            graphs = [data.id for data in self._context.graphs if data.lacks_stored]
+        for graph in graphs:
+            if tasks := stakes.runs_on(self._context.core, graph, self.id):
+                inbox.post(SpoolFailed(graph, tasks))
+        inbox.post(partial(self.send, [missing]))
 
     def client_ended(self, client: int) -> None:
         if client in self._served:
