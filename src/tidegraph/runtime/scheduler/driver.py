@@ -415,6 +415,7 @@ class Driver:
             stranded=self.disk.stranded,
             unconfined=self.members.unconfined(),
             unwatched=self.members.unwatched(),
+            lacking=self._context.mounts.sentences(),
             multiplexer_pid=self._multiplexer.pid,
             checkpoint_error=self._folders.problem if self._folders else self.checkpoint_error,
             dashboard=self.dashboard,
