@@ -17,7 +17,7 @@ from tests.faults.proxy import Proxy
 from tests.faults.tasks import Diary, blend, cell
 from tests.support import forks
 from tests.support.waiting import eventually, holds_nothing
-from tidegraph import Client, SchedulerUnavailable, at_most_once
+from tidegraph import Client, SchedulerUnavailable, StillRunning, at_most_once
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay, check
 from tidegraph.net.auth.clusterfile import ClusterFile
@@ -81,6 +81,12 @@ class Node:
         self.signal(signal.SIGCONT)
 
 
+def close_for_good(client: Client) -> None:
+    """Once its test is over, when its cluster is about to be killed in any case."""
+    with contextlib.suppress(StillRunning):
+        client.close(force=True)
+
+
 class Rig(contextlib.ExitStack):
     def __init__(self, folder: Path) -> None:
         super().__init__()
@@ -125,7 +131,7 @@ class Rig(contextlib.ExitStack):
 
     def connect(self, cluster_file: Path | None = None, **options) -> Client:
         client = Client(cluster_file or self.cluster_file, progress=False, **options)
-        self.callback(client.close)
+        self.callback(close_for_good, client)
         return client
 
     def proxied_file(self) -> tuple[Proxy, Path]:
@@ -204,7 +210,7 @@ class Rig(contextlib.ExitStack):
 
     def audit(self) -> None:
         """What must hold after any fault: nothing is left over, and no process met a bug."""
-        self.client.close()
+        self.client.close(force=True)
         self.client = self.connect()
         eventually(lambda: holds_nothing(self.client))
 

@@ -279,7 +279,7 @@ def test_a_task_that_raises_leaves_its_file_as_a_serial_run_would(client, tmp_pa
 
 
 def test_the_next_graph_does_not_skip_a_cancelled_runs_file(client, tmp_path):
-    begin(client, path := tmp_path / "day").cancel()
+    begin(client, path := tmp_path / "day").cancel(force=True)
     assert is_named(path, client.submit(unless_there, text, path, bool).exception(PATIENCE))
     assert values(text, path) == [1]
 
@@ -299,7 +299,7 @@ def test_a_run_that_times_out_keeps_its_files_and_they_are_named(client, tmp_pat
 def test_a_file_that_another_task_has_added_to_is_not_set_aside(client, tmp_path):
     future = begin(client, path := tmp_path / "day")
     client.submit(lambda: print(2, file=path.open("a"))).result(PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     with pytest.raises(TaskError, match=f"{path} may be half written"):
         client.submit(values, text, path).result(PATIENCE)
     assert values(text, path) == [1, 2]

@@ -215,7 +215,7 @@ def test_a_stopped_runs_folder_may_be_read_and_resumed_but_not_skipped(client, t
     out, last = tmp_path / "out", tmp_path / "out" / str(count - 1)
     future = client.submit(days, lambda: (time.sleep(1), (tmp_path / "midway").touch(), for_ever()))
     eventually((tmp_path / "midway").exists, PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     assert client.submit(values, text, out / str(count - 2)).result(PATIENCE) == [1, 1]
     fails(client, out, out.exists)
     fails(client, last, days, bool)
@@ -249,7 +249,7 @@ def emptied(client, tmp_path):
     (path := tmp_path / "day.csv").touch()
     future = client.submit(text, path, for_ever)
     eventually(path.read_text)
-    future.cancel()
+    future.cancel(force=True)
     return path
 
 
@@ -497,7 +497,7 @@ def test_a_cancelled_upload_leaves_the_old_object(client, tmp_path, server, cach
     bucket.files().pipe(f"{url}/day", b"old")
     job = client.submit({"a": (export,)}, ["a"])
     eventually((tmp_path / "midway").exists, PATIENCE)
-    job.cancel()
+    job.cancel(force=True)
     eventually(lambda: "note" in bucket.contents(), PATIENCE)
     assert bucket.contents() == {"day": b"old", "note": b"1\n"}
 
@@ -506,7 +506,7 @@ def test_another_users_task_does_not_read_a_half_file(cluster, client, tmp_path)
     (path := tmp_path / "day").touch()
     future = client.submit(text, path, for_ever)
     eventually(path.read_text, PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     fails(client, path, values, text, path)
     with Client(cluster, user="another") as other:
         fails(other, path, values, text, path)
@@ -518,7 +518,7 @@ def test_what_another_user_has_added_to_is_not_set_aside(cluster, client, tmp_pa
     future = half_writers.begin(client, path := tmp_path / "day")
     with Client(cluster, user="another") as other:
         other.submit(add_one, path).result(PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     fails(client, path, values, text, path)
     assert path.read_text() == "1\n1\n"
 
@@ -546,7 +546,7 @@ def test_a_left_file_is_remembered_through_a_restart(rig, diary):
     (path := rig.folder / "day").touch()
     future = rig.client.submit(text, path, for_ever)
     eventually(path.read_text, PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     fails(rig.client, path, values, text, path)
     rig.scheduler.kill()
     rig.start_scheduler()

@@ -45,7 +45,7 @@ def check():
             if CANCELS and not CONTROL:
                 job = client.submit(dask.delayed(add_row)(table, trouble))
                 until(lambda: not trouble.exists())
-                job.cancel()
+                job.cancel(force=True)
             client.compute(dask.delayed(add_row)(table, trouble), retries=1)
         found = {x.name: x.read_text().count("\n") for x in table.parent.iterdir()}
         return max(found.values()) < 20 and f"the 20 old rows are in no file: {found}"

@@ -315,7 +315,7 @@ PUBLIC: Final = (
     *(f"zarr.{x}Array.get_{kind}_selection" for x in ("", "Async") for kind in _SELECTIONS),
     *_each("fsspec.AbstractFileSystem.", "open exists isfile isdir info size ls find glob"),
     *_each("fsspec.AbstractFileSystem.", "cat cat_file get get_file pipe pipe_file rm rm_file"),
-    *_each("fsspec.", "AbstractFileSystem.__reduce__ AbstractBufferedFile.__init__"),
+    *_each("fsspec.", "AbstractFileSystem.__reduce__"),
     *_each("fsspec.", "AsyncFileSystem._rm LocalFileSystem.rm ArrowFSWrapper.rm"),
     *_each("fsspec.", "sync OpenFiles.__enter__"),
     *_each("fsspec.CachingFileSystem.", "clear_cache clear_expired_cache pop_from_cache"),
