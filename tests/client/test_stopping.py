@@ -33,6 +33,7 @@ from tidegraph import (
     TaskError,
     as_completed,
     at_most_once,
+    keep_files,
     wait,
 )
 from tidegraph.runtime.executor.recording import unrecorded
@@ -65,6 +66,7 @@ def raise_once(folder):
     await_file(folder / "began")
     if not (folder / "raised").exists():
         (folder / "raised").touch()
+        keep_files()
         raise ValueError("a bad input")
 
 
@@ -187,6 +189,7 @@ def test_a_failed_call_is_made_again_beside_its_equals(client, tmp_path):
         for step in ("serving", "failing"):
             with contextlib.suppress(FileExistsError):
                 (folder / step).mkdir()
+                keep_files()
                 return await_file(folder / "stop") if step == "serving" else 1 / 0
 
     first = [client.submit(serve, tmp_path) for _ in range(2)]

@@ -1,4 +1,4 @@
-"""A cancelled run completes no half upload, and what is half written in a bucket is never a result."""
+"""A cancelled run sends no half upload, and what is half written in a bucket is never a result."""
 
 import multiprocessing
 import subprocess
