@@ -55,7 +55,7 @@ def await_file(path):
 
 
 def add_a_line(folder, seconds=2.0):
-    with unrecorded(), open(folder / "ledger", "a") as ledger:
+    with open(folder / "ledger", "a") as ledger:
         (folder / "began").touch()
         await_file(folder / "raised")
         time.sleep(seconds)
@@ -462,6 +462,8 @@ def check_finishing(client, folder, act, is_expected, **options):
             cancelling.result(2)
         gate.open()
     assert cancelling.result(60)
+    if options:  # nothing waits for a run without effects
+        eventually(lambda: not os.path.exists(f"/proc/{executor}"))
     assert os.path.exists(f"/proc/{executor}") == is_expected
 
 
@@ -589,5 +591,4 @@ def test_closing_with_a_timeout_raises_and_leaves_the_writer_to_finish(client, t
     with pytest.raises(StillRunning, match=r"label of job .* has not ended after 1 s"):
         other.close(timeout=1)
     (tmp_path / "gate").touch()
-    eventually(lambda: not client.status().cluster.graphs)
-    assert (tmp_path / "label").read_text() == "a"
+    assert client.submit(lambda: (tmp_path / "label").read_text()).result(60) == "a"
