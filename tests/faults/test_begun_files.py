@@ -98,8 +98,8 @@ def xarray_group(path, midway):
 @pytest.mark.parametrize("write", [zarr_at_the_root, zarr_group_first, xarray_group])
 @pytest.mark.parametrize("skips", [False, True])
 def test_a_store_is_begun_when_its_folder_is_made(client, tmp_path, crash, in_place, write, skips):
-    task = (unless_there, write) if skips else (write,)
-    error = client.submit(in_place, *task, tmp_path / "day", crash).exception(PATIENCE)
+    task = (in_place, unless_there, write) if skips else (write,)
+    error = client.submit(*task, tmp_path / "day", crash).exception(PATIENCE)
     assert is_named("/day", error) if skips else error is None
 
 

@@ -14,6 +14,7 @@ class Use(enum.Enum):
     READ = enum.auto()
     LOOK = enum.auto()  # at whether it is there, or at its size or date
     LIST = enum.auto()  # a folder. The path ends with a pattern of the names that are sought
+    PASS = enum.auto()  # through it: open a folder, or ask whether it is a link
     WRITE = enum.auto()  # a local file, of which the kernel will say more
     REPLACE = enum.auto()  # create or empty it
     CREATE = enum.auto()  # or else fail

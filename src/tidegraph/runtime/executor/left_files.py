@@ -65,7 +65,7 @@ class LeftFiles:
         self.misread: str | None = None
         self.is_concluding = False  # Zarr's thread must not report our own looks, and wait for us
         self._teller, self._is_the_kernels = teller, is_the_kernels
-        self._asked: set[str] = set()
+        self._asked: dict[str, list[BegunFile]] = {}  # with the answers that are not met yet
         self._inherited: set[bytes] = set()
         self._folders: dict[str, BegunFile] = {}  # that were being filled, and are not met yet
 
@@ -84,7 +84,7 @@ class LeftFiles:
             self._meet_within(path, "*", only_watched=True)
         self._meet(path)
         for own in list(around(path, self._folders)):  # to read its files is not to skip it
-            if own == path or use in _WRITES:
+            if (own == path and use is not Use.PASS) or use in _WRITES:
                 self._take(self._folders.pop(own), is_sought=True)
         if use is Use.REPLACE or (is_remote and use is Use.MISS):
             for own, met in self.met.items():
@@ -164,9 +164,9 @@ class LeftFiles:
     def _meet(self, path: str) -> None:
         """If many are left, their folders are watched in their place."""
         near = list(around(path, self.watched))
-        if path not in self._asked and not all(x in self.met or x in self._folders for x in near):
-            self._asked.add(path)
-            self._ask(path, lambda own: f"{path}/".startswith(f"{own}/"))
+        if not all(x in self.met or x in self._folders for x in near):
+            about = path if path in self.watched else posixpath.dirname(path)
+            self._ask(about, lambda own: f"{path}/".startswith(f"{own}/"))
 
     def _meet_within(self, folder: str, pattern: str, *, only_watched: bool = False) -> None:
         def is_sought(path: str) -> bool:
@@ -180,9 +180,13 @@ class LeftFiles:
             self._ask(folder, is_sought)
 
     def _ask(self, path: str, is_met: Callable[[str], bool]) -> None:
-        for file in self._teller.ask(Event.MEETS, half_files.describe(path, Start.PARTIAL)).left:
-            if is_met(os.fsdecode(file.path)):
-                self._take(file)
+        """Once, for the records at that path, above it and directly in it."""
+        if path not in self._asked:
+            heard = self._teller.ask(Event.MEETS, half_files.describe(path, Start.PARTIAL))
+            self._asked[path] = heard.left
+        for file in [x for x in self._asked[path] if is_met(os.fsdecode(x.path))]:
+            self._asked[path].remove(file)
+            self._take(file)
 
     def _take(self, file: BegunFile, *, is_sought: bool = False) -> None:
         if file.is_remote and file.before:  # its upload was never closed

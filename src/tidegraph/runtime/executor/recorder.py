@@ -12,6 +12,7 @@ import fcntl
 import os
 import signal
 import stat
+import sysconfig
 import time
 import traceback
 from typing import Final, NoReturn
@@ -50,7 +51,7 @@ from tidegraph.runtime.executor.recording import (
     Watch,
 )
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
-from tidegraph.runtime.executor.system_calls import WRITING, Kind
+from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
@@ -58,6 +59,7 @@ _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
 _SET_NAME: Final = 15
 _OURS: Final = HOME.encode()
 _BYTECODE: Final = b"/__pycache__/"  # the interpreter's own, which it checks and makes again
+_SOFTWARE: Final = tuple(os.fsencode(f"{sysconfig.get_path(x)}/") for x in ("stdlib", "purelib"))
 _NO_FILES: Final = b"/proc/", b"/sys/"
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5  # between looks at which files are open
 _STEPS: Final = 128  # calls that a thread is followed for, to see it append and close
@@ -204,6 +206,7 @@ class _Recorder:
         if shape is None:
             return None
         kind, flags = shape.kind, stop.arguments[shape.flags] if shape.flags >= 0 else 0
+        flags = NO_FOLLOW if stop.number == self._calls.get("lstat") else flags
         mode = stop.arguments[shape.mode] & 0o177777 if shape.mode >= 0 else 0
         if kind is Kind.MKNOD and stat.S_IFMT(mode) not in (0, stat.S_IFREG):
             return None
@@ -213,7 +216,7 @@ class _Recorder:
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
         if is_a_look and not self._left.watched and self._read is None:
             return None
-        path = self._tracer.path(stop, *shape.path)
+        path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
         source = self._tracer.path(stop, *shape.source) if shape.source else b""
         if path is None or source is None:
             return None
@@ -236,17 +239,16 @@ class _Recorder:
 
     def _meet(self, call: Call) -> None:
         """Raises if it would build on what is half written."""
-        use = Use.REPLACE
-        if call.kind in (Kind.LOOK, Kind.MKDIR) or call.flags & os.O_DIRECTORY:
-            use = Use.UPDATE if call.kind is Kind.MKDIR else Use.LOOK
-        elif call.kind is Kind.OPEN and not call.flags & os.O_TRUNC:
-            use = Use.UPDATE if call.flags & WRITING else Use.READ
-            if use is Use.READ and os.path.isdir(call.path):
-                use = Use.LOOK
-        if call.kind in (Kind.LINK, Kind.SYMLINK) or (
-            call.kind is Kind.OPEN and call.flags & os.O_EXCL
-        ):
+        kind, flags, use = call.kind, call.flags, Use.REPLACE
+        if kind is Kind.LOOK:
+            use = Use.PASS if flags & NO_FOLLOW else Use.LOOK
+        elif kind is Kind.MKDIR:
+            use = Use.UPDATE
+        elif kind in (Kind.LINK, Kind.SYMLINK) or (kind is Kind.OPEN and flags & os.O_EXCL):
             use = Use.LOOK if os.path.lexists(call.path) else use
+        elif kind is Kind.OPEN and not flags & os.O_TRUNC:
+            use = Use.UPDATE if flags & WRITING else Use.READ
+            use = Use.PASS if os.path.isdir(call.path) else use
         if call.source:
             self._left.use(os.fsdecode(call.source), Use.READ if call.kind is Kind.LINK else use)
         self._left.use(os.fsdecode(call.path), use)

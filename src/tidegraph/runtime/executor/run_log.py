@@ -302,7 +302,8 @@ class RunLog:
         if self._is_own(source) and not stat.S_ISDIR(moved.st_mode):
             is_closed = mover is None or mover not in self.unclosed
             after = half_files.as_sight(moved) if is_closed else None
-            arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, after=after)
+            both: dict[str, Any] = {"before": found and half_files.as_sight(found), "after": after}
+            arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, **both)
             self._restore_name(path, target)
         else:
             name = self._payments.named(path, b"moved", is_private=False)

@@ -13,6 +13,7 @@ from typing import Final, NamedTuple
 from tidegraph.runtime.confinement import privileges
 
 WRITING: Final = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+NO_FOLLOW: Final = 0x100  # of a look's flags
 OTHER_MACHINE: Final = 1  # what the filter says of a call by a convention that we do not know
 
 _LOAD, _IF_EQUAL, _IF_AT_LEAST, _IF_SET, _RETURN = 0x20, 0x15, 0x35, 0x45, 0x06  # instructions

@@ -107,9 +107,10 @@ class Tracer:
         theirs = struct.pack("PN", address, len(data))
         kernel.call("process_vm_writev", thread, bytes(_span_of(room)), 1, theirs, 1, 0)
 
-    def path(self, stop: Stop, folder: int, name: int) -> bytes | None:
+    def path(self, stop: Stop, folder: int, name: int, but: tuple[bytes, ...] = ()) -> bytes | None:
         """By those arguments, with no link in its folder. None if the call is sure to fail.
 
+        One that begins like any of ``but`` is not looked up, and gives None too.
         Raises ``PermissionError`` if that process lets nobody read its memory.
         """
         thread, address = stop.thread, stop.arguments[name] % (1 << 64)
@@ -120,6 +121,8 @@ class Tracer:
                 raise PermissionError
             return None
         path = self._text.value
+        if path.startswith(but):
+            return None
         if not path.startswith(b"/"):
             start = _OWN_FOLDER if folder < 0 else ctypes.c_int(stop.arguments[folder]).value
             within = b"cwd" if start == _OWN_FOLDER else b"fd/%d" % start

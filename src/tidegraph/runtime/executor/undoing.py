@@ -1,8 +1,10 @@
 """Undo a lost run, wholly or not at all, just before its task runs again.
 
 Its changes are taken back, the last first. Nothing is deleted: what it wrote is *set aside*, by a
-rename into a hidden folder. Nothing is touched that anybody else has changed since. If one step
-proves impossible, those before it are made again, and the run's files are its task's debts.
+rename into a hidden folder. Nothing is touched that anybody else has changed since.
+
+All the steps are first tried on a picture of the disk. If one is impossible, none is made, and the
+run's files are its task's debts. If the disk then refuses one, those before it are taken back.
 Contents are put back last, since only a rename can be taken back.
 """
 
@@ -11,13 +13,14 @@ import itertools
 import os
 import shutil
 import stat
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Final
 
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.core.files.records import upwards
+from tidegraph.core.files.records import folder_of, upwards
 from tidegraph.graph import access
 from tidegraph.protocol.begun import (
     ASIDE_FILES,
@@ -32,6 +35,7 @@ from tidegraph.protocol.begun import (
 from tidegraph.runtime import change_lists, half_files
 from tidegraph.runtime.executor.holding import Holding
 
+_NEW_FOLDER: Final = b"new"  # in place of a real path
 _SLACK_SECONDS: Final = 3.0  # between two machines' clocks
 _GIVING_UP_SECONDS: Final = 0.1  # by which a worker's executors may outlast its connection
 
@@ -69,6 +73,47 @@ class SetAside:
         return self.holding.put(path, b"%d" % next(self._count), how)
 
 
+class _Picture:
+    """The disk as it would be after some renames, none of which is made."""
+
+    def __init__(self) -> None:
+        self._real: dict[bytes, bytes | None] = {}  # by each path that differs
+        self._arrivals = defaultdict[bytes, set[bytes]](set)  # by folder
+
+    def real(self, path: bytes) -> bytes | None:
+        if (own := next((x for x in upwards(path) if x in self._real), None)) is None:
+            return path
+        return (real := self._real[own]) and real + path[len(own) :]
+
+    def look(self, path: bytes) -> os.stat_result | None:
+        if (real := self.real(path)) == _NEW_FOLDER:
+            return os.stat_result((stat.S_IFDIR, *[0] * 9))
+        try:
+            return os.lstat(real) if real and not real.startswith(_NEW_FOLDER) else None
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+
+    def is_empty(self, folder: bytes) -> bool:
+        real = self.real(folder)
+        there = (
+            folder + b"/" + name
+            for name in (os.listdir(real) if real and real != _NEW_FOLDER else ())
+        )
+        return not any(map(self.look, itertools.chain(there, self._arrivals[folder])))
+
+    def put(self, path: bytes, real: bytes | None) -> None:
+        self._real[path] = real
+        self._arrivals[folder_of(path)].add(path)
+
+    def move(self, source: bytes, target: bytes, *, is_folder: bool) -> None:
+        self.put(target, self.real(source))
+        if is_folder:
+            self._real = {x: y for x, y in self._real.items() if not x.startswith(target + b"/")}
+            for path in [x for x in self._real if x.startswith(source + b"/")]:
+                self.put(target + path[len(source) :], self._real.pop(path))
+        self.put(source, None)
+
+
 class Undoing:
     def __init__(
         self,
@@ -91,9 +136,15 @@ class Undoing:
         self._changes = [
             x for x in self._changes if all(kept.get(own, 0) < x.number for own in upwards(x.path))
         ]
-        self._first_seen: dict[int, os.stat_result] = {}  # by inode, before our own renames
-        self._steps: list[Callable[[], object]] = []  # that would take back what we have done
+        self._picture = _Picture()
+        self._steps: list[Callable[[], object]] = []
+        self._ways_back: list[Callable[[], object]] = []  # from those that have been made
         self._contents: list[Callable[[], None]] = []
+        self._has_rewritten = False
+        self._copied: set[int] = set()  # the inodes of those that are set aside whole
+        written = (x for x in self._changes if x.how in (How.EMPTY, How.EDIT))
+        self._written = {x.before.inode for x in written if x.before}
+        self._closed = {(x.after.inode, x.after.size) for x in self._changes if x.after}
         self._rewound: dict[int, Sight] = {}  # by inode: how those will leave each file
         self._opened = contextlib.ExitStack()
         self._debts: list[Debt] = []
@@ -101,27 +152,36 @@ class Undoing:
 
     def settle(self) -> Settlement:
         """Raises ``Unmended``."""
+        with contextlib.suppress(_Impossible, OSError):
+            if self._is_incomplete:
+                raise _Impossible
+            for change in reversed(self._changes):
+                self._plan(change)
+            self._carry_out()
+            return Settlement(self._log.id, True, self._debts, self._taken, self._unseen)
+        if self._log.stage is Stage.UNDOING:  # and that was cut short
+            raise Unmended
+        self._picture, self._rewound = _Picture(), {}
+        return Settlement(self._log.id, False, list(self._leave()), [], self._unseen)
+
+    def _carry_out(self) -> None:
+        """Raises ``OSError`` if the disk refuses the first step, as when it is full."""
         count = len(self._aside.paths)
-        try:
-            with self._opened:
-                try:
-                    if self._is_incomplete:
-                        raise _Impossible
-                    for change in reversed(self._changes):
-                        self._undo(change)
-                except (_Impossible, OSError):
-                    for step in reversed(self._steps):
-                        step()
-                    del self._aside.paths[count:]
-                    if self._log.stage is Stage.UNDOING:  # and that was cut short
-                        raise Unmended from None
-                    return Settlement(self._log.id, False, list(self._leave()), [], self._unseen)
-                for put_back in self._contents:
+        with self._opened:
+            try:
+                for step in itertools.chain(self._steps, self._contents):
                     self._await_lease()
-                    put_back()
-        except OSError as error:
-            raise Unmended from error
-        return Settlement(self._log.id, True, self._debts, self._taken, self._unseen)
+                    step()
+            except OSError as error:
+                if not (self._ways_back or self._has_rewritten):
+                    raise
+                with contextlib.suppress(OSError):
+                    for step in () if self._has_rewritten else reversed(self._ways_back):
+                        step()
+                    del self._aside.paths[
+                        len(self._aside.paths) if self._has_rewritten else count :
+                    ]
+                raise Unmended from error
 
     def _read(self, listing: Change) -> None:
         """If its end may be missing, a name that it lacks may be the run's or anybody's."""
@@ -135,8 +195,8 @@ class Undoing:
             known = self._foreign.union(change.path for change in self._changes)
             self._is_incomplete |= not known.issuperset(half_files.within(listing.path))
 
-    def _undo(self, change: Change) -> None:
-        found = self._look(change.path)
+    def _plan(self, change: Change) -> None:
+        found = self._picture.look(change.path)
         try:
             match change.how:
                 case How.MAKE:
@@ -154,39 +214,33 @@ class Undoing:
                 raise
 
     def _unmake(self, change: Change, found: os.stat_result | None) -> None:
-        path, after = change.path, change.after
+        path = change.path
         if not change.is_cache and (found or change.number not in self._listed):
             is_built_up = stat.S_ISREG(change.mode) and not (change.is_afresh or change.source)
             debt = Debt(path, change.name, not change.mode & 0o077, is_built_up=is_built_up)
             self._debts.append(debt)
-        if found is None:
-            return
+        if found is None or (change.before and self._is_as(change.before, found)):
+            return  # the call was never made
         if stat.S_ISDIR(found.st_mode) and stat.S_ISDIR(change.mode):
-            if not (path in self._foreign or os.listdir(path)):  # or it is another's too
-                self._await_lease()
-                self._steps.append(
-                    partial(os.rename, self._aside.spare_place(path, os.rename), path)
-                )
+            if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
+                self._take_away(path, partial(self._aside.spare_place, how=os.rename))
                 self._taken.append(path)
             return
-        is_as_left = after is None or (after.inode, after.size) == (found.st_ino, found.st_size)
-        if stat.S_ISDIR(found.st_mode) or not is_as_left or self._is_others(change, found):
+        if stat.S_ISDIR(found.st_mode) or self._is_others(change, found):
             raise _Impossible
-        self._await_lease()
-        self._steps.append(partial(os.rename, self._aside.put(path), path))
+        self._take_away(path, self._aside.put)
 
     def _unremove(self, change: Change, found: os.stat_result | None) -> None:
         assert change.before is not None
         if stat.S_ISDIR(change.mode):
             if found is None:
-                os.mkdir(change.path)
-                self._steps.append(partial(os.rmdir, change.path))
-                os.chmod(change.path, stat.S_IMODE(change.mode))
+                self._picture.put(change.path, _NEW_FOLDER)
+                self._steps.append(partial(self._make_folder, change))
             elif not stat.S_ISDIR(found.st_mode):
                 raise _Impossible
         elif found is None and change.kept and change.path not in self._foreign:
-            self._look(change.kept)
-            self._rename(change.kept, change.path)
+            os.lstat(change.kept)
+            self._rename(change.kept, change.path, is_folder=False)
         elif found is None or not self._is_as(change.before, found):
             raise _Impossible
 
@@ -194,20 +248,22 @@ class Undoing:
         assert change.before is not None
         if not change.is_cache:
             self._debts.append(Debt(change.path, change.name, False))
-        if (left := self._look(change.source)) and left.st_ino == change.before.inode:
+        if (left := self._picture.look(change.source)) and left.st_ino == change.before.inode:
             return  # the call was never made
         if left or not found or found.st_ino != change.before.inode:
             raise _Impossible
         if stat.S_ISDIR(found.st_mode):
             inner = change.path + b"/"
-            later = map(self._look, half_files.within(change.path))
+            later = map(self._picture.look, self._within(change.path))
             if any(x.startswith(inner) for x in self._foreign) or any(
                 x and not stat.S_ISDIR(x.st_mode) and self._is_later(change, x) for x in later
             ):
                 raise _Impossible
-        elif not self._is_as(change.before, found) or change.path in self._foreign:
+        elif change.path in self._foreign or not (
+            found.st_ino in self._written or self._is_as(change.before, found)
+        ):
             raise _Impossible
-        self._rename(change.path, change.source)
+        self._rename(change.path, change.source, is_folder=stat.S_ISDIR(found.st_mode))
 
     def _unwrite(self, change: Change, found: os.stat_result | None) -> None:
         before = change.before
@@ -220,30 +276,36 @@ class Undoing:
         if change.how is How.EDIT:
             if not change.added or size != before.size + change.added:  # so every byte is its own
                 raise _Impossible
-        elif (change.after and change.after.size != size) or self._is_others(change, found):
+        elif self._is_others(change, found):
             raise _Impossible
         elif data := before.size and _contents(change.kept):
             if xxh3_64_intdigest(data) != change.digest:
                 raise _Impossible
         elif before.size:
             raise _Impossible
-        file = self._opened.enter_context(open(change.path, "r+b", buffering=0))  # noqa: SIM115
-        if found.st_ino not in self._rewound and size:
-
-            def copy(_: bytes, place: bytes) -> None:
-                self._steps.append(partial(os.unlink, place))
-                with open(place, "xb") as own:
-                    file.seek(before.size if change.how is How.EDIT else 0)
-                    shutil.copyfileobj(file, own)
-
-            self._aside.put(change.path, copy)
+        copies = found.st_size > 0 and found.st_ino not in self._copied
+        self._steps.append(partial(self._prepare, change, data or b"", copies=copies))
+        self._copied.update([found.st_ino] * (change.how is How.EMPTY))
         self._rewound[found.st_ino] = before
-        self._contents.append(partial(self._put_back, change, file.fileno(), data or b""))
+
+    def _prepare(self, change: Change, data: bytes, *, copies: bool) -> None:
+        """While it has that name."""
+        file = self._opened.enter_context(open(change.path, "r+b", buffering=0))  # noqa: SIM115
+
+        def copy(_: bytes, place: bytes) -> None:
+            with open(place, "xb") as own:
+                file.seek(change.before.size if change.before and change.how is How.EDIT else 0)
+                shutil.copyfileobj(file, own)
+
+        if copies:
+            self._ways_back.append(partial(os.unlink, self._aside.put(change.path, copy)))
+        self._contents.append(partial(self._put_back, change, file.fileno(), data))
 
     def _put_back(self, change: Change, descriptor: int, data: bytes) -> None:
         """A run that was only given up may still write to what it has open."""
         before = change.before
         assert before is not None
+        self._has_rewritten = True
         if change.how is How.EMPTY and self._log.may_grow:
             self._detach(change.path, descriptor)
         os.ftruncate(descriptor, before.size)
@@ -273,7 +335,9 @@ class Undoing:
             elif change.how in (How.MAKE, How.EMPTY, How.EDIT) and not change.is_cache:
                 names[change.path] = change
         for path, change in names.items():
-            if (found := self._look(path)) is None or (change.source and change.how is How.MAKE):
+            if (found := self._picture.look(path)) is None or (
+                change.source and change.how is How.MAKE
+            ):
                 continue
             is_over = not self._log.may_grow and (change.after or self._log.stage is Stage.LOST)
             is_mended = is_over and path not in self._foreign and self._is_later(change, found)
@@ -291,18 +355,29 @@ class Undoing:
                     continue
             yield debt._replace(left_as=half_files.sight_at(path), is_afresh=change.is_afresh)
 
-    def _rename(self, source: bytes, target: bytes) -> None:
-        self._await_lease()
-        os.rename(source, target)
-        self._steps.append(partial(os.rename, target, source))
+    def _take_away(self, path: bytes, put: Callable[[bytes], bytes]) -> None:
+        self._picture.put(path, None)
+        self._steps.append(lambda: self._ways_back.append(partial(os.rename, put(path), path)))
 
-    def _look(self, path: bytes) -> os.stat_result | None:
-        try:
-            found = os.lstat(path)
-        except (FileNotFoundError, NotADirectoryError):
-            return None
-        self._first_seen.setdefault(found.st_ino, found)
-        return found
+    def _rename(self, source: bytes, target: bytes, *, is_folder: bool) -> None:
+        def rename() -> None:
+            os.rename(source, target)
+            self._ways_back.append(partial(os.rename, target, source))
+
+        if not self._picture.look(folder_of(target) or b"/"):
+            raise _Impossible
+        self._picture.move(source, target, is_folder=is_folder)
+        self._steps.append(rename)
+
+    def _make_folder(self, change: Change) -> None:
+        os.mkdir(change.path)
+        self._ways_back.append(partial(os.rmdir, change.path))
+        with contextlib.suppress(OSError):  # some file systems have no modes
+            os.chmod(change.path, stat.S_IMODE(change.mode))
+
+    def _within(self, folder: bytes) -> Iterator[bytes]:
+        real = self._picture.real(folder) or folder
+        return (folder + path[len(real) :] for path in half_files.within(real))
 
     def _is_as(self, before: Sight, found: os.stat_result) -> bool:
         now = self._rewound.get(found.st_ino) or half_files.as_sight(found)
@@ -310,14 +385,19 @@ class Undoing:
         return is_same and (now.modified == before.modified or not now.size)
 
     def _is_others(self, change: Change, found: os.stat_result) -> bool:
-        return change.path in self._foreign or self._is_later(change, found)
+        """Another run or anybody else has changed it. The run may have, by another of its names."""
+        is_as_left = not change.after or (found.st_ino, found.st_size) in self._closed
+        is_as_left |= found.st_nlink > 1 and bool(
+            change.after and change.after.inode == found.st_ino
+        )
+        return not is_as_left or change.path in self._foreign or self._is_later(change, found)
 
     def _is_later(self, change: Change, found: os.stat_result) -> bool:
         """Only a machine's own disk has the clock that its worker has."""
         end = self._log.time + _GIVING_UP_SECONDS * self._log.may_grow
         if not half_files.place_of(os.fsdecode(change.path)).disk:
             end += _SLACK_SECONDS
-        return self._first_seen[found.st_ino].st_ctime_ns > end * 1e9
+        return found.st_ctime_ns > end * 1e9
 
 
 def _contents(path: bytes) -> bytes:
