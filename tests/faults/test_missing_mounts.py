@@ -20,7 +20,7 @@ import zarr
 from tests.faults.network import require_namespaces
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
-from tidegraph import at_most_once
+from tidegraph import at_most_once, keep_files
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.executor import mounts
 from tidegraph.runtime.executor.recording import unrecorded
@@ -236,6 +236,7 @@ def test_a_blind_worker_is_tried_again(rig):
         if tried.exists():
             return "mounted"
         tried.mkdir()
+        keep_files()
         return path.read_text()
 
     rig.start(2, 2)

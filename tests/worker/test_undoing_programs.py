@@ -131,4 +131,4 @@ def test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost(
         except Exception as error:
             error.add_note(f"seed {seed}")
             raise
-    assert len(failures) < len(seeds) / 20, failures
+    assert len(failures) < len(seeds) / 100, failures

@@ -12,7 +12,7 @@ import dask
 from kit import CONTROL, main, until
 from kit.core import Cluster
 
-from tidegraph import Client
+from tidegraph import Client, keep_files
 
 CANCELS = "--cancel" in sys.argv
 
@@ -25,6 +25,7 @@ def add_row(table, trouble):
             file.write(rows)
             if trouble.is_dir():
                 trouble.rmdir()
+                keep_files(trouble)
                 time.sleep(60 * CANCELS)
                 raise OSError("a passing error")
             file.write("row\n")

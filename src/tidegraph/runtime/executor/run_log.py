@@ -363,6 +363,9 @@ class RunLog:
                 file.mark = None if mark.start is Start.FOLDER else mark._replace(path=file.path)
                 self._begun |= {file.path: file.mark} if file.mark else {}
         self._listed = {path + x[len(source) :] if x.startswith(inner) else x for x in self._listed}
+        if (top := self.files.get(path)) and top.is_own:  # so that its removal is on record too
+            del self.files[path]
+        self._listed.discard(source)
         for own in [x for x in self._listings if x == source or x.startswith(inner)]:
             self._listings[own] = self._listings[own][0], -1  # its list has the former names
 

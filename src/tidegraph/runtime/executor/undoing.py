@@ -248,9 +248,13 @@ class Undoing:
         assert change.before is not None
         if not change.is_cache:
             self._debts.append(Debt(change.path, change.name, False))
-        if (left := self._picture.look(change.source)) and left.st_ino == change.before.inode:
+        left, is_remade = (
+            self._picture.look(change.source),
+            self._picture.real(change.path) == _NEW_FOLDER,
+        )
+        if left and left.st_ino == change.before.inode and not is_remade:
             return  # the call was never made
-        if left or not found or found.st_ino != change.before.inode:
+        if left or not found or not (is_remade or found.st_ino == change.before.inode):
             raise _Impossible
         if stat.S_ISDIR(found.st_mode):
             inner = change.path + b"/"
