@@ -1756,3 +1756,20 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A worker that lacks a mount runs tasks that name no path on it, beside a sound one | Only with `--shared` (`test_a_worker_that_differs_only_in_undeclared_folders_takes_its_share`). Without, it runs what cannot move | **Weaker in time, stricter in answers:** no path is searched for. Compiled code and scripts are new cases |
 | Two tasks that read a path from a file meet on both workers, and are right with a retry | Eight such tasks are right until the worker is found out, with or without one | No task starts there now |
 | Paths are found in closures, bytes, NumPy's text and frames; a module that the search imports is run once, and after Pint's registry | Removed | That search has gone. Only writers' own arguments are still read |
+
+## Undoing lost runs
+
+A lost run is now undone whole, so what used to be an error is a right answer, and a task's own marks are undone with it. See [the kernel's record](kernel-records-what-a-run-wrote.md).
+
+| Old demand | New demand | Why |
+|---|---|---|
+| A rerun that skips a half-written Zarr store, `memmap`, appended file, folder, or a file of a program or C code fails and names it (`test_begun_files.py`, `test_left_files.py`) | It gives the serial run's files. The same tasks, made impossible to undo by an update in place (`in_place`), must still fail and name it | It is undone. The error may now name more files, so `is_named` allows others after the wanted one |
+| A rerun fails if it goes by, or builds on, an old file that it had emptied | It is right for a small file, and fails as before for one of 6 MiB | Small files are put back |
+| Files that a lost run had finished stay, and so does its empty mark | They stay with `keep_files`, and are written again without | Undoing is whole |
+| After a cancellation the next graph finds the half file gone, and after a timeout it is `.NAME.incomplete` | It stays, the timeout's error names it, a finished one can be read, and a task that meets the half one fails and names it | Only a run that runs again is undone |
+| A retry fails over what a failed program left | The program runs again, and its own error is raised | Its file is undone |
+| The note says "had not finished writing" | "may not have finished writing" | The kernel cannot tell which files an exception closed, so it names them all |
+| Three expected failures of T116 and T165, and the script with `--header` | Ordinary tests of the right answer | Fixed |
+| A task raises if an unwatched write of its own changes its scratch file, which stood for another machine; with no patience, the first of two tasks raises; a file that was read first or under a lock takes no turn (`test_module_values.py`, V86) | Two workers' tasks get their own contents, for four kinds of writer, and if they read first. `test_undoing.py` has deadlocks, updates under both kinds of lock, and an update whose file changes as it waits | Turns are the scheduler's, and no write is unwatched |
+| `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
+| Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |

@@ -24,6 +24,7 @@ from tests.support import folders
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 SIZE = 8
 
@@ -165,7 +166,8 @@ def stopping_once(marker: Path, renames_in: Path | None):
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             os.kill(os.getpid(), signal.SIGSTOP)
 
     def hook(event, arguments):

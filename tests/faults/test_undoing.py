@@ -17,6 +17,9 @@ import time
 import uuid
 from pathlib import Path
 
+import dask.array as da
+import dask.dataframe as dd
+import psutil
 import pytest
 
 from tests.faults import half_writers
@@ -525,6 +528,24 @@ def test_an_update_raises_if_the_file_changes_as_it_awaits_its_turn(client, tmp_
 
 
 # Being watched changes nothing else.
+
+
+def test_neither_readers_nor_dasks_writers_wait_for_the_scheduler(tmp_path):
+    def filters():
+        (pid,) = client.status().driver.worker_pids.values()
+        texts = (Path(f"/proc/{x.pid}/status").read_text() for x in psutil.Process(pid).children())
+        return max(int(x.partition("Seccomp_filters:")[2].split()[0]) for x in texts)
+
+    (tmp_path / "input").write_text("1")
+    ones = da.ones((4, 4), chunks=2)
+    with LocalCluster(workers=1, slots=1) as cluster, Client(cluster) as client:
+        ones.to_zarr(tmp_path / "known")
+        at_first = filters()
+        (own := ones.map_blocks(lambda x: x + 1)).to_zarr(tmp_path / "own")
+        assert filters() == at_first + 1
+        dd.from_dask_array(own, [*"abcd"]).to_parquet(tmp_path / "own.parquet")
+        client.gather(client.map(lambda _: (tmp_path / "input").read_text(), range(5)))
+        assert "FileNews" not in client.status().driver.received
 
 
 def test_signals_reach_a_task_and_interrupt_none_of_its_calls(client, tmp_path):

@@ -199,6 +199,7 @@ class Preamble(Record):
     prefix: str = ""  # of the analyst's own environment, if its tasks run in one
     is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
     stored: dict[bytes, int] = {}  # for a worker: by digest, the "graph" whose blob 0 each is
+    is_known: bool = False  # as in ``known_code``. It is sent again once a recipe shows otherwise
 
 
 class RecipeChunk(Record):

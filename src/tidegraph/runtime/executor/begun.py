@@ -64,7 +64,7 @@ class BegunFiles:
         self._entered = 0, 0  # an edition, and the graph that last waited for it
         self._watched: frozenset[str] = frozenset()
         self._told: tuple[frozenset[str], str] | None = None  # to the recorder, with the cache
-        self._stops_at_looks = False
+        self._stops_at_looks = self._is_known = False
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
         self._account: Account = _NOTHING
@@ -76,6 +76,12 @@ class BegunFiles:
 
     def minds_reads(self) -> object:
         return self.left.watched and not self.left.is_concluding
+
+    def start_batch(self, *, is_known: bool) -> None:
+        """Until it has other code than Dask's and its libraries', no call of its is stopped."""
+        self.is_in_batch, self._is_known = True, is_known
+        if recording.is_on and not is_known:
+            stop_at(looks=False)
 
     def is_wary(self, edition: int) -> bool:
         """Whether the runs of a batch with this edition need ``start_run``."""
@@ -97,9 +103,9 @@ class BegunFiles:
             call = self._call() if self._calls else 0
             if inherits := is_heir or call in self._calls:
                 self.left.inherit(self._inheritance.receive(call))
-            if not recording.is_on:
+            if not (recording.is_on or self._is_known):
                 self._inheritance.admit_blindness(run)
-            elif inherits or self._told != (self._watched, _cache()):
+            elif recording.is_on and (inherits or self._told != (self._watched, _cache())):
                 self._tell_recorder(run)
             if self.left.watched:
                 file_uses.mind_listings()
@@ -172,7 +178,8 @@ class BegunFiles:
 
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
-        if (self.left.watched or debts) and not self._stops_at_looks:
+        if debts or any(path.startswith("/") for path in self.left.watched):
+            stop_at(looks=False)
             stop_at(looks=True)
             self._stops_at_looks = True
         self._told = self._watched, _cache()

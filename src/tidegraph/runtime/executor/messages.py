@@ -97,6 +97,7 @@ class Batch(Record):
     retried: bool = False  # as in ``Assign``
     doubts: Doubts | None = None
     edition: int = 0  # as in ``Heirs``
+    is_known: bool = False  # as in ``Preamble``
 
 
 class Blob(Record):

@@ -87,7 +87,7 @@ def start(descriptors: Descriptors) -> int:
     with open(reader) as pipe:
         if (outcome := pipe.read()) != "attached":
             raise OSError(outcome or "no process could be started")
-    system_calls.stop_at(looks=False)
+    system_calls.stop_at_requests()
     return pid
 
 

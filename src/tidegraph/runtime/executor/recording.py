@@ -20,7 +20,6 @@ from tidegraph.runtime.executor import system_calls
 from tidegraph.runtime.executor.left_files import Meeting
 
 NAME: Final = b"tidegraph-files"  # of the process
-_NO_DESCRIPTOR: Final = -0x7467
 _ROOM: Final = 1 << 12
 
 
@@ -85,7 +84,7 @@ _thread: Final = _Thread()
 
 
 def is_a_request(arguments: list[int]) -> bool:
-    return arguments[0] == _NO_DESCRIPTOR and not arguments[1]
+    return arguments[0] == system_calls.NO_DESCRIPTOR and not arguments[1]
 
 
 def ask(request: Request, room: int = _ROOM) -> Any:
@@ -93,7 +92,9 @@ def ask(request: Request, room: int = _ROOM) -> Any:
     buffer = ctypes.create_string_buffer(encoded, max(room, len(encoded)))
     place = ctypes.addressof(buffer), len(encoded), len(buffer)
     number = system_calls.machine().calls["unlinkat"]
-    if (size := kernel.call("syscall", number, _NO_DESCRIPTOR, 0, 0, *place)) > len(buffer):
+    if (size := kernel.call("syscall", number, system_calls.NO_DESCRIPTOR, 0, 0, *place)) > len(
+        buffer
+    ):
         return ask(request, size)
     return msgspec.msgpack.decode(buffer.raw[:size], type=Account | bool)
 

@@ -7,12 +7,14 @@ fail with ``EINTR``, which programs swallow.
 
 import enum
 import errno
+import functools
 import os
 from typing import Final, NamedTuple
 
 from tidegraph.runtime.confinement import privileges
 
 WRITING: Final = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+NO_DESCRIPTOR: Final = -0x7467
 NO_FOLLOW: Final = 0x100  # of a look's flags
 OTHER_MACHINE: Final = 1  # what the filter says of a call by a convention that we do not know
 
@@ -139,6 +141,16 @@ def program(machine: Machine, *, for_looks: bool) -> list[tuple[int, ...]]:
     return [*lines, (_RETURN, _ALLOW)]
 
 
+def stop_at_requests() -> None:
+    """See ``recording``. Only once a tracer is attached, or every such call would fail."""
+    lines: list[tuple[int, ...]] = [
+        (_LOAD, _CALL_AT),
+        (_IF_EQUAL, machine().calls["unlinkat"], 2, 5),
+    ]
+    lines += [(_LOAD, _ARGUMENTS_AT), (_IF_EQUAL, NO_DESCRIPTOR % (1 << 32), 4, 5)]
+    privileges.install([*lines, (_RETURN, _TRACE), (_RETURN, _ALLOW)])
+
+
+@functools.cache
 def stop_at(*, looks: bool) -> None:
-    """Only once a tracer is attached, or every such call would fail."""
     privileges.install(program(machine(), for_looks=looks), _ALL_THREADS)

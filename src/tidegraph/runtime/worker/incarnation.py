@@ -312,6 +312,7 @@ class Incarnation:
                 self._executors.meet(message)
                 known = self._graphs.setdefault(message.graph, Graph(message))
                 known.late |= message.late
+                known.is_known &= message.is_known
                 self._blobs.name(message)
                 if message.retried > known.retried:  # its user may have mended what it reads
                     known.retried, known.preamble = message.retried, message.data
@@ -406,7 +407,7 @@ class Incarnation:
         self._batches[execute.slot] = execute
         before, variant = slot.serving, Variant(graph.prefix, execute.cores, graph.is_bare)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
-        slot.execute(execute, self._recipes, *about, graph.owner)
+        slot.execute(execute, self._recipes, *about, graph.owner, graph.is_known)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.serving != before and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory

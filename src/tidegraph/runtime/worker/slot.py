@@ -156,6 +156,7 @@ class Slot:
         borrows: bool = False,
         variant: Variant = USUAL,
         owner: str = "",
+        is_known: bool = False,
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
@@ -192,6 +193,7 @@ class Slot:
             late,
             submitted=submitted,
             retried=execute.retried,
+            is_known=is_known,
             doubts=self._pool.doubts,
         )
         self._out = _Out(execute, spares)

@@ -339,6 +339,10 @@ class WorkerSession(Party):
                 if retried > data.preamble.retried:
                     data.preamble = msgspec.structs.replace(data.preamble, retried=retried)
                     data.briefed.clear()
+                g = self._context.core.graphs.get(data.id)
+                if data.preamble.is_known and not (g and g.harmless):
+                    data.preamble = msgspec.structs.replace(data.preamble, is_known=False)
+                    data.briefed.clear()
                 if self.id not in data.briefed:
                     data.briefed.add(self.id)
                     self._served.add(client_of(data.id))
