@@ -9,10 +9,13 @@ import os
 import random
 import shutil
 import signal
+import socket
+import socketserver
 import sqlite3
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import uuid
 from pathlib import Path
@@ -289,6 +292,37 @@ def test_skipping_by_a_database_is_right_only_if_the_files_are_kept(client, tmp_
     assert values(text, tmp_path / "a") == values(text, tmp_path / "b") == [1, 1]
 
 
+def in_hdf5(path, day):
+    with __import__("h5py").File(path, "a") as file:
+        file[day] = ord(day)
+
+
+@pytest.mark.parametrize(
+    ("store", "skips"),
+    [(add, True), (add, False), pytest.param(in_hdf5, True, marks=pytest.mark.slow)],
+)
+def test_nor_may_a_server_have_it_skip_part_of_one_file(client, tmp_path, crash, store, skips):
+    class Once(socketserver.StreamRequestHandler):
+        def handle(self):
+            self.wfile.write(b"new" * ((day := self.rfile.readline()) not in done or not skips))
+            done.add(day)
+
+    def days():
+        for day in "ab":
+            with socket.create_connection(address) as link:
+                link.sendall(f"{day}\n".encode())
+                if link.recv(3):
+                    store(tmp_path / "archive", day)
+            crash()
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Once) as server:
+        done, address = set(), server.server_address
+        threading.Thread(target=server.serve_forever).start()
+        error = client.submit(days).exception(PATIENCE)
+        server.shutdown()
+    assert "archive may be missing or short" in str(error) if skips else error is None
+
+
 def test_a_temporary_file_does_not_excuse_a_skipped_one(client, tmp_path, crash):
     def days():
         with logging_to(log := tmp_path / "done") as logger:
@@ -559,6 +593,24 @@ def test_signals_reach_a_task_and_interrupt_none_of_its_calls(client, tmp_path):
         print(set(made), bool(heard))"""
     output = client.submit(subprocess.check_output, [sys.executable, "-c", code]).result(PATIENCE)
     assert output == b"{0} True\n"
+
+
+def test_a_thread_that_outlives_its_run_holds_no_turn(cluster, client, tmp_path):
+    def keep_writing():
+        while not (tmp_path / "stop").exists():
+            (tmp_path / "beat").write_text("1")
+
+    with Client(cluster) as own:
+        own.submit(lambda: threading.Thread(target=keep_writing).start()).result(PATIENCE)
+        own.gather(own.map(lambda n: time.sleep(n % 3 / 5000), range(500)))
+        (tmp_path / "stop").touch()
+        client.submit((tmp_path / "beat").write_text, "2").result(PATIENCE)
+
+
+def test_a_name_need_not_be_text(client, tmp_path, crash):
+    client.submit(unless_there, text, path := tmp_path / "\udcff", crash).result(PATIENCE)
+    assert path.read_text() == "1\n1\n"
+    assert latest_aside(client, tmp_path).paths == [str(path)]
 
 
 def test_a_program_can_be_stopped_and_continued(client, tmp_path):

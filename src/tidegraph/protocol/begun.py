@@ -102,6 +102,7 @@ class Change(Record):
     added: int = 0  # bytes that the run is known to have appended
     after: Sight | None = None  # once the run has closed it
     is_afresh: bool = False  # it is written from its start, in one go
+    adds: bool = False  # it has been opened in a way that would have kept an earlier run's work
     holds: bool = False  # no other run may empty or remove it meanwhile
     wants_turn: bool = False  # it is about to do that
     name: int = 0  # which of the run's new names it is: see ``executor.debts``
@@ -116,7 +117,7 @@ class Debt(NamedTuple):
     is_private: bool  # it was made as ``mkstemp`` and ``mkdtemp`` make theirs
     left_as: Sight | None = None  # unless it has been set aside
     is_afresh: bool = False
-    is_built_up: bool = False  # by appending, and it has been set aside
+    built: tuple[int, int, float] | None = None  # see ``executor.debts.as_built``
 
 
 class Stage(enum.IntEnum):
@@ -136,6 +137,7 @@ class ChangeLog(Record):
     worker: int
     time: float  # on its run's clock: when it began, or once it has ended, when that was
     since: float = 0.0  # the core's time when it began
+    began: float = 0.0  # and its own
     stage: Stage = Stage.RUNNING
     may_grow: bool = False  # it was given up, and not seen to end
     call: int = 0  # as in ``FileNews``

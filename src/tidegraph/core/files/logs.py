@@ -79,7 +79,7 @@ class Logs:
             may_begin = about.is_first and (standing.is_current or about.must_finish)
             if standing.is_replaced or not may_begin:
                 return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))
-            log = ChangeLog(about.log, user, news.run, worker, news.time, facts.now)
+            log = ChangeLog(about.log, user, news.run, worker, news.time, facts.now, news.time)
         is_its_own = (log.run, log.worker, log.stage) == (news.run, worker, Stage.RUNNING)
         if not is_its_own or len(self.changes.get(log.id, ())) > 2 * MOST_CHANGES:
             return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))

@@ -10,6 +10,7 @@ import threading
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any, Final
 
+import psutil
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.protocol.begun import BegunFile, Event, Run
@@ -156,7 +157,7 @@ class BegunFiles:
             account = self._take_account(has_returned=False)
             self._own.fail()
             if not isinstance(error, UnfinishedFile | ContestedFile):  # the kernel had no words
-                if refusal := account.misread and UnfinishedFile(account.misread):
+                if refusal := account.misread and UnfinishedFile(os.fsdecode(account.misread)):
                     error = _caused_by(refusal, error)
                 elif account.contested:
                     error = _caused_by(ContestedFile(os.fsdecode(account.contested)), error)
@@ -184,14 +185,16 @@ class BegunFiles:
             self._stops_at_looks = True
         self._told = self._watched, _cache()
         cache = os.fsencode(os.path.realpath(_cache()))
-        recording.ask(Watch(run, cache, [*self._watched], inherited, debts))
+        watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
+        recording.ask(Watch(run, cache, *watched, debts))
 
     def _take_account(self, *, has_returned: bool) -> Account:
         assert self.run is not None
         if recording.is_on:
-            logs = file_uses.logs() if self._inheritance.debts else []
-            self._account = recording.ask(Report(self.run, has_returned, logs))
-            self.left.merge(self._account.met, self._account.misread)
+            has_built = any(debt.built for debt in self._inheritance.debts)
+            is_connected = has_built and bool(psutil.Process().net_connections())
+            self._account = recording.ask(Report(self.run, has_returned, is_connected))
+            self.left.merge(self._account.met, os.fsdecode(self._account.misread))
         return self._account
 
     def _from_any_thread(self, finish: Finish) -> Finish:

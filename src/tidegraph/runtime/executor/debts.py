@@ -5,11 +5,18 @@ Otherwise it could skip them for a reason that no undoing reaches, such as a row
 Names that are drawn at random never come again. So each new name is known by its place too: which
 folder it is in, and how many of its kind the run had made there. A debt is excused if the name in
 the same place of this run proves to be a temporary one.
+
+A run could also skip parts of one file that it adds to. So if it has heard from outside, by a
+connection or from a file that has changed since the lost run began, that file must have the lost
+run's bytes again.
 """
 
+import contextlib
+import math
 import os
 from collections import Counter
 from collections.abc import Iterable
+from typing import Final
 
 from xxhash import xxh3_64_intdigest
 
@@ -17,12 +24,16 @@ from tidegraph.core.files.records import folder_of, upwards
 from tidegraph.protocol.begun import Debt
 from tidegraph.runtime import half_files
 
+_COMPARED: Final = 1 << 16  # bytes
+
 
 class Payments:
     """Of one run."""
 
     def __init__(self, debts: Iterable[Debt] = ()) -> None:
         self._debts = [debt for debt in debts if not _is_mended(debt)]
+        self.has_heard = False
+        self.since = min((x.built[2] for x in self._debts if x.built), default=math.inf)
         self._counts = Counter[bytes]()
         self._named: dict[int, list[tuple[bytes, bool]]] = {}  # with whether each is private
         self._written: dict[bytes, bool] = {}  # and whether afresh
@@ -39,6 +50,10 @@ class Payments:
         if self._debts:
             self._written[path] = is_afresh or self._written.get(path, False)
 
+    def reads(self, path: bytes) -> None:
+        if path not in self._written and (found := half_files.sight_at(path)):
+            self.has_heard |= found.modified >= self.since * 1e9 and os.path.isfile(path)
+
     def begin_again(self) -> None:
         """It has kept its files. A lost run that did so began to count again too."""
         self._counts.clear()
@@ -53,6 +68,8 @@ class Payments:
 
     def _is_paid(self, debt: Debt) -> bool:
         found, is_afresh = half_files.sight_at(debt.path), self._written.get(debt.path)
+        if debt.built and found and self.has_heard:
+            return as_built(debt.path, debt.built[0], debt.built[2]) == debt.built
         if debt.left_as is None:
             return found is not None or is_afresh is not None
         return found is None or bool(is_afresh) or (is_afresh is False and not debt.is_afresh)
@@ -62,6 +79,14 @@ class Payments:
             path != debt.path and ((is_private and debt.is_private) or not os.path.lexists(path))
             for path, is_private in self._named.get(debt.name, ())
         )
+
+
+def as_built(path: bytes, size: int, since: float) -> tuple[int, int, float] | None:
+    """A file's size, a digest of its bytes before that, and when its run began."""
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        file.seek(start := max(size - _COMPARED, 0))
+        return size, xxh3_64_intdigest(file.read(size - start)), since
+    return None
 
 
 def _is_mended(debt: Debt) -> bool:

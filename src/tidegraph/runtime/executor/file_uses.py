@@ -30,7 +30,6 @@ from tidegraph.runtime.executor.journal import RUNNING
 
 _MOST_READ: Final = 4096
 
-_logs: Final[dict[str, None]] = {}
 _read: Final[dict[str, int]] = {}  # the run that last read each name
 _words: Sequence[int] = ()  # as in ``Journal.run``
 
@@ -48,13 +47,11 @@ def watch(
     watched = _Hooked(_opens, open)
     for module in (builtins, io, _io):
         vars(module)["open"] = watched
+    for name, alias in (("bz2", "_builtin_open"), ("tarfile", "bltn_open")):
+        if name in sys.modules:
+            setattr(sys.modules[name], alias, watched)
     for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS, cut_uploads.HOOKS):
         Hooks(hooks, everywhere=False).activate(True)
-
-
-def logs() -> list[bytes]:
-    """The files that handlers have opened in this process."""
-    return [os.fsencode(os.path.realpath(path)) for path in list(_logs)]
 
 
 @functools.cache
@@ -180,7 +177,6 @@ def _stand_in(module: str, parameter: str) -> Hook:
 
 def _logs_to(original: Any, handler: logging.FileHandler, *args: Any) -> Any:
     """A log tells of the lost run too, so it is never undone, and many tasks may share it."""
-    _logs[handler.baseFilename] = None
     with recording.unrecorded():
         return original(handler, *args)
 

@@ -36,9 +36,9 @@ _LONGEST_KEY: Final = 200
 class SkippedFile(UnfinishedFile):
     def __str__(self) -> str:
         return (
-            f"{listed(self.args)} may be missing: an earlier run of this task wrote it and was "
-            "undone, and this run did not write it again. `tidegraph aside` shows it, and gets it "
-            "back. If the task keeps a note elsewhere of what it has done, or draws its files' "
+            f"{listed(self.args)} may be missing or short: an earlier run of this task wrote it "
+            "and was undone, and this run did not write all of that again. `tidegraph aside` gets "
+            "it back. If the task keeps a note elsewhere of what it has done, or draws its files' "
             "names at random, have it call tidegraph.keep_files() after each"
         )
 
@@ -73,7 +73,7 @@ class Inheritance:
         heard = self._teller.ask(Event.INHERITS, call=call)
         self.has_records = bool(heard.logs)
         for log, changes in heard.logs:
-            reasons = [change.path.decode() for change in changes if change.how is How.UNKNOWN]
+            reasons = [os.fsdecode(change.path) for change in changes if change.how is How.UNKNOWN]
             if reasons and log.stage is not Stage.RAISED and not heard.repeats:
                 raise UnwatchedRun(reasons[0])
             self.debts += log.debts if log.stage is Stage.SETTLED else self._settle(log, changes)
@@ -95,10 +95,6 @@ class Inheritance:
             raise UnfinishedFile(*left)
         if account.owed:
             raise SkippedFile(*(os.fsdecode(debt.path) for debt in account.owed))
-        if account.logs_read and any(
-            debt.is_built_up for debt in self.debts
-        ):  # which may list its parts
-            raise SkippedFile(*(os.fsdecode(debt.path) for debt in self.debts if debt.is_built_up))
         aside = SetAside()
         for path in account.litter:
             with contextlib.suppress(OSError):
@@ -128,6 +124,6 @@ class Inheritance:
         if not aside.paths:
             holding.discard(aside.holding.folders)
             return
-        who = time.time(), socket.gethostname(), repr(self._key())[:_LONGEST_KEY]
+        who = time.time(), socket.gethostname(), ascii(self._key())[:_LONGEST_KEY]
         what = aside.holding.folders, aside.paths[:_MOST_NAMED], len(aside.paths)
         self._teller.put(Event.SETS_ASIDE, Aside(secrets.randbits(40), *who, *what))

@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import math
 import os
 import signal
 import stat
@@ -172,7 +173,7 @@ class _Recorder:
         self._plans: dict[int, Plan] = {}  # by the thread that is in that call
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
-        self._read: set[bytes] | None = None
+        self._minds_news = payments.since < math.inf
         self._contested, self._is_superseded, self._is_reported = b"", False, False
 
     def _is_stopping(self) -> bool:
@@ -203,7 +204,8 @@ class _Recorder:
     def _decode(self, stop: Stop, shape: system_calls.Shape | None) -> Call | None:
         if stop.number < 0 or (shape and shape.kind is Kind.NEW_ROOT):
             raise PermissionError
-        if shape is None:
+        if shape is None or shape.kind is Kind.CONNECT:
+            self._payments.has_heard |= shape is not None
             return None
         kind, flags = shape.kind, stop.arguments[shape.flags] if shape.flags >= 0 else 0
         flags = NO_FOLLOW if stop.number == self._calls.get("lstat") else flags
@@ -214,13 +216,14 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
-        if is_a_look and not self._left.watched and self._read is None:
+        if is_a_look and not (self._left.watched or self._minds_news):
             return None
         path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
         source = self._tracer.path(stop, *shape.source) if shape.source else b""
         if path is None or source is None:
             return None
         is_ours = _OURS in path or _OURS in source or _BYTECODE in path + b"/"
+        is_ours |= path.startswith(_NO_FILES) and not path.startswith(b"/proc/%d/fd/" % stop.thread)
         follows = kind is Kind.LOOK or (
             kind is Kind.OPEN and not flags & (os.O_EXCL | os.O_NOFOLLOW)
         )
@@ -233,8 +236,8 @@ class _Recorder:
             finally:
                 if self._left.met:
                     self._words[NOTED] = self._run.assignment
-        if is_a_look and kind is Kind.OPEN and self._read is not None:
-            self._read.add(path)
+        if self._minds_news and kind is Kind.OPEN and not (is_ours or flags & os.O_WRONLY):
+            self._payments.reads(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
 
     def _meet(self, call: Call) -> None:
@@ -255,6 +258,11 @@ class _Recorder:
 
     def _record(self, held: list[tuple[Stop, Call]]) -> None:
         """A wait is long enough for a path to change, so each is looked at again afterwards."""
+        self._words[NOTED] = self._run.assignment  # first, or it could end and leave its log open
+        if self._words[RUNNING] != self._run.assignment:  # they are of a thread that outlives it
+            for stop, _ in held:
+                self._release(stop)
+            return
         for tries_left in reversed(range(_MOST_TRIES)):
             plans = [(stop, call, self._plan(call)) for stop, call in held]
             has_waited, error = self._log.must_wait, 0
@@ -295,7 +303,7 @@ class _Recorder:
         """Gives the error for the calls that waited, if they may not go on."""
         log, must_wait = self._log, self._log.must_wait or news is not None
         if not (self._is_superseded or self._contested) and (news := news or log.take_news()):
-            self._words[NOTED] = self._words[CHANGING] = self._run.assignment
+            self._words[CHANGING] = self._run.assignment
             must_finish = self._run.assignment in (self._words[STARTING], self._words[STOPPING])
             news = msgspec.structs.replace(news, must_finish=must_finish)
             if must_wait:
@@ -393,10 +401,9 @@ class _Recorder:
                 self._exempt.add(thread) if request.is_on else self._exempt.discard(thread)
             case Watch():
                 self._cache, self._run = request.cache, request.run
-                self._watched = frozenset(request.watched)
+                self._watched = frozenset(map(os.fsdecode, request.watched))
                 self._reset(Payments(request.debts))
-                self._left.watched |= frozenset(request.inherited)
-                self._read = set() if request.debts else None
+                self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
             case Updates():
                 self._log.note_update(
                     request.path, programs.Outputs(self._tracer.processes).locked()
@@ -430,15 +437,15 @@ class _Recorder:
             return Account()
         self._send()
         self._is_reported = True
+        self._payments.has_heard |= report.is_connected
         owed, excused = self._payments.outstanding() if report.has_returned else ([], [])
         written = [x.path for x in self._log.files.values() if not x.change.is_cache]
         return Account(
             self._left.summary(),
-            self._left.misread or "",
+            os.fsencode(self._left.misread or ""),
             self._contested,
             owed[:_MOST_NAMED],
             [debt.path for debt in excused if debt.left_as],
-            [x for x in report.logs if x in (self._read or ())],
             [] if report.has_returned else written[-_MOST_NAMED:],
             has_log=self._log.has_begun,
             has_kept=bool(self._log.kept.folders),

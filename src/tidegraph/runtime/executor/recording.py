@@ -34,8 +34,8 @@ class Watch(Record):
 
     run: Run
     cache: bytes
-    watched: list[str]
-    inherited: list[str] = []
+    watched: list[bytes]
+    inherited: list[bytes] = []
     debts: list[Debt] = []
 
 
@@ -52,7 +52,7 @@ class Keep(Record):
 class Report(Record):
     run: Run
     has_returned: bool
-    logs: list[bytes] = []  # of the ``logging`` module's handlers
+    is_connected: bool = False  # perhaps since before the run
 
 
 class Discard(Record):
@@ -61,11 +61,10 @@ class Discard(Record):
 
 class Account(Record):
     met: list[Meeting] = []
-    misread: str = ""
+    misread: bytes = b""
     contested: bytes = b""
     owed: list[Debt] = []
     litter: list[bytes] = []  # a lost run's temporary files, which are still there
-    logs_read: list[bytes] = []  # by a run that has debts
     written: list[bytes] = []  # by one that has raised
     has_log: bool = False
     has_kept: bool = False

@@ -116,7 +116,7 @@ class RunLog:
 
     def lose_sight(self, reason: str) -> None:
         if not self._is_blind:
-            self._add(Change(0, How.UNKNOWN, reason.encode()))
+            self._add(Change(0, How.UNKNOWN, os.fsencode(reason)))
         self._is_blind = True
 
     def appended(self, file: Written, size: int) -> None:
@@ -204,6 +204,9 @@ class RunLog:
             self._reopen(file, empties=empties, holds=holds)
         elif found is None or path in self._listed:
             turn = {"is_afresh": is_afresh, "holds": holds, "wants_turn": holds and empties}
+            turn["adds"] = not empties and not (
+                is_exclusive and flags & os.O_WRONLY
+            )  # as HDF5 does
             if (
                 file := self._new(path, stat.S_IFREG | call.mode, is_new=not found, **turn)
             ) is None:
@@ -234,7 +237,7 @@ class RunLog:
             return
         wants_turn = holds and not change.holds
         if change.after or change.source or wants_turn or empties != change.is_afresh:
-            turn = {"holds": holds or change.holds, "wants_turn": wants_turn}
+            turn = {"holds": holds or change.holds, "wants_turn": wants_turn, "adds": not empties}
             self._revise(file, after=None, source=b"", is_afresh=empties, **turn)
             whole = Start.MADE if file.is_own else Start.EMPTIED
             self._mark(file, whole if empties else Start.PARTIAL)

@@ -39,6 +39,7 @@ class Kind(enum.Enum):
     RENAME = enum.auto()
     NEW_ROOT = enum.auto()  # after which its paths are not ours
     LOOK = enum.auto()
+    CONNECT = enum.auto()  # which is stopped with the looks
 
 
 class Shape(NamedTuple):
@@ -79,6 +80,7 @@ _SHAPES: Final = {
     "access": Shape(Kind.LOOK),
     "faccessat": Shape(Kind.LOOK, (0, 1)),
     "faccessat2": Shape(Kind.LOOK, (0, 1)),
+    "connect": Shape(Kind.CONNECT),
 }
 
 
@@ -100,12 +102,13 @@ MACHINES: Final = {
         """open=2 openat=257 creat=85 truncate=76 mknod=133 mknodat=259 mkdir=83 mkdirat=258
         symlink=88 symlinkat=266 link=86 linkat=265 unlink=87 rmdir=84 unlinkat=263 rename=82
         renameat=264 renameat2=316 chroot=161 pivot_root=155 stat=4 lstat=6 newfstatat=262
-        statx=332 access=21 faccessat=269 faccessat2=439 close=3 write=1 writev=20 clone=56"""
+        statx=332 access=21 faccessat=269 faccessat2=439 close=3 write=1 writev=20 clone=56
+        connect=42"""
     )),
     "aarch64": Machine(0xC00000B7, 34, 8, (0, 1, 2, 3, 4, 5), 0, _numbers(
         """openat=56 truncate=45 mknodat=33 mkdirat=34 symlinkat=36 linkat=37 unlinkat=35
         renameat=38 renameat2=276 chroot=51 pivot_root=41 newfstatat=79 statx=291 faccessat=48
-        faccessat2=439 close=57 write=64 writev=66 clone=220"""
+        faccessat2=439 close=57 write=64 writev=66 clone=220 connect=203"""
     )),
 }  # fmt: skip
 
@@ -128,7 +131,7 @@ def program(machine: Machine, *, for_looks: bool) -> list[tuple[int, ...]]:
     for number in _UNSEEN:
         lines += [(_IF_EQUAL, number, len(lines) + 1, len(lines) + 2), (_RETURN, _ABSENT)]
     for number, shape in shapes(machine).items():
-        if shape.kind is not Kind.OPEN and (shape.kind is Kind.LOOK) != for_looks:
+        if shape.kind is not Kind.OPEN and (shape.kind in (Kind.LOOK, Kind.CONNECT)) != for_looks:
             continue
         at = len(lines)
         if shape.flags < 0 or shape.kind not in (Kind.OPEN, Kind.LOOK):

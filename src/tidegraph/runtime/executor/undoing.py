@@ -33,10 +33,12 @@ from tidegraph.protocol.begun import (
     Stage,
 )
 from tidegraph.runtime import change_lists, half_files
+from tidegraph.runtime.executor.debts import as_built
 from tidegraph.runtime.executor.holding import Holding
 
 _NEW_FOLDER: Final = b"new"  # in place of a real path
 _SLACK_SECONDS: Final = 3.0  # between two machines' clocks
+_TICK_SECONDS: Final = 0.01  # of a file system's clock
 _GIVING_UP_SECONDS: Final = 0.1  # by which a worker's executors may outlast its connection
 
 
@@ -216,8 +218,10 @@ class Undoing:
     def _unmake(self, change: Change, found: os.stat_result | None) -> None:
         path = change.path
         if not change.is_cache and (found or change.number not in self._listed):
-            is_built_up = stat.S_ISREG(change.mode) and not (change.is_afresh or change.source)
-            debt = Debt(path, change.name, not change.mode & 0o077, is_built_up=is_built_up)
+            debt = Debt(path, change.name, not change.mode & 0o077)
+            if found and found.st_size and change.adds and (real := self._picture.real(path)):
+                began = self._log.began - self._slack(change) - _TICK_SECONDS
+                debt = debt._replace(built=as_built(real, found.st_size, began))
             self._debts.append(debt)
         if found is None or (change.before and self._is_as(change.before, found)):
             return  # the call was never made
@@ -397,11 +401,12 @@ class Undoing:
         return not is_as_left or change.path in self._foreign or self._is_later(change, found)
 
     def _is_later(self, change: Change, found: os.stat_result) -> bool:
-        """Only a machine's own disk has the clock that its worker has."""
-        end = self._log.time + _GIVING_UP_SECONDS * self._log.may_grow
-        if not half_files.place_of(os.fsdecode(change.path)).disk:
-            end += _SLACK_SECONDS
+        end = self._log.time + _GIVING_UP_SECONDS * self._log.may_grow + self._slack(change)
         return found.st_ctime_ns > end * 1e9
+
+    def _slack(self, change: Change) -> float:
+        """Only a machine's own disk has the clock that its worker has."""
+        return 0.0 if half_files.place_of(os.fsdecode(change.path)).disk else _SLACK_SECONDS
 
 
 def _contents(path: bytes) -> bytes:
