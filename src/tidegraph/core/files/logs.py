@@ -78,7 +78,7 @@ class Logs:
         if log is None:
             if not (about.is_first and standing.may_write):
                 return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))
-            log = ChangeLog(about.log, user, news.run, worker, news.time, facts.now)
+            log = ChangeLog(about.log, user, news.run, worker, news.time, facts.now, news.time)
         is_its_own = (log.run, log.worker, log.stage) == (news.run, worker, Stage.RUNNING)
         if not is_its_own or len(self.changes.get(log.id, ())) > 2 * MOST_CHANGES:
             return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))

@@ -10,6 +10,7 @@ import threading
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any, Final
 
+import psutil
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.protocol.begun import BegunFile, Event, Run
@@ -61,7 +62,7 @@ class BegunFiles:
         self._entered = 0, 0  # an edition, and the graph that last waited for it
         self._watched: frozenset[str] = frozenset()
         self._told: tuple[frozenset[str], str] | None = None  # to the recorder, with the cache
-        self._stops_at_looks = False
+        self._stops_at_looks = self._is_known = False
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
         self._account: Account = _NOTHING
@@ -74,6 +75,14 @@ class BegunFiles:
 
     def minds_reads(self) -> object:
         return self.left.watched and not self.left.is_concluding
+
+    def start_batch(self, *, is_known: bool) -> None:
+        """Until it has other code than Dask's and its libraries', no call of its is stopped."""
+        if is_known or self._is_known:
+            self._words[OUTLETS] = 1
+        self.is_in_batch, self._is_known = True, is_known
+        if recording.is_on and not is_known:
+            stop_at(looks=False)
 
     def is_wary(self, edition: int) -> bool:
         """Whether the runs of a batch with this edition need ``start_run``."""
@@ -95,17 +104,19 @@ class BegunFiles:
             call = self._call() if self._calls else 0
             if inherits := is_heir or call in self._calls:
                 self.left.inherit(self._inheritance.receive(call))
-            if not recording.is_on:
+            if not (recording.is_on or self._is_known):
                 self._inheritance.admit_blindness(run)
-            elif inherits or self._told != (self._watched, _cache()):
+            elif recording.is_on and (inherits or self._told != (self._watched, _cache())):
                 self._tell_recorder(run)
             if self.left.watched:
                 file_uses.mind_listings()
                 store_uses.mind_readers(self._wrote_chunk)
 
-    def ask_leave(self) -> None:
+    def ask_leave(self, *, has_writers: bool) -> None:
         """For a run that is about to start, if it could act without its recorder's knowing."""
-        if not recording.is_on or recording.ask(HasOutlets()):
+        if self._is_known and not has_writers:
+            self._words[OUTLETS] = 0
+        elif self._is_known or not recording.is_on or recording.ask(HasOutlets()):
             self._teller.put(Event.ACTS)
 
     def use(self, path: str, use: Use) -> Finish | None:
@@ -152,7 +163,7 @@ class BegunFiles:
             account = self._take_account(has_returned=False)
             self._own.fail()
             if not isinstance(error, UnfinishedFile | ContestedFile):  # the kernel had no words
-                if refusal := account.misread and UnfinishedFile(account.misread):
+                if refusal := account.misread and UnfinishedFile(os.fsdecode(account.misread)):
                     error = _caused_by(refusal, error)
                 elif account.contested:
                     error = _caused_by(ContestedFile(os.fsdecode(account.contested)), error)
@@ -173,19 +184,22 @@ class BegunFiles:
 
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
-        if (self.left.watched or debts) and not self._stops_at_looks:
+        if debts or any(path.startswith("/") for path in self.left.watched):
+            stop_at(looks=False)
             stop_at(looks=True)
             self._stops_at_looks = True
         self._told = self._watched, _cache()
         cache = os.fsencode(os.path.realpath(_cache()))
-        recording.ask(Watch(run, cache, [*self._watched], inherited, debts))
+        watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
+        recording.ask(Watch(run, cache, *watched, debts))
 
     def _take_account(self, *, has_returned: bool) -> Account:
         assert self.run is not None
         if recording.is_on:
-            logs = file_uses.logs() if self._inheritance.debts else []
-            self._account = recording.ask(Report(self.run, has_returned, logs))
-            self.left.merge(self._account.met, self._account.misread)
+            has_built = any(debt.built for debt in self._inheritance.debts)
+            is_connected = has_built and bool(psutil.Process().net_connections())
+            self._account = recording.ask(Report(self.run, has_returned, is_connected))
+            self.left.merge(self._account.met, os.fsdecode(self._account.misread))
         return self._account
 
     def _from_any_thread(self, finish: Finish) -> Finish:

@@ -9,9 +9,11 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import math
 import os
 import signal
 import stat
+import sysconfig
 import time
 import traceback
 from typing import Final, NoReturn
@@ -54,7 +56,7 @@ from tidegraph.runtime.executor.recording import (
     Watch,
 )
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
-from tidegraph.runtime.executor.system_calls import WRITING, Kind
+from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
@@ -62,6 +64,7 @@ _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
 _SET_NAME: Final = 15
 _OURS: Final = HOME.encode()
 _BYTECODE: Final = b"/__pycache__/"  # the interpreter's own, which it checks and makes again
+_SOFTWARE: Final = tuple(os.fsencode(f"{sysconfig.get_path(x)}/") for x in ("stdlib", "purelib"))
 _NO_FILES: Final = b"/proc/", b"/sys/"
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5  # between looks at which files are open
 _STEPS: Final = 128  # calls that a thread is followed for, to see it append and close
@@ -89,7 +92,7 @@ def start(descriptors: Descriptors) -> int:
     with open(reader) as pipe:
         if (outcome := pipe.read()) != "attached":
             raise OSError(outcome or "no process could be started")
-    system_calls.stop_at(looks=False)
+    system_calls.stop_at_requests()
     return pid
 
 
@@ -175,7 +178,7 @@ class _Recorder:
         self._plans: dict[int, Plan] = {}  # by the thread that is in that call
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
-        self._read: set[bytes] | None = None
+        self._minds_news = payments.since < math.inf
         self._contested, self._is_superseded, self._is_reported = b"", False, False
 
     def _is_stopping(self) -> bool:
@@ -195,6 +198,8 @@ class _Recorder:
         if shape and shape.kind is Kind.UNLINK and recording.is_a_request(stop.arguments):
             self._tracer.answer(stop, self._reply(stop))
         elif shape and shape.kind in NETWORK:
+            is_the_runs = self._words[RUNNING] and stop.thread not in self._exempt
+            self._payments.has_heard |= bool(is_the_runs) and shape.kind is Kind.CONNECT
             if self._outlets.reaches_out(stop, shape.kind):
                 self._act()
         elif not self._words[RUNNING] or stop.thread in self._exempt:
@@ -226,6 +231,7 @@ class _Recorder:
         if shape is None:
             return None
         kind, flags = shape.kind, stop.arguments[shape.flags] if shape.flags >= 0 else 0
+        flags = NO_FOLLOW if stop.number == self._calls.get("lstat") else flags
         mode = stop.arguments[shape.mode] & 0o177777 if shape.mode >= 0 else 0
         if kind is Kind.MKNOD and stat.S_IFMT(mode) not in (0, stat.S_IFREG):
             return None
@@ -233,13 +239,14 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
-        if is_a_look and not self._left.watched and self._read is None:
+        if is_a_look and not (self._left.watched or self._minds_news):
             return None
-        path = self._tracer.path(stop, *shape.path)
+        path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
         source = self._tracer.path(stop, *shape.source) if shape.source else b""
         if path is None or source is None:
             return None
         is_ours = _OURS in path or _OURS in source or _BYTECODE in path + b"/"
+        is_ours |= path.startswith(_NO_FILES) and not path.startswith(b"/proc/%d/fd/" % stop.thread)
         follows = kind is Kind.LOOK or (
             kind is Kind.OPEN and not flags & (os.O_EXCL | os.O_NOFOLLOW)
         )
@@ -252,29 +259,33 @@ class _Recorder:
             finally:
                 if self._left.met:
                     self._words[NOTED] = self._run.assignment
-        if is_a_look and kind is Kind.OPEN and self._read is not None:
-            self._read.add(path)
+        if self._minds_news and kind is Kind.OPEN and not (is_ours or flags & os.O_WRONLY):
+            self._payments.reads(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
 
     def _meet(self, call: Call) -> None:
         """Raises if it would build on what is half written."""
-        use = Use.REPLACE
-        if call.kind in (Kind.LOOK, Kind.MKDIR) or call.flags & os.O_DIRECTORY:
-            use = Use.UPDATE if call.kind is Kind.MKDIR else Use.LOOK
-        elif call.kind is Kind.OPEN and not call.flags & os.O_TRUNC:
-            use = Use.UPDATE if call.flags & WRITING else Use.READ
-            if use is Use.READ and os.path.isdir(call.path):
-                use = Use.LOOK
-        if call.kind in (Kind.LINK, Kind.SYMLINK) or (
-            call.kind is Kind.OPEN and call.flags & os.O_EXCL
-        ):
+        kind, flags, use = call.kind, call.flags, Use.REPLACE
+        if kind is Kind.LOOK:
+            use = Use.PASS if flags & NO_FOLLOW else Use.LOOK
+        elif kind is Kind.MKDIR:
+            use = Use.UPDATE
+        elif kind in (Kind.LINK, Kind.SYMLINK) or (kind is Kind.OPEN and flags & os.O_EXCL):
             use = Use.LOOK if os.path.lexists(call.path) else use
+        elif kind is Kind.OPEN and not flags & os.O_TRUNC:
+            use = Use.UPDATE if flags & WRITING else Use.READ
+            use = Use.PASS if os.path.isdir(call.path) else use
         if call.source:
             self._left.use(os.fsdecode(call.source), Use.READ if call.kind is Kind.LINK else use)
         self._left.use(os.fsdecode(call.path), use)
 
     def _record(self, held: list[tuple[Stop, Call]]) -> None:
         """A wait is long enough for a path to change, so each is looked at again afterwards."""
+        self._words[NOTED] = self._run.assignment  # first, or it could end and leave its log open
+        if self._words[RUNNING] != self._run.assignment:  # they are of a thread that outlives it
+            for stop, _ in held:
+                self._release(stop)
+            return
         for tries_left in reversed(range(_MOST_TRIES)):
             plans = [(stop, call, self._plan(call)) for stop, call in held]
             has_waited, error = self._log.must_wait, 0
@@ -318,7 +329,7 @@ class _Recorder:
         """Gives the error for the calls that waited, if they may not go on."""
         log, must_wait = self._log, self._log.must_wait or news is not None
         if not (self._is_superseded or self._contested) and (news := news or log.take_news()):
-            self._words[NOTED] = self._words[CHANGING] = self._run.assignment
+            self._words[CHANGING] = self._run.assignment
             if must_wait:
                 self._heard(self._teller.put(event, news))
             else:
@@ -423,10 +434,9 @@ class _Recorder:
                 self._exempt.add(thread) if request.is_on else self._exempt.discard(thread)
             case Watch():
                 self._cache, self._run = request.cache, request.run
-                self._watched = frozenset(request.watched)
+                self._watched = frozenset(map(os.fsdecode, request.watched))
                 self._reset(Payments(request.debts))
-                self._left.watched |= frozenset(request.inherited)
-                self._read = set() if request.debts else None
+                self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
             case Updates():
                 self._log.note_update(
                     request.path, programs.Outputs(self._tracer.processes).locked()
@@ -463,15 +473,15 @@ class _Recorder:
             return Account()
         self._send()
         self._is_reported = True
+        self._payments.has_heard |= report.is_connected
         owed, excused = self._payments.outstanding() if report.has_returned else ([], [])
         written = [x.path for x in self._log.files.values() if not x.change.is_cache]
         return Account(
             self._left.summary(),
-            self._left.misread or "",
+            os.fsencode(self._left.misread or ""),
             self._contested,
             owed[:_MOST_NAMED],
             [debt.path for debt in excused if debt.left_as],
-            [x for x in report.logs if x in (self._read or ())],
             [] if report.has_returned else written[-_MOST_NAMED:],
             has_log=self._log.has_begun,
             has_kept=bool(self._log.kept.folders),

@@ -20,7 +20,6 @@ from tidegraph.runtime.executor import system_calls
 from tidegraph.runtime.executor.left_files import Meeting
 
 NAME: Final = b"tidegraph-files"  # of the process
-_NO_DESCRIPTOR: Final = -0x7467
 _ROOM: Final = 1 << 12
 
 
@@ -35,8 +34,8 @@ class Watch(Record):
 
     run: Run
     cache: bytes
-    watched: list[str]
-    inherited: list[str] = []
+    watched: list[bytes]
+    inherited: list[bytes] = []
     debts: list[Debt] = []
 
 
@@ -53,7 +52,7 @@ class Keep(Record):
 class Report(Record):
     run: Run
     has_returned: bool
-    logs: list[bytes] = []  # of the ``logging`` module's handlers
+    is_connected: bool = False  # perhaps since before the run
 
 
 class Discard(Record):
@@ -66,11 +65,10 @@ class HasOutlets(Record):
 
 class Account(Record):
     met: list[Meeting] = []
-    misread: str = ""
+    misread: bytes = b""
     contested: bytes = b""
     owed: list[Debt] = []
     litter: list[bytes] = []  # a lost run's temporary files, which are still there
-    logs_read: list[bytes] = []  # by a run that has debts
     written: list[bytes] = []  # by one that has raised
     has_log: bool = False
     has_kept: bool = False
@@ -89,7 +87,7 @@ _thread: Final = _Thread()
 
 
 def is_a_request(arguments: list[int]) -> bool:
-    return arguments[0] == _NO_DESCRIPTOR and not arguments[1]
+    return arguments[0] == system_calls.NO_DESCRIPTOR and not arguments[1]
 
 
 def ask(request: Request, room: int = _ROOM) -> Any:
@@ -97,7 +95,9 @@ def ask(request: Request, room: int = _ROOM) -> Any:
     buffer = ctypes.create_string_buffer(encoded, max(room, len(encoded)))
     place = ctypes.addressof(buffer), len(encoded), len(buffer)
     number = system_calls.machine().calls["unlinkat"]
-    if (size := kernel.call("syscall", number, _NO_DESCRIPTOR, 0, 0, *place)) > len(buffer):
+    if (size := kernel.call("syscall", number, system_calls.NO_DESCRIPTOR, 0, 0, *place)) > len(
+        buffer
+    ):
         return ask(request, size)
     return msgspec.msgpack.decode(buffer.raw[:size], type=Account | bool)
 

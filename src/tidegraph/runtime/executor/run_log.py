@@ -116,7 +116,7 @@ class RunLog:
 
     def lose_sight(self, reason: str) -> None:
         if not self.is_blind:
-            self._add(Change(0, How.UNKNOWN, reason.encode()))
+            self._add(Change(0, How.UNKNOWN, os.fsencode(reason)))
         self.is_blind = True
 
     def appended(self, file: Written, size: int) -> None:
@@ -204,6 +204,9 @@ class RunLog:
             self._reopen(file, empties=empties, holds=holds)
         elif found is None or path in self._listed:
             turn = {"is_afresh": is_afresh, "holds": holds, "wants_turn": holds and empties}
+            turn["adds"] = not empties and not (
+                is_exclusive and flags & os.O_WRONLY
+            )  # as HDF5 does
             if (
                 file := self._new(path, stat.S_IFREG | call.mode, is_new=not found, **turn)
             ) is None:
@@ -234,7 +237,7 @@ class RunLog:
             return
         wants_turn = holds and not change.holds
         if change.after or change.source or wants_turn or empties != change.is_afresh:
-            turn = {"holds": holds or change.holds, "wants_turn": wants_turn}
+            turn = {"holds": holds or change.holds, "wants_turn": wants_turn, "adds": not empties}
             self._revise(file, after=None, source=b"", is_afresh=empties, **turn)
             whole = Start.MADE if file.is_own else Start.EMPTIED
             self._mark(file, whole if empties else Start.PARTIAL)
@@ -298,7 +301,8 @@ class RunLog:
         if self._is_own(source) and not stat.S_ISDIR(moved.st_mode):
             is_closed = mover is None or mover not in self.unclosed
             after = half_files.as_sight(moved) if is_closed else None
-            arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, after=after)
+            both: dict[str, Any] = {"before": found and half_files.as_sight(found), "after": after}
+            arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, **both)
             self._restore_name(path, target)
         else:
             name = self._payments.named(path, b"moved", is_private=False)
@@ -358,6 +362,9 @@ class RunLog:
                 file.mark = None if mark.start is Start.FOLDER else mark._replace(path=file.path)
                 self._begun |= {file.path: file.mark} if file.mark else {}
         self._listed = {path + x[len(source) :] if x.startswith(inner) else x for x in self._listed}
+        if (top := self.files.get(path)) and top.is_own:  # so that its removal is on record too
+            del self.files[path]
+        self._listed.discard(source)
         for own in [x for x in self._listings if x == source or x.startswith(inner)]:
             self._listings[own] = self._listings[own][0], -1  # its list has the former names
 
