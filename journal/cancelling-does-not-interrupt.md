@@ -35,7 +35,7 @@ No call says whether bytes on a socket are a query or an update. Hooks on fsspec
 
 The first plan kept the old table of tickets by user, and removed the graph at once. But a finishing run may still pull a blob, its writer's turn must last, and `status` and `--force` need its name.
 A failed graph already stayed for its runs, so a cancelled one now does the same. That deleted the difference between dropped and cancelled data, `cancel_with_reader`, and closing's special wait after a failure.
-The cost is that dropped data behind a cancelled reader is stopped only once that reader's writers have finished.
+The cost is that dropped data behind a cancelled reader is stopped only once that reader's writers have finished. And a finishing run is in no load, so it does not count against its user's share or cap.
 
 Later graphs with effects wait, as before, but that can now take hours. So only those of the same client do, or all the user's once that client has gone: a script that is killed and run again must not meet its own writer.
 

@@ -1773,3 +1773,21 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | A task raises if an unwatched write of its own changes its scratch file, which stood for another machine; with no patience, the first of two tasks raises; a file that was read first or under a lock takes no turn (`test_module_values.py`, V86) | Two workers' tasks get their own contents, for four kinds of writer, and if they read first. `test_undoing.py` has deadlocks, updates under both kinds of lock, and an update whose file changes as it waits | Turns are the scheduler's, and no write is unwatched |
 | `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
 | Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |
+
+## Cancelling
+
+No run is interrupted any more: one that has acted finishes, and any other is killed. See [the rule](cancelling-does-not-interrupt.md).
+
+| Old demand | New demand | Why |
+|---|---|---|
+| When `cancel`, `shutdown`, `map` or `close` returns, a task that slept for 600 s has run its `finally` and removed its half file (`test_stopping.py`, the scripts of T121, T126, T130, T135 and T151) | The task takes a few seconds. When the call returns it has finished, its file is whole, and nothing follows | It is left to finish |
+| A cancelled upload leaves the old object, and its program unwinds only if it writes locally (`test_remote_half_files.py`, the scripts of T148 and T173) | Each way twice: the upload is whole when `cancel` returns, or with `force` the old object stays | There is no unwinding to be spared from |
+| A child's archive can be read some seconds after the cancellation (T154, T157) | It can be read as `cancel` returns. The tests also want all its members, and the whole upload | The children finish |
+| A program with a socket or a loop unwinds if it has local work to save | Removed. `test_only_a_run_that_has_acted_is_left_to_finish` and the tests after it cover 23 kinds of run | That guess has gone |
+| Four expected failures of T147, T148 and T151, and the script of T157's pool | Ordinary tests. Closing and exiting in a long outage must raise or fail, and name the job | Fixed |
+| A timed-out task cleans up, and gives no result | It gives no result, its error names its open file, a task that reads that raises, and its finished file can be read | A timeout kills |
+| Closing with no error unwinds a writer | It lets it finish and says so, for four ways of closing | The rule |
+| Only a repeat of the same function waits for dropped data, and nothing that shares mere words (`test_functions.py`, two tests in `test_stopping.py`) | Dropping itself waits. Meanwhile any graph of that client with effects waits, and arithmetic and other clients do not. The scripts drop in another thread, or mark their start unrecorded | Names are not compared |
+| Tests that make a half-written file, or end a blocked task that has made a mark, call `cancel()` | They call `cancel(force=True)`, with the same assertions | Only that kills a writer |
+| `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
+| The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |

@@ -114,7 +114,7 @@ class Wait:
             elif now > began + _QUIET_SECONDS and not has_spoken and not self._force:
                 has_spoken, limit = True, "" if timeout == math.inf else f" up to {timeout:g} s"
                 say(
-                    f"Waiting{limit} for {self._described()}, which may be writing. "
+                    f"Waiting{limit} for {self.described()}, which may be writing. "
                     "Ctrl-C kills it, and may leave files half written."
                 )
 
@@ -153,12 +153,12 @@ class Wait:
             return stop if stop.tasks else None
         return stop
 
-    def _described(self) -> str:
+    def described(self) -> str:
         return describe_stops(self._session.origin, self._stops or map(StopView, self._doubted))
 
     def _doubt(self, why: str) -> str:
         advice = "`tidegraph cancel --force JOB` kills it"
-        return f"{self._described()} may still be writing: {why}. {advice}"
+        return f"{self.described()} may still be writing: {why}. {advice}"
 
 
 def after_cancelling(connection: Connection, remote: RemoteGraph, *, force: bool = False) -> None:
@@ -219,7 +219,12 @@ def _cancel_all(connection: Connection, session: Session, timeout: float) -> Non
         if graphs:
             await wait.watch()
 
-    wait.until_over(work, timeout=timeout, outage=PATIENCE)
+    try:
+        wait.until_over(work, timeout=timeout, outage=PATIENCE)
+    except StillRunning:
+        if timeout < math.inf:
+            raise
+        say(f"The cluster closes, and kills {wait.described()}, which cannot be heard.")
 
 
 @contextlib.contextmanager

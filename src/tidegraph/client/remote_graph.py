@@ -342,8 +342,8 @@ class RemoteGraph:
             self.fail(JobCancelled(f"job {self.id} ended when its client was closed"))
 
     def note_stop(self) -> None:
-        """See ``finishing``. Only a graph that has begun, and has not ended, can have runs."""
-        if self.has_tasks_left and not self.tentative:
+        """See ``finishing``. Only a graph that may begin, and has not ended, can have runs."""
+        if self.has_tasks_left and (self._is_held or not self.tentative):
             self.session.note_unconfirmed(self.graph, self.work)
 
     def _question(self) -> AskProgress:
