@@ -1789,5 +1789,7 @@ No run is interrupted any more: one that has acted finishes, and any other is ki
 | Closing with no error unwinds a writer | It lets it finish and says so, for four ways of closing | The rule |
 | Only a repeat of the same function waits for dropped data, and nothing that shares mere words (`test_functions.py`, two tests in `test_stopping.py`) | Dropping itself waits. Meanwhile any graph of that client with effects waits, and arithmetic and other clients do not. The scripts drop in another thread, or mark their start unrecorded | Names are not compared |
 | Tests that make a half-written file, or end a blocked task that has made a mark, call `cancel()` | They call `cancel(force=True)`, with the same assertions | Only that kills a writer |
+| Cancelling a reader of dropped data interrupts only the writer that it reads, and the simulator catches a core that stops the other | Both writers have finished when `cancel` returns. The simulator catches a core that stops dropped data while it has a reader | Neither is cut short |
+| No run starts between an interruption and its kill (`test_executors.py`) | A run that has no leave makes no folder before its kill | Leave closes that race |
 | `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
 | The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |

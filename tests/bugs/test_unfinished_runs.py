@@ -22,7 +22,7 @@ pytestmark = pytest.mark.slow
 def test_a_task_of_dropped_data_does_not_write_over_the_scripts_file(rig, has_acted):
     def save():
         if has_acted:
-            (rig.folder / "began").touch()
+            out.with_name("began").touch()
             threading.Timer(3, gate.open).start()
         gate()
         out.write_text("the dropped task's")
