@@ -1736,6 +1736,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | `test_an_open_file_is_read_whatever_has_its_name`: three files that are opened through one name read 1, 2 and 3 | The same, and the serial run must agree. With an xarray that shares handles, netCDF4's and h5netcdf's default must read 1, 1, 1, and a new unlocked case must still read 1, 2, 3 | xarray 2026.12 gives a name that is still open the same handle, in a serial run too |
 | T34's script first checks that the serial run gives 1, 2, 3 | That may be 1, 1, 1, and a new unlocked case must give 1, 2, 3. Tidegraph must equal the serial run in each, as before | The same |
 | `test_a_copy_of_a_spline_is_smoothed_again_like_the_original`: both have the same values | Both have the same status, and the same values unless that is 10 | SciPy 1.18 refuses three of the 16 cases with that status, and the original's values are then unwritten memory |
+| T164's script moves `Dataset.to_netcdf` to where xarray 2025.4 had it | It moves `DataArray.to_netcdf` too, and demands the same | The made-up release had a broken method, which the real one has not, and the safeguard's drill refused it for that |
 | `.ci/dask-versions` tries the oldest Dask and the newest known | It tries the oldest | The main run now has the newest |
 
 ## Fences out of sight, declared folders and compared copies: T88, T91 and T56
@@ -1744,6 +1745,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 |---|---|---|
 | The expected failures of T88 (two), T91 (a path from a file) and T56 | They must pass | Fixed |
 | T91's lone worker, expected to fail | `test_a_lone_worker_waits_for_its_mount_and_says_why`, with the folder declared | **Narrower:** with no declaration and no witness, nothing tells that folder from an empty one, and no test shows it any more |
+| A shared cluster leaves only its own files and the output in its working folder | And `.tidegraph`, where that is the top of a folder for data | The footprint has grown by that name |
 | Checks that no `.tidegraph-` name is left in a folder | `folders.leftovers`, which also looks in the home | They would have become empty |
 | Audit hooks that kill or freeze a writer at a call that names the target's folder (`test_writers.py`, `test_two_writers.py`, `test_admitted_losses.py`) | Or that names a `.tidegraph/` | Drafts have moved, and a rename names its target from a descriptor. The counts, limits and workloads are the same |
 | `test_no_usual_program_counts_or_copies_a_fence`: four commands are refused | All seven print what they do serially | Stricter |

@@ -19,7 +19,8 @@ from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
-from tidegraph.protocol.jobs import CallFailed, Close, LossSeen
+from tidegraph.protocol.begun import FilesLeft
+from tidegraph.protocol.jobs import CallFailed, Close, GraphFailed, LossSeen
 from tidegraph.protocol.names import MOST_CALLS
 from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, SchedulerToClient
 
@@ -55,6 +56,7 @@ class Session:
         self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
         self.let_go: deque[int] = deque(maxlen=_MOST_LET_GO)  # unfinished, so runs may go on
         self.persists: deque[Any] = deque(maxlen=_MOST_PERSISTS)  # see ``forerunners``
+        self._files_left: deque[FilesLeft] = deque(maxlen=_MOST_LET_GO)
         self.jobs = itertools.count(1)
         self.storing = asyncio.Lock()  # so that graphs do not send one blob side by side
         self.beside_failure = 0  # graphs up to this one were open when a task's error was last met
@@ -174,6 +176,8 @@ class Session:
             self.gatherer.relay.answered(message)
         elif isinstance(message, wire.WorkerVersions):
             self.worker_versions.append(message.versions)
+        elif isinstance(message, FilesLeft):
+            self._files_left.append(message)
         elif isinstance(message, wire.CacheWrites):
             cached_copies.hear(message, trusting=True)
         elif isinstance(message, BlobPiece):
@@ -184,6 +188,12 @@ class Session:
             and (remote := self.spent.get(message.graph))
         ):
             remote.received(message)
+
+    def files_left(self, failed: GraphFailed) -> list[bytes]:
+        latest = reversed(list(self._files_left))
+        return next(
+            (x.paths for x in latest if (x.graph, x.task) == (failed.graph, failed.task)), []
+        )
 
     def end(self, reason: str) -> None:
         self.ended = SchedulerUnavailable(f"nothing was submitted: {reason}")

@@ -12,7 +12,15 @@ from typing import Annotated, Final, NamedTuple
 
 import msgspec
 
-from tidegraph.protocol.begun import Aside, FileNews, FileNewsHeard, Heirs, SetAside, Unwatched
+from tidegraph.protocol.begun import (
+    Aside,
+    FileNews,
+    FileNewsHeard,
+    FilesLeft,
+    Heirs,
+    SetAside,
+    Unwatched,
+)
 from tidegraph.protocol.control import Failed, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
@@ -133,7 +141,7 @@ class Writable(Record):
     account: int
     data: tuple[str, ...] | None  # None if they are not confined
     closed: tuple[str, ...] = ()
-    tops: tuple[str, ...] = ()  # out of which they cannot rename a file
+    tops: tuple[str, ...] = ()  # out of which they cannot rename a file: see ``allowance.tops``
 
 
 class Mounts(Record):
@@ -756,6 +764,7 @@ ClientToScheduler = (
 
 SchedulerToClient = (
     JobMessage
+    | FilesLeft
     | Synced
     | WorkerVersions
     | Uploaded

@@ -19,6 +19,7 @@ from tidegraph.protocol.begun import (
     Event,
     FileNews,
     FileSettings,
+    FilesLeft,
     FileStimulus,
     Heirs,
     Presence,
@@ -38,7 +39,6 @@ from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.writer import NoState
 
 _ABOUT_OTHERS: Final = Event.ENTERS, Event.MEETS, Event.INHERITS
-_MOST_NAMED: Final = 100
 
 
 class BegunFiles:
@@ -89,11 +89,10 @@ class BegunFiles:
         edition = self._files.edition(user)
         return [Heirs(assign.graph, heirs, edition)] if heirs or edition else []
 
-    def with_files(self, failed: GraphFailed) -> GraphFailed:
-        """Those that the failed task's runs have left changed."""
-        files = self._files.logs.written_by(failed.graph, failed.task)[::-1]
-        others = [self.with_files(other) for other in failed.others]
-        return replace(failed, files=files[:_MOST_NAMED], others=others)
+    def left_by(self, failed: GraphFailed, user: str) -> list[FilesLeft]:
+        tasks = [(x.graph, x.task) for x in (failed, *failed.others)]
+        found = ((task, self._files.logs.written_by(user, *task)) for task in tasks)
+        return [FilesLeft(*task, paths) for task, paths in found if paths]
 
     def aside(self, user: str) -> list[Aside]:
         return [*self._files.aside.get(user, {}).values()]
