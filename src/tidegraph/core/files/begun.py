@@ -237,6 +237,9 @@ class Begun:
         if other := self._in_place_of(entry.file):
             if other.run != entry.run or entry.file.is_remote:
                 entry = replace(entry, file=entry.file._replace(before=None))
+            is_raced = other.run != entry.run and other.is_running
+            if is_raced and entry.file.start in (Start.NEW, Start.MADE):  # so it is never set aside
+                entry = replace(entry, file=entry.file._replace(start=Start.PARTIAL))
             if other.user != entry.user:
                 self._end(other)
         self._put(entry)
