@@ -34,23 +34,6 @@ def explain(
     at_most_once: bool,
 ) -> Exception:
     """The error to raise. ``key`` names ``failed.task``, and ``exception`` is what it uploaded."""
-    error = _explain(failed, job, key, input_keys, exception, fusion, at_most_once)
-    if failed.files and failed.ending is not Ending.RAISED and isinstance(error, TaskError):
-        names = ", ".join(map(os.fsdecode, failed.files[:_MOST_FILES]))
-        names += " and others" * (len(failed.files) > _MOST_FILES)
-        return TaskError(key, f"{error.reason}. Its files are as it left them: {names}")
-    return error
-
-
-def _explain(
-    failed: GraphFailed,
-    job: str,
-    key: Hashable,
-    input_keys: Sequence[Hashable],
-    exception: bytes | None,
-    fusion: Fusion,
-    at_most_once: bool,
-) -> Exception:
     size = format_bytes(abs(failed.amount))
     match failed.ending:
         case Ending.RAISED if exception is not None:
@@ -136,6 +119,16 @@ def _explain(
             return KeyError("another dataset has taken that name meanwhile")
         case Ending.UNKNOWN:
             return GraphLost(f"there is no job {job}")
+
+
+def with_files(error: Exception, failed: GraphFailed, paths: list[bytes]) -> Exception:
+    """A task that has raised has named them itself."""
+    if not (paths and isinstance(error, TaskError)) or failed.ending is Ending.RAISED:
+        return error
+    names = ", ".join(map(os.fsdecode, paths[:_MOST_FILES])) + " and others" * bool(
+        paths[_MOST_FILES:]
+    )
+    return TaskError(error.key, f"{error.reason}. Its files are as it left them: {names}")
 
 
 def together(errors: list[Exception]) -> Exception:

@@ -19,7 +19,8 @@ from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
-from tidegraph.protocol.jobs import CallFailed, Close, LossSeen
+from tidegraph.protocol.begun import FilesLeft
+from tidegraph.protocol.jobs import CallFailed, Close, GraphFailed, LossSeen
 from tidegraph.protocol.names import MOST_CALLS
 from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, SchedulerToClient
 
@@ -34,6 +35,7 @@ class Listener(Protocol):
 
 
 _MOST_UNCONFIRMED: Final = 1000
+_MOST_FILES_LEFT: Final = 1000
 _SETTLING_SECONDS: Final = 0.005
 
 
@@ -55,6 +57,7 @@ class Session:
         # The ``Work`` of those that were given up unfinished, until their runs are seen to end.
         self.unconfirmed: dict[int, Any] = {}
         self.persisting: dict[int, Any] = {}  # unfinished graphs: see ``forerunners``
+        self._files_left: deque[FilesLeft] = deque(maxlen=_MOST_FILES_LEFT)
         self.jobs = itertools.count(1)
         self.storing = asyncio.Lock()  # so that graphs do not send one blob side by side
         self.is_closing = False  # so its graphs are to stay paused
@@ -175,6 +178,8 @@ class Session:
             self.gatherer.relay.answered(message)
         elif isinstance(message, wire.WorkerVersions):
             self.worker_versions.append(message.versions)
+        elif isinstance(message, FilesLeft):
+            self._files_left.append(message)
         elif isinstance(message, wire.CacheWrites):
             cached_copies.hear(message, trusting=True)
         elif isinstance(message, BlobPiece):
@@ -185,6 +190,12 @@ class Session:
             and (remote := self.spent.get(message.graph))
         ):
             remote.received(message)
+
+    def files_left(self, failed: GraphFailed) -> list[bytes]:
+        latest = reversed(list(self._files_left))
+        return next(
+            (x.paths for x in latest if (x.graph, x.task) == (failed.graph, failed.task)), []
+        )
 
     def end(self, reason: str) -> None:
         self.ended = SchedulerUnavailable(f"nothing was submitted: {reason}")

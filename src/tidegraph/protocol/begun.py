@@ -248,6 +248,14 @@ class Unwatched(Record):
     reason: str
 
 
+class FilesLeft(Record):
+    """For a client, before the news of this task's failure: what it changed, the latest first."""
+
+    graph: int
+    task: int
+    paths: list[bytes]
+
+
 class Heirs(Record):
     """It precedes an ``Assign``, if those runs inherit, or have paths to watch for."""
 

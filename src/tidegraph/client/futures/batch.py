@@ -11,7 +11,7 @@ from typing import Any, Final
 from tidegraph.client import finishing
 from tidegraph.client.call_state import Call, Graph, Held, Lost, error_behind
 from tidegraph.client.connection import Connection
-from tidegraph.client.endings import explain
+from tidegraph.client.endings import explain, with_files
 from tidegraph.client.futures.cancelling import Series
 from tidegraph.client.gather import Blob
 from tidegraph.client.remote_graph import RemoteGraph
@@ -225,7 +225,8 @@ class Batch(RemoteGraph):
             return error_behind(failed, self.sources) or GraphLost(f"task {key!r} lost an input")
         exception = None if blob is None else bytes(blob)
         once = failed.task in self._at_most_once
-        return explain(failed, self.id, key, (), exception, Fusion(), once)
+        error = explain(failed, self.id, key, (), exception, Fusion(), once)
+        return with_files(error, failed, self.session.files_left(failed))
 
     def _take(self, task: int) -> Call | None:
         self._unread.pop(task, None)

@@ -36,7 +36,7 @@ from tidegraph.protocol.begun import (
     Stage,
 )
 
-_MOST_NAMED: Final = 1000
+_MOST_NAMED: Final = 21  # one more than an error shows
 _WRITES: Final = How.MAKE, How.REMOVE, How.MOVE, How.EMPTY, How.EDIT
 
 
@@ -60,15 +60,16 @@ class Logs:
     def of_task(self, run: Run) -> list[ChangeLog]:
         return [self.by_id[log] for log in self.by_task.get(run[:2], ())]
 
-    def written_by(self, graph: int, task: int) -> list[bytes]:
-        """What its unfinished runs have left changed."""
+    def written_by(self, user: str, graph: int, task: int) -> list[bytes]:
+        """What its unfinished runs have left changed, the latest first."""
         paths = {
             change.path: None
             for log in self.by_task.get((graph, task), ())
+            if self.by_id[log].user == user
             for change in self.changes[log].values()
             if change.how in _WRITES and not change.is_cache
         }
-        return list(paths)[-_MOST_NAMED:]
+        return list(reversed(paths))[:_MOST_NAMED]
 
     def change(self, worker: int, user: str, news: FileNews) -> FileNewsHeard | None:
         """None if it has to wait."""

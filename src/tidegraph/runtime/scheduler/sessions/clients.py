@@ -346,10 +346,10 @@ class ClientSession(Party):
         if synced := self.news_of(self._context.state.mark):
             self.send(synced)
         for message in messages:
-            if type(message) is GraphFailed:
-                message = self._context.files.with_files(message)
-            elif type(message) is CallFailed:
-                message = CallFailed(message.graph, self._context.files.with_files(message.failure))
+            if isinstance(message, GraphFailed | CallFailed):
+                failed = message if isinstance(message, GraphFailed) else message.failure
+                if left := self._context.files.left_by(failed, self.user):
+                    self.send(left)
             by_graph.setdefault(message.graph, []).append(message)
         for graph, news in by_graph.items():
             data = self._context.graphs.get(graph)
