@@ -57,3 +57,8 @@ An independent tester saw that once. Reading the old code gives two causes, neit
 
 Neither can happen now: the lease plays no part, and `DropGraph` follows the runs' end. Reading also showed that a cancellation could return before a worker had come back with a run that a power cut had made the scheduler forget. It now waits for that worker.
 `test_cancelling_across_a_fault_of_the_scheduler` has two writers and an idle task, across a pause, a pause beyond the lease, and a restart before and after the cancellation.
+
+## What killing showed
+
+T123's task moves a table to a backup and writes it again. Killed in the middle, its next run moved the half table over the backup, read it there, and wrote the table afresh, which counted as mending it. Twenty rows were lost with no error.
+Renaming a half-written file now counts as reading it, so that call fails and the backup stays.

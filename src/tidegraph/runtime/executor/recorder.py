@@ -275,8 +275,10 @@ class _Recorder:
         elif kind is Kind.OPEN and not flags & os.O_TRUNC:
             use = Use.UPDATE if flags & WRITING else Use.READ
             use = Use.PASS if os.path.isdir(call.path) else use
-        if call.source:
-            self._left.use(os.fsdecode(call.source), Use.READ if call.kind is Kind.LINK else use)
+        if call.source:  # under its new name, a file could be read unnoticed
+            self._left.use(
+                os.fsdecode(call.source), use if os.path.isdir(call.source) else Use.READ
+            )
         self._left.use(os.fsdecode(call.path), use)
 
     def _record(self, held: list[tuple[Stop, Call]]) -> None:
