@@ -37,7 +37,8 @@ def waits_for(gate: Path, started: Path | None = None) -> Callable[..., int]:
 
     def wait(*inputs: object) -> int:
         if started is not None:
-            started.touch()
+            with unrecorded():
+                started.touch()
         while not gate.exists():
             time.sleep(0.01)
         return 1
