@@ -118,7 +118,9 @@ def reach_processes() -> list[str]:
         "set a limit of": set_limit,
     }
     worker = psutil.Process(os.getppid())
-    targets = {child.pid: "an executor" for child in worker.children() if child.pid != os.getpid()}
+    status = Path("/proc/self/status").read_text()
+    own = os.getpid(), int(status.partition("TracerPid:")[2].split()[0])  # and its recorder
+    targets = {child.pid: "an executor" for child in worker.children() if child.pid not in own}
     targets[worker.pid] = "the worker"
     found = (
         _successes(

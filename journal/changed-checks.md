@@ -1775,3 +1775,4 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | A task raises if an unwatched write of its own changes its scratch file, which stood for another machine; with no patience, the first of two tasks raises; a file that was read first or under a lock takes no turn (`test_module_values.py`, V86) | Two workers' tasks get their own contents, for four kinds of writer, and if they read first. `test_undoing.py` has deadlocks, updates under both kinds of lock, and an update whose file changes as it waits | Turns are the scheduler's, and no write is unwatched |
 | `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
 | Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |
+| A frozen executor has the state "stopped"; three workers have nine processes; a task can reach none of its worker's other children | It is stopped by SIGSTOP, traced or not; twelve; none but its own recorder | Each executor has a recorder, which has the task's own rights |

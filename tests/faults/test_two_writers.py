@@ -22,7 +22,7 @@ from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
 from tests.support import folders
 from tests.support.tasks import waits_for
-from tests.support.waiting import eventually
+from tests.support.waiting import eventually, is_stopped
 from tidegraph import Client, TaskError
 from tidegraph.runtime.executor.recording import unrecorded
 
@@ -181,7 +181,7 @@ def paused(marker: Path) -> psutil.Process:
     """The executor that stopped itself, with its worker stopped too."""
     eventually(lambda: marker.exists() and marker.read_text(), PATIENCE)
     executor = psutil.Process(int(marker.read_text()))
-    eventually(lambda: executor.status() == "stopped")
+    eventually(lambda: is_stopped(executor))
     executor.parent().suspend()
     return executor
 

@@ -28,7 +28,7 @@ from dask._task_spec import List, Task, convert_legacy_graph
 
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
-from tests.support.waiting import eventually
+from tests.support.waiting import eventually, is_stopped
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.runtime.executor.recording import unrecorded
 
@@ -446,11 +446,11 @@ def test_a_writer_that_wakes_after_its_replacement_changes_nothing(rig, options)
     job = rig.client.submit(dask.delayed(lazy))
     eventually(lambda: marker.exists() and marker.read_text(), PATIENCE)
     executor = psutil.Process(int(marker.read_text()))
-    eventually(lambda: executor.status() == "stopped")
+    eventually(lambda: is_stopped(executor))
     executor.parent().suspend()
     job.result(PATIENCE)
     before = files(out)
-    assert executor.status() == "stopped" and rig.deaths()
+    assert is_stopped(executor) and rig.deaths()
     executor.resume()
     eventually(lambda: executor.status() == "sleeping" and not writes_in(executor, out))
     executor.parent().resume()

@@ -177,7 +177,7 @@ def test_workers_wait_for_a_scheduler_and_die_with_their_launcher(tmp_path):
         with LocalCluster(0) as cluster, Client(cluster) as client:
             (tmp_path / "cluster.json").symlink_to(cluster.cluster_file)
             wait_for(lambda: len(joined(client)) == 3)
-            wait_for(lambda: len(family.children(recursive=True)) == 9)  # with fork servers
+            wait_for(lambda: len(family.children(recursive=True)) == 12)  # servers, recorders
             descendants = [child.pid for child in family.children(recursive=True)]
             for pid in joined(client):
                 assert not any("numpy" in m.path for m in psutil.Process(pid).memory_maps())
