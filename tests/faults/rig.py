@@ -82,7 +82,7 @@ class Node:
 
 
 def close_for_good(client: Client) -> None:
-    """Once its test is over, when its cluster is about to be killed in any case."""
+    """For a test that is done with its tasks, whether or not they can be heard."""
     with contextlib.suppress(StillRunning):
         client.close(force=True)
 

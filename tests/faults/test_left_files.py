@@ -481,25 +481,25 @@ def test_a_retry_does_not_skip_what_is_half_written_in_a_bucket(
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("cache", "mode"), [("", "w"), ("", "a"), ("simplecache::", "w")])
-def test_a_cancelled_upload_leaves_the_old_object(client, tmp_path, server, cache, mode):
+@pytest.mark.parametrize("force", [False, True])
+def test_a_cancelled_upload_is_whole_or_unsent(client, tmp_path, server, cache, mode, force):
     def export():
         import fsspec
 
-        try:
-            with fsspec.open(f"{cache}{url}/day", mode, **options) as file:
-                file.write("half")
-                (tmp_path / "midway").mkdir()
-                for_ever()
-        except KeyboardInterrupt:
-            remote_text(f"{url}/note", server, bool)
+        with fsspec.open(f"{cache}{url}/day", mode, **options) as file:
+            file.write("half")
+            (tmp_path / "midway").mkdir()
+            for_ever() if force else time.sleep(2)
+            file.write(" and the rest")
+        remote_text(f"{url}/note", server, bool)
 
     url, options = (bucket := Bucket(server)).url, {"s3": server} if cache else server
     bucket.files().pipe(f"{url}/day", b"old")
     job = client.submit({"a": (export,)}, ["a"])
     eventually((tmp_path / "midway").exists, PATIENCE)
-    job.cancel(force=True)
-    eventually(lambda: "note" in bucket.contents(), PATIENCE)
-    assert bucket.contents() == {"day": b"old", "note": b"1\n"}
+    job.cancel(force)
+    finished = {"day": b"half and the rest", "note": b"1\n1\n"}
+    assert bucket.contents() == ({"day": b"old"} if force else finished)
 
 
 def test_another_users_task_does_not_read_a_half_file(cluster, client, tmp_path):

@@ -23,7 +23,7 @@ from tests.faults.rig import AMPLE, BRIEF, PATIENCE
 from tests.support import folders
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually, is_stopped
-from tidegraph import Client, TaskError
+from tidegraph import Client, StillRunning, TaskError
 from tidegraph.runtime.executor.recording import unrecorded
 
 SIZE = 8
@@ -204,7 +204,8 @@ def test_a_run_that_outlives_its_graph_changes_nothing(rig, out, name, ending, s
     job = rig.client.submit(write(out, 2 - second, stop))
     executor = paused(rig.folder / "marker")
     if ending == "cancelled":
-        job.cancel()
+        with pytest.raises(StillRunning, match="its worker cannot be heard"):
+            job.cancel()
         eventually(
             lambda: (
                 any(w.state == "silent" for w in rig.client.status().cluster.workers)
