@@ -123,7 +123,8 @@ class Wait:
         graphs = list(self._graphs)
         for graph in graphs:  # which grows by the dropped data that may end with it
             sources = session.unconfirmed.get(graph, _NOTHING).sources
-            graphs += sorted(sources.intersection(session.unconfirmed).difference(graphs))
+            new = sorted(sources.intersection(session.unconfirmed).difference(graphs))
+            graphs += [x for x in new if getattr(session.graphs.get(x), "is_dropped", True)]
         asked = graphs or list(session.unconfirmed)
         self._doubted = [x for x in asked if session.unconfirmed.get(x, _NOTHING).has_effects]
         while True:

@@ -139,7 +139,7 @@ def cancel(s: Cluster, g: Graph) -> None:
 
 
 def on_kill_requested(s: Cluster, g: Graph, request: KillRequested) -> None:
-    if g.is_unwanted or g.submit.separate:
+    if g.is_unwanted or (g.submit.separate and request.tasks):
         g.repairs.forced.update(request.tasks or [EVERY_TASK])
         _stop_finishing(s, g)
 
