@@ -127,11 +127,14 @@ class RunLog:
         self, is_open: Callable[[Written], bool], is_locked: Callable[[bytes], bool]
     ) -> None:
         """A file that is only locked, or is closed with nothing in it, is nobody's scratch file."""
-        for file in list(self.unclosed):
-            is_young = file.listing >= 0 and time.monotonic() < file.opened_at + _SETTLING_SECONDS
-            if file.opening or is_young:
-                continue
-            sight, is_closed = half_files.sight_at(file.path), not is_open(file)
+        settled = time.monotonic() - _SETTLING_SECONDS
+        due = [
+            x for x in self.unclosed if not x.opening and (x.listing < 0 or x.opened_at <= settled)
+        ]
+        for file, sight in [(file, half_files.sight_at(file.path)) for file in due]:
+            is_closed = not is_open(file)
+            if sight != half_files.sight_at(file.path) or (file.listing >= 0 and not sight):
+                continue  # the run has gone on meanwhile, or has yet to open it
             holds = (file.change.holds or file.change.is_afresh) and not file.change.is_cache
             if not (sight and sight.size):
                 holds = holds and not (is_closed or is_locked(file.path))
