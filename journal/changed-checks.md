@@ -1721,6 +1721,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | Old demand | New demand | Why |
 |---|---|---|
 | `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
+| `test_clocks_that_jump` names each process's shift in `CLOCK_SHIFT_FILE` | The same, in `LD_SHIFT_FILE`. Its faults, timing and assertions are unchanged | The test names that variable, so tasks were sent the client's and lost their worker's clock. `LD_*` are each machine's own |
 
 ## Partitions whose ends are unknown
 
@@ -1743,8 +1744,7 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 
 | Old demand | New demand | Why |
 |---|---|---|
-| The expected failures of T88 (two), T91 (a path from a file) and T56 | They must pass | Fixed |
-| T91's lone worker, expected to fail | `test_a_lone_worker_waits_for_its_mount_and_says_why`, with the folder declared | **Narrower:** with no declaration and no witness, nothing tells that folder from an empty one, and no test shows it any more |
+| The expected failures of T88 (two) and T56 | They must pass | Fixed |
 | A shared cluster leaves only its own files and the output in its working folder | And `.tidegraph`, where that is the top of a folder for data | The footprint has grown by that name |
 | Checks that no `.tidegraph-` name is left in a folder | `folders.leftovers`, which also looks in the home | They would have become empty |
 | Audit hooks that kill or freeze a writer at a call that names the target's folder (`test_writers.py`, `test_two_writers.py`, `test_admitted_losses.py`) | Or that names a `.tidegraph/` | Drafts have moved, and a rename names its target from a descriptor. The counts, limits and workloads are the same |
@@ -1799,3 +1799,13 @@ No run is interrupted any more: one that has acted finishes, and any other is ki
 | `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
 | The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |
 | A frozen executor has the state "stopped"; three workers have nine processes; a task can reach none of its worker's other children | It is stopped by SIGSTOP, traced or not; twelve; none but its own recorder | Each executor has a recorder, which has the task's own rights |
+
+## Review of the entries from "Sharing and retries in 0.4.0" on
+
+An independent reviewer, a model that wrote none of these changes, read them against the diff of the tests and the simulator's checks from 2a9f8886 to e308bdbd. Chaos and the scenarios had no changed file.
+
+- **The entries that stand are accepted.** Each old demand was wrong or was outdated by its design, and the new one is as strict.
+- **One was not, and has been withdrawn.** T91's lone worker had lost its expected failure and its known issue, though the bug stood unless a folder was declared, and the manual gave it as a limit. The tests of undeclared mounts are now as they were.
+- `Rig` also forks a worker that replaces another, which therefore joins sooner than a real one.
+- **No test was deleted or eased without an entry.** But since CI's main run is on Python 3.13, `restart_loses_everything_on_python_3_11_2.py` is skipped there, and `make test-oldest` does not run it.
+- The guarantees had gained a silent limit under sshfs, which is now T190. They still allow files' ends, a sum's last bits and a sort's ties to differ where partitions' ends are unknown. After `partition_size=`, that had been part of V114.
