@@ -29,7 +29,7 @@ No call says whether bytes on a socket are a query or an update. Hooks on fsspec
 - The C library tries `nscd`'s socket to look up any user. A local socket that is not there does not count.
 - A run can use what an earlier one or an import left open, with no call that is stopped. While an executor has such an *outlet*, each batch asks for leave before it starts. Marking the executor for good was simpler, but one download would have made all its later tasks unstoppable.
 - Where tracing is refused, every batch asks. So does one of only Dask's own code, which is not traced, if its graph has a writer.
-- Not counted: changes of modes and dates, writes to devices and named pipes, `logging`'s files, and Dask's staged files, which are safe at any kill.
+- Not counted: changes of modes and dates, writes to devices, `logging`'s files, and Dask's staged files, which are safe at any kill.
 
 ## The graph stays
 

@@ -1785,7 +1785,7 @@ No run is interrupted any more: one that has acted finishes, and any other is ki
 | When `cancel`, `shutdown`, `map` or `close` returns, a task that slept for 600 s has run its `finally` and removed its half file (`test_stopping.py`, the scripts of T121, T126, T130, T135 and T151) | The task takes a few seconds. When the call returns it has finished, its file is whole, and nothing follows | It is left to finish |
 | A cancelled upload leaves the old object, and its program unwinds only if it writes locally (`test_remote_half_files.py`, the scripts of T148 and T173) | Each way twice: the upload is whole when `cancel` returns, or with `force` the old object stays | There is no unwinding to be spared from |
 | A child's archive can be read some seconds after the cancellation (T154, T157) | It can be read as `cancel` returns. The tests also want all its members, and the whole upload | The children finish |
-| A program with a socket or a loop unwinds if it has local work to save | Removed. `test_only_a_run_that_has_acted_is_left_to_finish` and the tests after it cover 23 kinds of run | That guess has gone |
+| A program with a socket or a loop unwinds if it has local work to save | Removed. `test_only_a_run_that_has_acted_is_left_to_finish` and the tests after it cover 24 kinds of run | That guess has gone |
 | Four expected failures of T147, T148 and T151, and the script of T157's pool | Ordinary tests. Closing and exiting in a long outage must raise or fail, and name the job | Fixed |
 | A timed-out task cleans up, and gives no result | It gives no result, its error names its open file, a task that reads that raises, and its finished file can be read | A timeout kills |
 | Closing with no error unwinds a writer | It lets it finish and says so, for four ways of closing | The rule |

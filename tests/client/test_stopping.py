@@ -484,6 +484,7 @@ ACTS = {
     "table": lambda folder, _: update_a_table(folder / "days.db"),
     "program": lambda *_: os.system("true"),
     "connection": lambda _, address: socket.create_connection(address).close(),
+    "named pipe": lambda folder, _: os.close(os.open(folder / "pipe", os.O_RDWR)),
     "datagram": lambda _, address: send_a_datagram(address),
 }
 NO_ACTS = {
@@ -501,6 +502,7 @@ NO_ACTS = {
 @pytest.mark.parametrize("name", ACTS | NO_ACTS)
 def test_only_a_run_that_has_acted_is_left_to_finish(alone, tmp_path, server, name):
     (tmp_path / "old").touch()
+    os.mkfifo(tmp_path / "pipe")
     act = functools.partial((ACTS | NO_ACTS)[name], tmp_path, server)
     check_finishing(alone, tmp_path, act, name in ACTS)
 
@@ -536,6 +538,7 @@ def test_so_is_one_that_could_use_what_an_earlier_run_left_open(alone, tmp_path,
 
 def test_but_not_once_that_is_closed(alone, tmp_path, server):
     (tmp_path / "old").touch()
+    os.mkfifo(tmp_path / "pipe")
     for act in ACTS.values():
         alone.submit(lambda act=act: bool(act(tmp_path, server))).result()
         shutil.rmtree(tmp_path / "new", ignore_errors=True)

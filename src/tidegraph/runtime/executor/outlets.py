@@ -74,12 +74,20 @@ class Outlets:
                 protocol = os.getxattr(descriptor, "system.sockprotoname")
                 is_local = protocol.startswith((b"UNIX", b"NETLINK"))
                 return found.st_ino in self._connected or not is_local
-            if stat.S_ISREG(found.st_mode) and os.lstat(descriptor).st_mode & stat.S_IWUSR:
-                return self._is_a_result(os.readlink(os.fsencode(descriptor)))
+            if os.lstat(descriptor).st_mode & stat.S_IWUSR:
+                path = os.readlink(os.fsencode(descriptor))
+                return self._is_a_result(path) or is_a_named_pipe(path)
         return False
 
     def _is_a_result(self, path: bytes) -> bool:
         return os.path.isfile(path) and path not in self._excused and HOME.encode() not in path
+
+
+def is_a_named_pipe(path: bytes) -> bool:
+    """Its reader is a program that some other process has started."""
+    with contextlib.suppress(OSError):
+        return stat.S_ISFIFO(os.stat(path).st_mode) and not path.startswith(b"/proc/")
+    return False
 
 
 def _is_absent(address: bytes) -> bool:

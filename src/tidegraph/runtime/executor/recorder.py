@@ -44,7 +44,7 @@ from tidegraph.runtime.executor.journal import (
 )
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile
 from tidegraph.runtime.executor.messages import Descriptors
-from tidegraph.runtime.executor.outlets import NETWORK, Outlets
+from tidegraph.runtime.executor.outlets import NETWORK, Outlets, is_a_named_pipe
 from tidegraph.runtime.executor.recording import (
     Account,
     Discard,
@@ -259,6 +259,8 @@ class _Recorder:
             finally:
                 if self._left.met:
                     self._words[NOTED] = self._run.assignment
+        if kind is Kind.OPEN and not is_a_look and is_a_named_pipe(path):
+            self._act()
         if self._minds_news and kind is Kind.OPEN and not (is_ours or flags & os.O_WRONLY):
             self._payments.reads(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
