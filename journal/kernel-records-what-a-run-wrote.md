@@ -10,7 +10,7 @@ No hook could tell a closed header from a finished file (T116), or a half-filled
 
 1. **Record first.** A seccomp filter stops each call that changes a path. A process beside the executor lets it go on once the scheduler has the change on disk.
 2. **The task's next run undoes the lost one,** closed files too, so nobody has to know which were finished.
-3. **That run owes those files.** If it does not write them again, it has skipped them for a reason that undoing did not reach, and it fails.
+3. **That run owes those files, if it hears from outside:** by a connection, or from a file that has changed since. If it then does not write them again, it may have skipped them for a reason that undoing did not reach, and it fails.
 4. **A run that does not run again keeps its files.** Those that were open count as half written, as before.
 
 ## Options, and why
@@ -39,14 +39,15 @@ No hook could tell a closed header from a finished file (T116), or a half-filled
   The hook on `open` says that the file was read first, and the turn then ends with any lock that the run had.
 - **Marking every folder of a stopped run** made its finished files unreadable, since `realpath` looks at each folder on the way. Only a `stat` of the folder itself now meets that record.
 - **An archive that is added to, with its progress noted on a server,** came out short after an undoing, and had been right before. Comparing sizes catches only late losses, and refuses ordinary logs.
-  Now its bytes are compared, but only if the rerun has connected or has read a file that changed meanwhile.
+  Now its bytes are compared, but only if the rerun has heard from outside.
+- **Owing every file** failed a successful retry for not writing the first try's report of its error, and any rerun whose results have random names. A run that has heard nothing is just a serial run, so it owes nothing.
 - **A field added to `GraphFailed`** changed the digests of an earlier release's logged steps, so a killed scheduler's state no longer replayed. The names travel in a message of their own.
 - **A hope that was wrong:** that this would be shorter. It deleted about 2,500 lines of hooks and guesses, and added more: see the figures. Undoing safely beside other writers is most of that.
 
 ## The price
 
 - Tasks' own marks are undone. About fifty of the tests' tasks count their runs or fail only once by means of a file, and all had to say so.
-- A lost task fails if its results have random names, unless it keeps them. Nothing tells that from skipping one and going on to the next.
+- A lost task that has a connection fails if its results have random names, unless it keeps them. Nothing tells that from skipping one and going on to the next.
 - Tasks that skip existing files, and share a log that is not `logging`'s, fail after a death if another has added to it.
 - After a timeout, or the loss of a whole script, an unclosed file is named and stays. It used to be set aside, so that the next script went on by itself.
 - Each stop is two switches between processes. On a machine with several times more runnable processes than cores, a stop can take milliseconds.

@@ -337,6 +337,30 @@ def test_a_temporary_file_does_not_excuse_a_skipped_one(client, tmp_path, crash)
         client.submit(days).result(PATIENCE)
 
 
+def test_a_rerun_that_hears_nothing_from_outside_owes_nothing(client, tmp_path):
+    def parts():
+        text(out / uuid.uuid4().hex, bool)
+        if not (tmp_path / "tried").exists():
+            os.mkfifo(tmp_path / "tried")  # which holds no data, and so is not recorded
+            text(out / "report of the error", bool)
+            raise ValueError
+
+    (out := tmp_path / "out").mkdir()
+    client.submit(parts, retries=1).result(PATIENCE)
+    assert [*tree(out).values()] == [b"1\n1\n"]
+
+
+def test_but_a_listing_that_shows_a_log_is_such_news(client, tmp_path):
+    def days():
+        if "a.log" not in os.listdir(tmp_path):
+            text(tmp_path / "a", bool)
+            with logging_to(tmp_path / "a.log"):
+                os._exit(1)
+
+    with pytest.raises(TaskError, match=f"{tmp_path}/a may be missing"):
+        client.submit(days).result(PATIENCE)
+
+
 def test_keeping_files_does_nothing_outside_a_task(tmp_path):
     assert keep_files() is keep_files(tmp_path) is None
 

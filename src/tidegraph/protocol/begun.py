@@ -117,7 +117,8 @@ class Debt(NamedTuple):
     is_private: bool  # it was made as ``mkstemp`` and ``mkdtemp`` make theirs
     left_as: Sight | None = None  # unless it has been set aside
     is_afresh: bool = False
-    built: tuple[int, int, float] | None = None  # see ``executor.debts.as_built``
+    built: tuple[int, int] | None = None  # see ``executor.debts.as_built``
+    since: float = 0.0  # if no trace of its run is left, when that began
 
 
 class Stage(enum.IntEnum):

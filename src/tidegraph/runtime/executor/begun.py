@@ -191,8 +191,7 @@ class BegunFiles:
     def _take_account(self, *, has_returned: bool) -> Account:
         assert self.run is not None
         if recording.is_on:
-            has_built = any(debt.built for debt in self._inheritance.debts)
-            is_connected = has_built and bool(psutil.Process().net_connections())
+            is_connected = bool(self._inheritance.debts and psutil.Process().net_connections())
             self._account = recording.ask(Report(self.run, has_returned, is_connected))
             self.left.merge(self._account.met, os.fsdecode(self._account.misread))
         return self._account

@@ -1,19 +1,19 @@
 """A task's next run must write again what its lost run wrote, or it fails and names those files.
 
-Otherwise it could skip them for a reason that no undoing reaches, such as a row in a database.
+Otherwise it could skip them for a reason that undoing does not reach, such as a row in a database.
+If no trace of the lost run is left, that can be so only if this one has *heard* from outside: by a
+connection, or from a file that has changed since the lost one began. So only then does it owe them,
+and a file that it adds to must then have the lost run's bytes again.
 
 Names that are drawn at random never come again. So each new name is known by its place too: which
 folder it is in, and how many of its kind the run had made there. A debt is excused if the name in
 the same place of this run proves to be a temporary one.
-
-A run could also skip parts of one file that it adds to. So if it has heard from outside, by a
-connection or from a file that has changed since the lost run began, that file must have the lost
-run's bytes again.
 """
 
 import contextlib
 import math
 import os
+import stat
 from collections import Counter
 from collections.abc import Iterable
 from typing import Final
@@ -33,7 +33,7 @@ class Payments:
     def __init__(self, debts: Iterable[Debt] = ()) -> None:
         self._debts = [debt for debt in debts if not _is_mended(debt)]
         self.has_heard = False
-        self.since = min((x.built[2] for x in self._debts if x.built), default=math.inf)
+        self.since = min((x.since for x in self._debts if x.since), default=math.inf)
         self._counts = Counter[bytes]()
         self._named: dict[int, list[tuple[bytes, bool]]] = {}  # with whether each is private
         self._written: dict[bytes, bool] = {}  # and whether afresh
@@ -50,9 +50,15 @@ class Payments:
         if self._debts:
             self._written[path] = is_afresh or self._written.get(path, False)
 
-    def reads(self, path: bytes) -> None:
-        if path not in self._written and (found := half_files.sight_at(path)):
-            self.has_heard |= found.modified >= self.since * 1e9 and os.path.isfile(path)
+    def reads(self, path: bytes, *, may_list: bool) -> None:
+        paths = [path]
+        with contextlib.suppress(OSError):
+            paths += [path + b"/" + name for name in os.listdir(path)] if may_list else []
+        for own in paths:
+            with contextlib.suppress(OSError):
+                found = os.lstat(own)
+                is_recent = stat.S_ISREG(found.st_mode) and found.st_mtime >= self.since
+                self.has_heard |= is_recent and own not in self._written
 
     def begin_again(self) -> None:
         """It has kept its files. A lost run that did so began to count again too."""
@@ -68,8 +74,10 @@ class Payments:
 
     def _is_paid(self, debt: Debt) -> bool:
         found, is_afresh = half_files.sight_at(debt.path), self._written.get(debt.path)
-        if debt.built and found and self.has_heard:
-            return as_built(debt.path, debt.built[0], debt.built[2]) == debt.built
+        if debt.since and not self.has_heard:
+            return True
+        if debt.built and found:
+            return as_built(debt.path, debt.built[0]) == debt.built
         if debt.left_as is None:
             return found is not None or is_afresh is not None
         return found is None or bool(is_afresh) or (is_afresh is False and not debt.is_afresh)
@@ -81,11 +89,11 @@ class Payments:
         )
 
 
-def as_built(path: bytes, size: int, since: float) -> tuple[int, int, float] | None:
-    """A file's size, a digest of its bytes before that, and when its run began."""
+def as_built(path: bytes, size: int) -> tuple[int, int] | None:
+    """That size, and a digest of the file's last bytes before it."""
     with contextlib.suppress(OSError), open(path, "rb") as file:
         file.seek(start := max(size - _COMPARED, 0))
-        return size, xxh3_64_intdigest(file.read(size - start)), since
+        return size, xxh3_64_intdigest(file.read(size - start))
     return None
 
 

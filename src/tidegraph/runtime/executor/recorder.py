@@ -236,8 +236,9 @@ class _Recorder:
             finally:
                 if self._left.met:
                     self._words[NOTED] = self._run.assignment
-        if self._minds_news and kind is Kind.OPEN and not (is_ours or flags & os.O_WRONLY):
-            self._payments.reads(path)
+        may_hear = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & os.O_WRONLY)
+        if self._minds_news and may_hear and not (is_ours or self._payments.has_heard):
+            self._payments.reads(path, may_list=kind is Kind.OPEN)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
 
     def _meet(self, call: Call) -> None:

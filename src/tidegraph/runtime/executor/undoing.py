@@ -135,6 +135,7 @@ class Undoing:
             self._read(listing)
         self._changes.sort(key=lambda change: change.number)
         kept = {x.path: x.number for x in self._changes if x.how is How.KEEP}
+        self._has_traces = bool(kept)  # of the run, that would outlast undoing it
         self._changes = [
             x for x in self._changes if all(kept.get(own, 0) < x.number for own in upwards(x.path))
         ]
@@ -160,7 +161,10 @@ class Undoing:
             for change in reversed(self._changes):
                 self._plan(change)
             self._carry_out()
-            return Settlement(self._log.id, True, self._debts, self._taken, self._unseen)
+            slack = max(map(self._slack, self._changes), default=0.0) + _TICK_SECONDS
+            since = 0.0 if self._has_traces else self._log.began - slack
+            debts = [debt._replace(since=since) for debt in self._debts]
+            return Settlement(self._log.id, True, debts, self._taken, self._unseen)
         if self._log.stage is Stage.UNDOING:  # and that was cut short
             raise Unmended
         self._picture, self._rewound = _Picture(), {}
@@ -220,8 +224,7 @@ class Undoing:
         if not change.is_cache and (found or change.number not in self._listed):
             debt = Debt(path, change.name, not change.mode & 0o077)
             if found and found.st_size and change.adds and (real := self._picture.real(path)):
-                began = self._log.began - self._slack(change) - _TICK_SECONDS
-                debt = debt._replace(built=as_built(real, found.st_size, began))
+                debt = debt._replace(built=as_built(real, found.st_size))
             self._debts.append(debt)
         if found is None or (change.before and self._is_as(change.before, found)):
             return  # the call was never made
@@ -229,6 +232,8 @@ class Undoing:
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
                 self._take_away(path, partial(self._aside.spare_place, how=os.rename))
                 self._taken.append(path)
+            else:
+                self._has_traces |= not change.is_cache
             return
         if stat.S_ISDIR(found.st_mode) or self._is_others(change, found):
             raise _Impossible

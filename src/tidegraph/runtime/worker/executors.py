@@ -78,6 +78,7 @@ PRELOAD_FROM: Final = 1_000_000_000
 
 _FEW_SLOTS: Final = 4
 _IMPORTED_BYTES: Final = 500_000_000  # twice an executor that has imported xarray and numba
+_RECORDER_BYTES: Final = 4 << 20  # of its own, whereas its size counts the fork server's too
 _MOST_OUTPUT: Final = 2000
 _LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and within the next
 _PRINTS: Final = 20_000, 2000  # at once, and then each second
@@ -203,7 +204,7 @@ class Executor:
             self._inherited = min(resident, self._pool.server.private_bytes())
         is_active = self.is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
-        return max(resident - self._inherited, 0) + others
+        return max(resident - self._inherited, 0) + others + _RECORDER_BYTES * bool(self.recorder)
 
     def idle_bytes(self, now: float) -> int:
         """Like ``private_bytes``, but there may be hundreds to add up at every sample."""
