@@ -18,6 +18,7 @@ from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import file_uses, file_watch, recording, remote_files, store_uses
 from tidegraph.runtime.executor.channel import Channel
+from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
 from tidegraph.runtime.executor.inheritance import Inheritance
@@ -194,6 +195,9 @@ class BegunFiles:
             is_connected = bool(self._inheritance.debts and psutil.Process().net_connections())
             self._account = recording.ask(Report(self.run, has_returned, is_connected))
             self.left.merge(self._account.met, os.fsdecode(self._account.misread))
+        elif has_returned and self._inheritance.debts:  # and all that it can do is look
+            (payments := Payments(self._inheritance.debts)).has_heard = True
+            self._account = Account(owed=payments.outstanding()[0])
         return self._account
 
     def _from_any_thread(self, finish: Finish) -> Finish:
