@@ -505,6 +505,20 @@ def test_runs_that_empty_one_path_take_turns(client, tmp_path):
     assert client.gather(futures) == list(range(9))
 
 
+@pytest.mark.parametrize("clear", [lambda x: x.write_text(""), lambda x: x.unlink(missing_ok=True)])
+def test_a_run_may_not_add_to_what_another_has_put_in_its_place(client, tmp_path, pause, clear):
+    def collect(line, then):
+        clear(path), then(False), add(path, line)
+        return path.read_text()
+
+    path = tmp_path / "scratch"
+    future = client.submit(collect, "first", pause)
+    with pause.meanwhile():
+        assert client.submit(collect, "second", bool).result(PATIENCE) == "second\n"
+    assert f"another task has written {path}" in str(future.exception(PATIENCE))
+    assert client.submit(collect, "alone", bool).result(PATIENCE) == "alone\n"
+
+
 def test_runs_that_would_wait_for_each_other_raise(client, tmp_path):
     def cross(first, second):
         first.write_text("1")

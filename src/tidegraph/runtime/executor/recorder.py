@@ -275,7 +275,7 @@ class _Recorder:
                 sights = plan.sights if plan and has_waited and tries_left else ()
                 if plan and (error or not all(half_files.is_as(*sight) for sight in sights)):
                     plan.done(False)
-                    if call.path in self._log.updated and not error:  # by what it read before
+                    if plan.must_stay and not error:
                         self._contested, error = call.path, errno.EDEADLK
                     if not error:
                         held.append((stop, call))

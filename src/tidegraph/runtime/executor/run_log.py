@@ -66,6 +66,7 @@ class Plan(NamedTuple):
     done: Callable[[bool], None]  # to be told whether the call succeeded
     opens: Written | None = None
     is_listed: bool = False  # it need not be followed, and may be taken to succeed
+    must_stay: bool = False  # if those sights do not hold, the run would build on another's work
 
 
 class RunLog:
@@ -82,6 +83,7 @@ class RunLog:
         self._finished: list[BegunFile] = []
         self._count = self._size = self._path_bytes = self._kept_bytes = 0
         self._is_blind = False
+        self._emptied: set[bytes] = set()  # or removed, and it has no turn at them now
         self._names = Counter[bytes]()  # by folder of its own, at any depth
         self._listings: dict[bytes, tuple[int, int]] = {}  # each one's descriptor and inode
         self._listed: set[bytes] = set()  # names in those, of which there is no more to say
@@ -103,6 +105,7 @@ class RunLog:
             case Kind.OPEN:
                 return self._open(call, found)
             case Kind.UNLINK:
+                self._emptied.update([call.path] * (len(self._emptied) < MOST_CHANGES))
                 return found and self._unlink(call.path, found)
             case Kind.RENAME:
                 return self._rename(call, found)
@@ -140,6 +143,7 @@ class RunLog:
                 holds = holds and not (is_closed or is_locked(file.path))
             if is_closed:
                 if file.change.how is not How.EDIT:
+                    self._emptied.update([file.path] * (file.change.is_afresh and not holds))
                     self._revise(file, after=sight, holds=holds)
                 self._unmark(file)
                 self._shrink(file)
@@ -201,18 +205,18 @@ class RunLog:
             return None
         empties, file = bool(flags & os.O_TRUNC), self.files.get(path)
         is_afresh = empties or bool(is_exclusive)
-        holds = is_afresh and not path.startswith(self._cache)
+        was_emptied = path in self._emptied and bool(flags & os.O_APPEND) and not is_afresh
+        holds = (is_afresh or was_emptied) and not path.startswith(self._cache)
         self._payments.wrote(path, is_afresh=is_afresh)
+        self._emptied.discard(path)
         if file and (found or file.opening) and not (empties and file.change.how is How.EDIT):
             self._reopen(file, empties=empties, holds=holds)
         elif found is None or path in self._listed:
-            turn = {"is_afresh": is_afresh, "holds": holds, "wants_turn": holds and empties}
-            turn["adds"] = not empties and not (
-                is_exclusive and flags & os.O_WRONLY
-            )  # as HDF5 does
-            if (
-                file := self._new(path, stat.S_IFREG | call.mode, is_new=not found, **turn)
-            ) is None:
+            adds = not (empties or (is_exclusive and flags & os.O_WRONLY))  # as HDF5's mode "a" may
+            turn = {"holds": holds, "wants_turn": holds and not is_exclusive}
+            mode = stat.S_IFREG | call.mode
+            file = self._new(path, mode, is_new=not found, is_afresh=is_afresh, adds=adds, **turn)
+            if file is None:
                 return None
             self._mark(file, Start.MADE if is_afresh else Start.PARTIAL)
         elif empties:
@@ -232,7 +236,12 @@ class RunLog:
             if not (file.is_there or file.opening):
                 self._void(file)
 
-        return Plan([] if file.is_there else [_sighted(path, found)], done, file, file.listing >= 0)
+        sights = [] if file.is_there and not was_emptied else [_sighted(path, found)]
+        if was_emptied and holds and found and found.st_size:
+            sights, self.must_wait = [(path, None)], True
+        return Plan(
+            sights, done, file, file.listing >= 0, holds and (was_emptied or path in self.updated)
+        )
 
     def _reopen(self, file: Written, *, empties: bool, holds: bool) -> None:
         change = file.change
@@ -248,6 +257,7 @@ class RunLog:
 
     def _make(self, path: bytes, mode: int, **more: Any) -> Plan | None:
         self._payments.wrote(path, is_afresh=True)
+        self._emptied.discard(path)
         if (file := self._new(path, mode, **more)) is None:
             return None
         if stat.S_ISDIR(mode):
@@ -299,6 +309,7 @@ class RunLog:
             or (found and (call.flags or os.path.samestat(found, moved)))
         ):
             return None
+        self._emptied.discard(path)
         self._payments.wrote(source, is_afresh=True)
         self._payments.wrote(path, is_afresh=True)
         mover, target, changes = self.files.get(source), self.files.get(path), []
@@ -318,7 +329,7 @@ class RunLog:
         def done(has_succeeded: bool) -> None:
             if has_succeeded:
                 self._gone(path, target)
-                self._moved(source, path, arrival)
+                self._moved(source, path, arrival, is_folder=stat.S_ISDIR(moved.st_mode))
                 return
             for change in changes:
                 self._post(replace(change, how=How.VOID))
@@ -342,12 +353,15 @@ class RunLog:
         if file and file.is_own:
             self._void(file)
         elif file:
+            self._revise(file, holds=False)
             self._unmark(file)
             self._restore_name(path, None)
         if listing := self._listings.pop(path, None):
             os.close(listing[0])
 
-    def _moved(self, source: bytes, path: bytes, arrival: Written | None) -> None:
+    def _moved(
+        self, source: bytes, path: bytes, arrival: Written | None, *, is_folder: bool
+    ) -> None:
         mover = self.files.get(source)
         if arrival:
             self.files[path], arrival.is_there = arrival, True
@@ -359,7 +373,9 @@ class RunLog:
             self._shrink(arrival)
             return
         inner = source + b"/"
-        for own in [x for x in self.files if x == source or x.startswith(inner)]:
+        for own in [source] * bool(mover) + [
+            x for x in (self.files if is_folder else ()) if x.startswith(inner)
+        ]:
             file = self.files.pop(own)
             file.path = path + own[len(source) :]
             self.files[file.path] = file
@@ -368,6 +384,8 @@ class RunLog:
                 self._begun.pop(mark.path, None)
                 file.mark = None if mark.start is Start.FOLDER else mark._replace(path=file.path)
                 self._begun |= {file.path: file.mark} if file.mark else {}
+        if not is_folder:
+            return
         self._listed = {path + x[len(source) :] if x.startswith(inner) else x for x in self._listed}
         if (top := self.files.get(path)) and top.is_own:  # so that its removal is on record too
             del self.files[path]
