@@ -88,11 +88,12 @@ def recount(rig, kind, harm, *, is_chained=False, spared=0):
             path = os.readlink(f"/proc/self/fd/{descriptor}")
             is_draft = ".tidegraph-" in path and os.path.isfile(path) and "claim" not in path
             if is_draft and next(drafts) >= spared:
-                (signs / "stalled").mkdir(exist_ok=True)
+                with unrecorded():
+                    (signs / "stalled").mkdir(exist_ok=True)
                 time.sleep(PATIENCE)
             sync(descriptor)
 
-        with suppress(FileExistsError):
+        with suppress(FileExistsError), unrecorded():
             (signs / "counted").mkdir()
             os.fsync, drafts = stall, itertools.count()
             return 7
