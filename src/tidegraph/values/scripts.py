@@ -38,8 +38,8 @@ _NO_HELPERS: Final = frozenset({"tidegraph", "cloudpickle", "tblib", "dask", "nu
 of_script = b""
 """The running graph's ``roll_call``."""
 
-counterpart: Callable[[int], Any] = dict[int, Any]().get
-"""Set by an executor. Gives its own for an object within a module's global, by the script's id."""
+in_image: Callable[[str, int], Any] = lambda *_: None  # noqa: E731
+"""Set by an executor. Gives an object within a module's global, by its part and its index."""
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 _Maker = Callable[[], Any] | None
@@ -335,9 +335,9 @@ def _place_of(value: Any) -> str:
 
 def _found_at(place: str) -> Any:
     """None unless its module has been imported."""
-    if place.isdigit():
-        return counterpart(int(place))
     module, _, path = place.partition(":")
+    if module.startswith("@"):
+        return in_image(module[1:], int(path))
     found: Any = None if module in authors.SCRIPT and path else sys.modules.get(module)
     for name in filter(None, path.split(".")):
         found = getattr(found, name, None)
