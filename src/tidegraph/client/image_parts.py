@@ -11,11 +11,13 @@ import io
 import itertools
 import operator
 import pickle
+import types
 from collections.abc import Callable, Collection
 from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128, xxh3_128_digest
 
+from tidegraph.client import set_orders
 from tidegraph.values import image_loading as loading
 from tidegraph.values import images, sets, sharing
 from tidegraph.values.image_loading import Reference
@@ -50,7 +52,7 @@ class Part:
         self.definitions = pickler.plain
         self.classes = [x for x in pickler.plain if issubclass(type(x), type)]
         memo = {
-            id(x := obj.original if type(obj) is sets.StandIn else obj): (index, x)
+            id(x := obj.original if issubclass(type(obj), sets.StandIn) else obj): (index, x)
             for index, obj in pickler.memo.copy().values()
         }
         self.met = [x for _, x in memo.values()]
@@ -66,6 +68,17 @@ class Part:
         }
         self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
         self._digest, self._contents = self._digest_now(), self._contents_now()
+
+    @functools.cached_property
+    def orders(self) -> list[tuple[set_orders.Order, bool]]:
+        """The pickle's own lists and tuples are left out, which nothing else holds."""
+        held, found = [step[-1] for step in self.steps], dict[int, Any]()
+        seen = {id(x) for x in self.met}
+        for x in held:  # which grows
+            if id(x) in seen and id(x) not in found and type(x) is not str:
+                found[id(x)] = x
+                held += gc.get_referents(x) if type(x) is not types.FunctionType else ()
+        return list(set_orders.candidates(found.values()))
 
     def fits(self, known: dict[int, Reference]) -> bool:
         """Whether it may still follow the parts that hold these."""
@@ -101,7 +114,7 @@ def are_same(first: Collection[Any], second: Collection[Any]) -> bool:
 
 def _is_global(obj: Any, held: Collection[int]) -> bool:
     """Other than a library's function or class."""
-    return id(obj) in held and not callable(obj) and not issubclass(type(obj), type(gc))
+    return id(obj) in held and not callable(obj) and not issubclass(type(obj), types.ModuleType)
 
 
 def _copy(piece: Any, copies: dict[bytes, bytes]) -> tuple[bytes, bytes]:

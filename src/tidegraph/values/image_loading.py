@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable
 from typing import IO, Any, Final
 
 from tidegraph.errors import GraphError
-from tidegraph.values import heirs, unsent
+from tidegraph.values import heirs, sets, unsent
 
 SET_UP: Final = "__tidegraph_setup__"
 """A module's function of this name is called in each executor, once the module is there."""
@@ -147,6 +147,11 @@ def _never_finalised(obj: Any) -> Any:
     return obj
 
 
+def plain_set(base: type, members: Any, table: Any, in_cycle: Any) -> Any:
+    made = sets._rebuild(base, members, table, in_cycle)
+    return made if in_cycle is not None or type(made) is base else sets.with_order(base, [*members])
+
+
 def new_cell() -> types.CellType:
     return types.CellType()
 
@@ -170,6 +175,11 @@ def fill_function(function: Any, state: tuple[dict[str, Any], dict[str, Any]]) -
         function.__globals__.update(state[1])
         for name, value in state[0].items():
             setattr(function, name, value)
+
+
+def assign_code(function: Any, code: types.CodeType) -> None:
+    if not is_refused(function):
+        function.__code__ = code
 
 
 def new_class(meta: Any, name: str, bases: Any, body: dict[str, Any], is_abstract: bool) -> Any:

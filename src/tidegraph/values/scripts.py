@@ -41,6 +41,9 @@ of_script = b""
 in_image: Callable[[str, int], Any] = lambda *_: None  # noqa: E731
 """Set by an executor. Gives an object within a module's global, by its part and its index."""
 
+code_for_tasks: Callable[[types.CodeType], types.CodeType] = lambda code: code  # noqa: E731
+"""Set by a client: see ``client.set_orders``."""
+
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 _Maker = Callable[[], Any] | None
 
@@ -230,6 +233,7 @@ def attach(
     unsent.add_the_rest(function, sent, is_original=is_scripts or not is_value)
     if is_scripts:
         script, number = _SCRIPT, _number_of(function)
+        arguments = code_for_tasks(arguments[0]), *arguments[1:]
     elif _SENT in named and departure.is_as_sent(function):
         script, _, known = named[_SENT]
         is_same = function in _copies and departure.is_unchanged([function])

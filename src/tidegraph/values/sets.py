@@ -159,8 +159,11 @@ class StandingIn:
         if type(obj) not in KINDS or not _needs_stand_in(obj):
             return None
         if id(obj) not in self._stand_ins:
-            self._stand_ins[id(obj)] = StandIn(obj)
+            self._stand_ins[id(obj)] = self.stand_in_for(obj)
         return self._stand_ins[id(obj)]
+
+    def stand_in_for(self, members: Any) -> "StandIn":
+        return StandIn(members)
 
 
 class StandIn:
