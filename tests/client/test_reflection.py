@@ -21,7 +21,7 @@ import abc, collections, dataclasses, functools, inspect, json, sys, threading, 
 from typing import ClassVar, ClassVar as Shared
 import typing as t
 import library, tidegraph
-LIMIT, LOCK, this = 5, threading.Lock(), sys.modules[__name__]
+LIMIT, LOCK, this = 500, threading.Lock(), sys.modules[__name__]
 UNSET = None
 class Model(abc.ABC): pass
 class Ocean(Model): pass

@@ -51,7 +51,7 @@ class Part:
         self.has_scripts_classes = pickler.has_scripts_classes
         self.definitions = pickler.plain
         self.classes = [x for x in pickler.plain if issubclass(type(x), type)]
-        memo = {
+        self.memo = memo = {
             id(x := obj.original if issubclass(type(obj), sets.StandIn) else obj): (index, x)
             for index, obj in pickler.memo.copy().values()
         }

@@ -51,7 +51,10 @@ def candidates(objects: Iterable[Any]) -> Iterator[tuple[Order, bool]]:
 
 def _order_of(obj: Any) -> tuple[Order, bool] | None:
     kind = type(obj)
-    if kind.__name__ in ("ndarray", "Index", "Series") and kind.__module__[:5] in ("numpy", "panda"):
+    if kind.__name__ in ("ndarray", "Index", "Series") and kind.__module__[:5] in (
+        "numpy",
+        "panda",
+    ):
         if obj.ndim != 1 or obj.dtype.kind not in "OUST" or len(obj) > _LONGEST:
             return None
         obj = obj.tolist()
@@ -73,7 +76,9 @@ def lent(found: Iterable[tuple[str, Order, bool]]) -> Iterator[tuple[str, Order]
     for group in groups.values():
         orders = {order for _, order, _ in group}
         made = {again for order in orders if (again := tuple(set(order))) != order}
-        marks = [(is_set, x in made, _sorted_share(x), at) for at, (_, x, is_set) in enumerate(group)]
+        marks = [
+            (is_set, x in made, _sorted_share(x), at) for at, (_, x, is_set) in enumerate(group)
+        ]
         is_set, is_made, share, at = max(marks)
         if is_set or is_made or share >= _SORTED_SHARE or len(group[at][1]) < 20:
             yield group[at][:2]
@@ -122,7 +127,9 @@ class _Following(ast.NodeTransformer):
             return node  # numba could not compile the call
         if isinstance(node, ast.Compare):  # no order shows in a set that is only searched
             node.left = self.visit(node.left)
-            node.comparators = [x if type(x) is ast.Set else self.visit(x) for x in node.comparators]
+            node.comparators = [
+                x if type(x) is ast.Set else self.visit(x) for x in node.comparators
+            ]
             return node
         is_wanted = self._makes_a_set(node)
         self.generic_visit(node)

@@ -18,7 +18,9 @@ _SETS: Final = set, weakref.WeakSet
 
 def entries(kind: type, own: Collection[str]) -> Iterator[tuple[Any, ...]]:
     """The arguments of ``enter`` for each."""
-    hooked = [x for x in kind.__mro__[1:-1] if "__init_subclass__" in vars(x) or type(x) is not type]
+    hooked = [
+        x for x in kind.__mro__[1:-1] if "__init_subclass__" in vars(x) or type(x) is not type
+    ]
     keepers = [x for x in (*hooked, *type(kind).__mro__) if _is_librarys(x, own)]
     modules = dict.fromkeys(sys.modules[x.__module__] for x in keepers)
     for holder in (*keepers, *modules):

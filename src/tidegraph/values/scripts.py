@@ -305,13 +305,17 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
 
 def roll_call(in_modules: Callable[[Any], str] = lambda _: "") -> bytes:
     """The script's globals: each a constant that ``is`` can tell, a place in a module, or blank."""
-    constants = (bool, type(None))
     named = {
-        name: x if type(x) in constants else _imported_as(x, in_modules)
+        name: x if _is_constant(x) else _imported_as(x, in_modules)
         for name, x in list(authors.script_globals().items())
         if type(name) is str and name[:2] != "__" and name.isidentifier()
     }
     return _SCRIPT.encode() + msgspec.msgpack.encode(named)
+
+
+def _is_constant(value: Any) -> bool:
+    """Every process has just one object with this value."""
+    return value is None or type(value) is bool or (type(value) is int and -5 <= value <= 256)
 
 
 def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
@@ -321,7 +325,7 @@ def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
     with contextlib.suppress(Exception):
         if not (alias or type(value) in _ATOMS) and _found_at(place := _place_of(value)) is value:
             return place
-    return alias if alias or type(value) in _ATOMS else in_modules(value)
+    return alias or in_modules(value)
 
 
 def _place_of(value: Any) -> str:

@@ -3,7 +3,6 @@
 import functools
 import importlib
 import io
-import itertools
 import os
 import pickle
 import sys
@@ -12,6 +11,7 @@ from collections.abc import Callable, Iterable
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any
+from zipimport import zipimporter
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.environment import VALUES_BLOB
@@ -29,6 +29,7 @@ class ImageCopy:
         self.plan: Plan = pickle.loads(pull(VALUES_BLOB))
         self.loaded: dict[str, ModuleType] = {}
         self.logs: list[Any] = []  # as ``image_logs.read`` gives them
+        self.lacking: list[str] = []  # see ``shipped``
         self.is_spoilt = False  # a load has failed half way
         self._pull = pull
         self._lock = threading.RLock()
@@ -66,7 +67,7 @@ class ImageCopy:
     def module(self, name: str) -> ModuleType:
         """An import in the middle of a load gets one that is half filled, as in a circle."""
         if name not in self._modules:
-            self._modules[name] = _empty(name, self.plan.modules[name])
+            self._modules[name] = _empty(name, self.plan.modules[name], self.lacking)
         return self._modules[name]
 
     def held(self, part: str, index: int) -> Any:
@@ -139,10 +140,9 @@ class ImageCopy:
 
 def _is_kept(obj: Any) -> bool:
     """For ``held``. A generator that only its module holds can be guarded better."""
-    if (kind := type(obj)) is str or kind is tuple or kind is bytes:
-        return False
-    return (
-        kind is list or kind is dict or not (randomness.is_generator(obj) or streams.is_bare(obj))
+    last = obj[-1] if type(obj) is tuple and obj else obj  # the arguments of a call end with it
+    return type(last) in (str, list, dict) or not (
+        randomness.is_generator(last) or streams.is_bare(last)
     )
 
 
@@ -159,17 +159,26 @@ def _importing(package: str, children: list[str], own: Any) -> Callable[[str], A
     return __getattr__
 
 
-def _empty(name: str, planned: Module) -> ModuleType:
+def _empty(name: str, planned: Module, lacking: list[str]) -> ModuleType:
     """Its files are the script's if tasks can read those, or else any that were shipped."""
     file, path = planned.file, planned.path
-    original = file or next(itertools.chain(path or (), [""]))
-    if original and not shipped.can_read(original) and (root := shipped.root_on_path()):
+    original = file or next(iter(path or ()), "")
+    loader: Any = SourceFileLoader(name, file) if file else None
+    if original and not shipped.can_read(original):
         depth = name.count(".") + 1 + bool(file and path is not None)
-        if shipped.has(copy := os.path.join(root, *original.split("/")[-depth:])):
+        above, *steps = original.rsplit("/", depth)
+        lacking += filter(None, [shipped.note_lacking(above)])
+        if (root := shipped.root_on_path()) and shipped.has(root, "/".join(steps)):
+            copy = os.path.join(root, *steps)
             file, path = file and copy, path and [os.path.dirname(copy) if file else copy]
+            loader = loader and SourceFileLoader(name, file)
+            if not shipped.holds(root):  # so only its loader can read its files
+                loader = zipimporter(os.path.join(root, *steps[: name.count(".")]))
+                lacking.append(root)
+                shipped.mind_looks()
     shipped.at_home.add(module := ModuleType(name))
-    module.__loader__ = SourceFileLoader(name, file) if file else None
-    module.__spec__ = spec = ModuleSpec(name, module.__loader__, origin=file or None)
+    module.__loader__ = loader
+    module.__spec__ = spec = ModuleSpec(name, loader, origin=file or None)
     spec.has_location = bool(file)
     if path is not None:
         module.__path__ = spec.submodule_search_locations = list(path)

@@ -89,7 +89,13 @@ class _Restorer:
     """Of one global. What it changes in place stays shared with whatever else holds that."""
 
     def __init__(self, state: ModuleState, name: str, apart: Any, pull: Pull, made: Any) -> None:
-        self._state, self._name, self._apart, self._pull, self._made = state, name, apart, pull, made
+        self._state, self._name, self._apart, self._pull, self._made = (
+            state,
+            name,
+            apart,
+            pull,
+            made,
+        )
 
     def restored(self, described: Any, own: Any) -> Any:
         try:
@@ -148,7 +154,9 @@ class _Restorer:
         return own
 
     def _definition(self, label: str, whole: Any, attributes: Any, identity: int, own: Any) -> Any:
-        inner = own.__wrapped__ if type(own) in (staticmethod, classmethod, definitions.CACHED) else own
+        inner = (
+            own.__wrapped__ if type(own) in (staticmethod, classmethod, definitions.CACHED) else own
+        )
         name = f"{getattr(inner, '__module__', '')}.{getattr(inner, '__qualname__', '')}"
         if name != label.partition(":")[0]:
             inner = own = self._restore(whole, _ABSENT)

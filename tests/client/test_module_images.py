@@ -1,0 +1,334 @@
+"""An image of the analyst's modules: what it carries, what it leaves, and what it costs."""
+
+import importlib
+import logging
+import os
+import pathlib
+import sys
+import textwrap
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from tests.client.test_module_values import load, lone, run, run_script  # noqa: F401
+from tidegraph import Client, GraphError
+from tidegraph.client import module_images
+
+# Each is a module, and what the script does to it before a task calls its ``get``.
+CHANGED = {
+    "session": (
+        "import requests\nS = requests.Session()\ndef get(): return S.headers['a'], S.verify",
+        "h.S.headers['a'], h.S.verify = 'b', False",
+    ),
+    "thread's own": (
+        "import threading\nL = threading.local()\ndef get(): return getattr(L, 'k', 0)",
+        "h.L.k = 2",
+    ),
+    "thread's connection": (
+        "import socket, threading\nL = threading.local()\ndef get():\n"
+        " if not hasattr(L, 's'): L.s = socket.socketpair()[0]\n return L.s.type, L.k",
+        "h.L.k = 2; h.get()",
+    ),
+    "context": (
+        "import contextvars\nV = contextvars.ContextVar('v', default=1)\ndef get(): return V.get()",
+        "h.V.set(2)",
+    ),
+    "logger's level": (
+        "import logging\nlog = logging.getLogger('lab')\ndef get(): return log.isEnabledFor(10)",
+        "h.log.setLevel(10)",
+    ),
+    "cached before a change": (
+        "import functools\nK = 1\n@functools.cache\ndef f(x): return K * x\n"
+        "def get(): return f(1), f(2)",
+        "h.f(1); h.K = 5",
+    ),
+    "cached nothing": (
+        "import functools\n@functools.cache\ndef once(): open('ran', 'a').write('x')\n"
+        "def get(): return once(), open('ran').read()",
+        "h.once()",
+    ),
+    "cached connection": (
+        "import functools, socket\n@functools.cache\n"
+        "def link(): return {'k': 1, 's': socket.socketpair()[0]}\n"
+        "def get(): return link()['k'], link()['s'].type",
+        "h.get()",
+    ),
+    "number by identity": (
+        "NODATA, NAN, TEXT = -9999, float('nan'), 'n/a'\nFILLS = {'t': [NAN]}\n"
+        "def get(x=NODATA, y=TEXT): return x is NODATA, y is TEXT, NAN in FILLS['t']",
+        "",
+    ),
+    "own containers": (
+        "class Attrs(dict):\n __getattr__ = dict.__getitem__\n"
+        " def __setitem__(self, k, x): dict.__setitem__(self, k, 2 * x)\n"
+        "A = Attrs()\nA['k'] = 1\ndef get(): return A.k",
+        "",
+    ),
+    "its own globals": ("G = globals()\ndef get(): return G is globals(), G['K']", "h.K = 3"),
+    "type variables": (
+        "import typing\nT, P = typing.TypeVar('T', bound=int), typing.ParamSpec('P')\n"
+        "class Box(typing.Generic[T]): pass\nN = typing.NewType('N', int)\n"
+        "def get(): return T.__bound__, repr(Box[T]), P.__name__, N(1)",
+        "",
+    ),
+    "read-only array": (
+        "import numpy\nA = numpy.ones(9)\nA.flags.writeable = False\n"
+        "def get(): return A.flags.writeable",
+        "",
+    ),
+    "equal arrays": (
+        "import numpy\nA, B = numpy.zeros(10**5), numpy.zeros(10**5)\n"
+        "def get():\n A[0] = 1\n return B[0]",
+        "",
+    ),
+    "too deep to send": (
+        "CHAIN = None\nfor _ in range(10**5): CHAIN = [CHAIN]\nK = [1]\ndef get(): return K",
+        "",
+    ),
+    "netCDF4": (
+        "import netCDF4\nD = netCDF4.Dataset('a.nc')\nV = D['k']\n"
+        "def get(): return type(V[:]).__name__, D['k'][:].tolist()",
+        "h.D.set_auto_mask(False)",
+    ),
+    "database's types": (
+        "import sqlite3\n"
+        "D = sqlite3.connect(':memory:', detect_types=sqlite3.PARSE_DECLTYPES, timeout=77)\n"
+        "D.execute('create table t(d date)'); D.execute(\"insert into t values ('2020-01-02')\")\n"
+        "def get():\n import warnings\n with warnings.catch_warnings(action='ignore'):\n"
+        "  return D.execute('select * from t, pragma_busy_timeout').fetchall()",
+        "",
+    ),
+    "rows of text": (
+        "import csv\nF = open('in.csv', 'w'); F.write('a\\r\\nb\\r\\n'); F.close()\n"
+        "F = open('in.csv', newline='')\ndef get(): return F.seek(0), F.read()",
+        "",
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("kind", CHANGED)
+def test_a_task_has_what_the_script_has(run, load, kind):
+    xr.Dataset({"k": ("x", [1, 2])}).to_netcdf("a.nc")
+    helper = load(CHANGED[kind][0])
+    try:
+        exec(CHANGED[kind][1], {"h": helper})
+        assert run(helper.get) == helper.get()
+    finally:
+        logging.getLogger("lab").setLevel(0)
+
+
+def test_a_cached_value_that_is_made_again_must_be_the_scripts(run, load):
+    helper = load(CHANGED["cached connection"][0])
+    helper.link()["k"] = 2
+    with helper.link()["s"], pytest.raises(GraphError, match=r"helper\.link has cached"):
+        run(helper.get)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["K", "config.K"])
+def test_a_compiled_function_never_has_a_globals_later_value(run, load, name):
+    config = load("K = 1", "config")
+    helper = load(f"import config, numba\nK = 1\n@numba.njit\ndef get(): return {name}")
+    assert helper.get() == 1
+    helper.K = config.K = 2
+    with pytest.raises(GraphError, match="K has changed since numba compiled get"):
+        run(lambda: helper.get())
+    importlib.reload(helper)
+    assert run(lambda: helper.get()) == helper.get()
+
+
+@pytest.mark.slow
+def test_a_compiled_function_keeps_its_cache_on_disk(run, load):
+    helper = load("import numba\n@numba.njit(cache=True)\ndef get(): return 7")
+    assert run(lambda: helper.get()) == 7
+    assert list(pathlib.Path().rglob("*.nbi"))
+
+
+def test_modules_share_what_they_share_for_the_script(run, load):
+    config = load("import numpy\nA, D, T = numpy.zeros(9), {'k': []}, (1, [])", "config")
+    helper = load("""
+        import config
+        from config import T
+        ROW, HELD = config.A[2:], [config.D["k"]]
+        def get():
+            config.A[2] = 5
+            return ROW[0], HELD[0] is config.D["k"], T is config.T, config.D.get("h") is HELD
+    """)
+    assert run(helper.get) == helper.get()
+    config.D = {"first": [], "h": helper.HELD} | config.D
+    assert run(helper.get) == helper.get() == (5, True, True, True)
+
+
+def sent(before=()):
+    image = module_images.capture()
+    return dict(image.blobs), len(image.plan) + sum(
+        len(x) for k, x in image.blobs if k not in before
+    )
+
+
+def test_one_changed_number_sends_little_again(run, load):
+    tables = [load(f"TABLE = {{str(x): {k} for x in range(30_000)}}", f"t{k}") for k in range(4)]
+    helper = load("import numpy\nA, K, D = numpy.ones(10**6), 0, {}\ndef get(): return K, D, A[0]")
+    blobs, size = sent()
+    assert size > 9e6
+    helper.K = helper.D["k"] = 1000
+    assert sent(blobs)[1] < 400_000
+    assert run(lambda: (helper.get(), tables[3].TABLE["7"])) == (helper.get(), 3)
+
+
+def test_a_graph_of_only_libraries_code_takes_no_image(lone, load, monkeypatch):
+    import dask.array as da
+
+    load("K = 1")
+    monkeypatch.delattr("tidegraph.client.module_images._Images._bring_up_to_date")
+    with Client(lone):
+        assert da.ones(9).sum().compute() == 9
+
+
+def library(name, source):
+    """One that tasks import as if it were installed."""
+    pathlib.Path(f"{name}.py").write_text(textwrap.dedent(source) + "\n__tidegraph_library__ = 1")
+
+
+def test_a_task_imports_no_library_of_a_module_that_it_does_not_use(lone, load):
+    library("plotting", "")
+    os.mkdir("lab")
+    pathlib.Path("lab/__init__.py").touch()
+    pathlib.Path("lab/plots.py").write_text("import plotting\nK = 2")
+    pathlib.Path("lab/sums.py").write_text("def get(): return 1")
+    script = """
+        import lab.plots, lab.sums
+        get = lab.sums.get
+        assert client.submit(lambda: (get(), "plotting" in sys.modules)).result() == (1, False)
+        lab.plots.K = 3
+        assert client.submit(lambda: __import__("lab").plots.K).result() == 3
+    """
+    run_script(lone, script)
+
+
+@pytest.mark.parametrize("first", ["host", "plugin"])
+def test_a_plugin_may_be_imported_in_the_middle_of_its_library(lone, load, first):
+    library("host", "class Base: pass\nimport plugin\ndef get(): return plugin.Mine().get()")
+    pathlib.Path("plugin.py").write_text(
+        "import host\nK = 1\nclass Mine(host.Base):\n def get(self): return K"
+    )
+    script = f"""
+        import host, plugin
+        def get(): return __import__("{first}") and __import__("host").get()
+        for plugin.K in (2, 3):
+            assert client.submit(get, pure=False).result() == plugin.K
+    """
+    run_script(lone, script)
+
+
+def test_a_class_is_in_the_registry_that_its_librarys_hook_put_it_in(lone, load):
+    library(
+        "host",
+        """
+        KINDS = {}
+        class Base:
+            def __init_subclass__(cls, name): KINDS[name] = cls
+        """,
+    )
+    pathlib.Path("h.py").write_text(
+        "import host\nclass Mine(host.Base, name='a'): k = 1\n"
+        "def get(): return host.KINDS['a'].k, [x.k for x in host.Base.__subclasses__()]"
+    )
+    script = """
+        import h
+        for h.Mine.k in (1, 2, 1):
+            assert client.submit(h.get, pure=False).result() == h.get()
+    """
+    run_script(lone, script)
+
+
+@pytest.mark.parametrize("draw", ["numpy.random", "random"])
+@pytest.mark.parametrize("how", ["{}.seed(7)", "def prepare(): {}.seed(7)\nprepare()"])
+def test_a_seed_at_the_top_of_a_module_reaches_a_task(lone, load, draw, how):
+    pathlib.Path("h.py").write_text(
+        f"import {draw}\n{how.format(draw)}\nX = {draw}.random()\ndef get(): return {draw}.random()"
+    )
+    run_script(lone, "import h\nassert client.submit(h.get).result() == h.get()")
+
+
+def test_a_module_that_only_tasks_import_follows_the_modules_that_it_imports(run, load):
+    config = load("K = 1", "config")
+    pathlib.Path("late.py").write_text("import config\ndef get(): return config.K")
+    for config.K in (2, 3):
+        assert run(lambda: __import__("late").get()) == config.K
+
+
+@pytest.mark.parametrize("look", ["(HERE / 'a').exists()", "list(HERE.glob('*'))"])
+def test_a_look_beside_a_module_raises_where_its_folder_is_missing(run, load, monkeypatch, look):
+    os.mkdir("project")
+    monkeypatch.syspath_prepend("project")
+    pathlib.Path("project/a").touch()
+    pathlib.Path("project/helper.py").write_text(
+        f"import pathlib\nHERE = pathlib.Path(__file__).resolve().parent\ndef get(): return {look}"
+    )
+    helper = load("")
+    os.rename("project", "elsewhere")
+    assert run(lambda: helper.HERE.name) == "project"
+    with pytest.raises(GraphError, match="near one of your modules"):
+        run(helper.get)
+
+
+def test_a_path_in_a_shipped_package_leads_to_the_shipped_file(run, load, monkeypatch):
+    os.makedirs("project/helper")
+    monkeypatch.syspath_prepend(os.path.abspath("project"))
+    pathlib.Path("project/helper/a").write_text("shipped")
+    pathlib.Path("project/helper/__init__.py").write_text(
+        "import pathlib\nA = pathlib.Path(__file__).with_name('a')\ndef get(): return A.read_text()"
+    )
+    helper = load("")
+    os.rename("project", "elsewhere")
+    assert run(helper.get, modules=["elsewhere/helper"]) == "shipped"
+
+
+LOOKS = {
+    "among very many": "os.path.exists(HERE + '/999.csv')",
+    "by a program": "not subprocess.call(['test', '-e', HERE + '/0.csv'])",
+    "by C code": "not __import__('ctypes').CDLL(None).access(os.fsencode(HERE + '/0.csv'), 0)",
+}
+
+
+@pytest.mark.parametrize("kind", LOOKS)
+def test_a_shipped_module_never_misses_a_file_beside_it(run, load, kind):
+    helper = load(f"""
+        import os, subprocess
+        def get():
+            HERE = os.path.dirname(__file__)
+            return {LOOKS[kind]}
+    """)
+    os.renames("helper.py", "moved/helper.py")
+    for number in range(1000 if kind == "among very many" else 1):
+        pathlib.Path(f"moved/{number}.csv").touch()
+    try:
+        assert run(helper.get, modules=["moved/helper.py"])
+    except GraphError as error:
+        assert "lies beside a shipped module" in str(error)  # noqa: PT017
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="the syntax is newer")
+def test_generic_definitions_keep_their_parameters(run, load):
+    helper = load("""
+        type Pair[T] = tuple[T, T]
+        class Box[T: int]:
+            def first[U](self, x: Pair[U]) -> U: return x[0]
+        def get(): return Box[int]().first((1, 2)), repr(Pair.__value__), repr(Box.__type_params__)
+    """)
+    assert run(helper.get) == helper.get()
+
+
+def test_a_large_global_is_read_again_only_if_it_may_have_changed(run, load):
+    helper = load("import numpy\nA = numpy.ones(10**6)\ndef get(): return A.sum()")
+    assert run(helper.get) == 10**6
+    helper.A[0] = 2
+    helper.A.flags.writeable = False
+    assert run(helper.get) == helper.get()
+    helper.A = np.zeros(10**6)
+    helper.A.flags.writeable = False
+    assert run(helper.get) == 0
