@@ -1,9 +1,12 @@
 """An image of the analyst's modules: what it carries, what it leaves, and what it costs."""
 
+# ruff: noqa: F811
+
 import importlib
 import logging
 import os
 import pathlib
+import pickle
 import sys
 import textwrap
 
@@ -99,6 +102,19 @@ CHANGED = {
         "  return D.execute('select * from t, pragma_busy_timeout').fetchall()",
         "",
     ),
+    "small tools": (
+        "import itertools, multiprocessing, struct, types\nS, C = struct.Struct('<h'), "
+        "itertools.count(3, 2)\nD = {}\nV, L = types.MappingProxyType(D), multiprocessing.Lock()\n"
+        "def get():\n with L: D['k'] = next(C)\n return S.pack(V['k'])",
+        "next(h.C)",
+    ),
+    "units": (
+        "import pint\nU = pint.UnitRegistry()\nU.formatter.default_format = '~P'\n"
+        "C = pint.Context('lab')\nC.add_transformation('[mass]', '[time]', "
+        "lambda u, x: x * u('s/kg'))\nU.add_context(C)\n"
+        "def get(): return str(U('2 kg').to('s'))",
+        "h.U.enable_contexts('lab')",
+    ),
     "rows of text": (
         "import csv\nF = open('in.csv', 'w'); F.write('a\\r\\nb\\r\\n'); F.close()\n"
         "F = open('in.csv', newline='')\ndef get(): return F.seek(0), F.read()",
@@ -160,6 +176,24 @@ def test_modules_share_what_they_share_for_the_script(run, load):
     assert run(helper.get) == helper.get()
     config.D = {"first": [], "h": helper.HELD} | config.D
     assert run(helper.get) == helper.get() == (5, True, True, True)
+
+
+def test_modules_that_are_only_alike_do_not_need_each_other(load):
+    source = """
+        import collections, dataclasses, enum, logging, re, typing, numpy as np, pandas as pd
+        from math import sqrt
+        from numpy import sin
+        log, WORD, NAMES = logging.getLogger(), re.compile("a"), ["x", "y"]
+        A, T, Pair = np.ones(3), pd.DataFrame({"x": [1]}), collections.namedtuple("Pair", "a b")
+        class Kind(enum.IntEnum): RAIN = 1
+        @dataclasses.dataclass(frozen=True)
+        class Model:
+            x: typing.Optional[int] = None
+            y: list[int] = dataclasses.field(default_factory=list)
+    """
+    load(source, "first"), load(source, "second")
+    plan = pickle.loads(module_images.capture().plan)
+    assert plan.modules["first"].needs == plan.modules["second"].needs == []
 
 
 def sent(before=()):
@@ -309,7 +343,7 @@ def test_a_shipped_module_never_misses_a_file_beside_it(run, load, kind):
     try:
         assert run(helper.get, modules=["moved/helper.py"])
     except GraphError as error:
-        assert "lies beside a shipped module" in str(error)  # noqa: PT017
+        assert "lies beside a shipped module" in str(error)
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="the syntax is newer")

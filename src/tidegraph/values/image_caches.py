@@ -17,7 +17,8 @@ from tidegraph.values.codec import ATOMS
 _clock: Final = itertools.count(1)
 
 
-def reduce(cached: Any, is_whole: Callable[[Any], bool]) -> Any:
+def reduce(cached: Any, is_whole: Callable[[Any], bool]) -> tuple[Any, bool]:
+    """And whether all of its values travel."""
     _watch(cached)
     entries = [
         (key, value if is_whole(value) else _Remade(_look(value)))
@@ -25,11 +26,11 @@ def reduce(cached: Any, is_whole: Callable[[Any], bool]) -> Any:
         if is_whole(key)
     ]
     make, arguments, state, _, _, fill = definitions.reduce_cached_with(cached, entries)
-    emptied = getattr(vars(cached), "emptied", 0)
-    return make, arguments, (fill, state, emptied), None, None, _fill
+    reduced = make, arguments, (fill, state, getattr(vars(cached), "emptied", None))
+    return (*reduced, None, None, _fill), all(type(x) is not _Remade for _, x in entries)
 
 
-def _fill(cached: Any, how: tuple[Any, Any, int]) -> None:
+def _fill(cached: Any, how: tuple[Any, Any, Any]) -> None:
     how[0](cached, how[1])
 
 
@@ -40,9 +41,9 @@ class _Remade(definitions.Awaited):
     def make(self, call: Callable[[], Any], function: Any) -> Any:
         if _look(value := call()) != self.look:
             raise GraphError(
-                f"what {function.__module__}.{function.__qualname__} has cached cannot be sent, and "
-                "calling it again gives another value than the script has. Keep what cannot be "
-                "pickled in a cached function of its own"
+                f"what {function.__module__}.{function.__qualname__} has cached cannot be sent, "
+                "and calling it again gives another value than the script has. Keep what cannot "
+                "be pickled in a cached function of its own"
             )
         return value
 
@@ -72,7 +73,10 @@ def _is_analysts(kind: type) -> bool:
 class _Attributes(dict[str, Any]):
     """A watched function's. ``functools.wraps`` must not give our ``cache_clear`` to another."""
 
-    emptied = 0
+    @functools.cached_property
+    def emptied(self) -> list[int]:
+        """When it last was. It is a list so that a change shows as any other does."""
+        return [0]
 
     def __iter__(self) -> Iterator[str]:
         return (name for name in super().__iter__() if name != "cache_clear")
@@ -90,4 +94,4 @@ def _watch(cached: Any) -> None:
 def _clear(cached: Any) -> None:
     definitions.CACHED.cache_clear(cached)
     if type(attributes := cached.__dict__) is _Attributes:
-        attributes.emptied = next(_clock)
+        attributes.emptied[0] = next(_clock)

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any, Final, NamedTuple
 
 from tidegraph.values.image_loading import is_refused
@@ -24,6 +24,10 @@ noted: list[Any] = []
 """In an executor: what ``read`` gave, once an image has loaded it."""
 
 
+is_forwarded: Callable[[logging.LogRecord], bool] = lambda _: False  # noqa: E731
+"""Set by an executor. The script's own handlers get such a record, so their copies must not."""
+
+
 def note(found: list[Any]) -> None:
     noted[:] = found
 
@@ -38,7 +42,8 @@ def read(own: Collection[str]) -> list[Any]:
             is_librarys = (top := x.name.partition(".")[0]) in sys.modules and top not in own
             handlers = tuple(each for each in x.handlers if _is_sent(each, own, is_librarys))
             filters = () if is_librarys else tuple(x.filters)
-            found.append(Configured(x, x.level, x.propagate, x.disabled, handlers, filters))
+            if handlers or x.level or not is_librarys:
+                found.append(Configured(x, x.level, x.propagate, x.disabled, handlers, filters))
     return found
 
 
@@ -52,7 +57,7 @@ def _is_sent(handler: Any, own: Collection[str], is_librarys: bool) -> bool:
 
 @contextlib.contextmanager
 def applied(found: list[Any]) -> Iterator[None]:
-    """Handlers that tasks add to those loggers are added to ``found``, and go with the rest."""
+    """Handlers that tasks add to the analyst's loggers are put in ``found`` afterwards."""
     with contextlib.ExitStack() as undo:
         undo.callback(logging.disable, logging.root.manager.disable)
         logging.disable(found[0])
@@ -62,6 +67,7 @@ def applied(found: list[Any]) -> Iterator[None]:
             logger.setLevel(level)
             logger.propagate, logger.disabled = propagate, disabled
             for handler in filter(_can_write, handlers):
+                handler.addFilter(_stays_here)
                 logger.addHandler(handler)
                 undo.callback(logger.removeHandler, handler)
             for each in filters:
@@ -71,6 +77,10 @@ def applied(found: list[Any]) -> Iterator[None]:
             yield
         finally:
             _take_back(found)
+
+
+def _stays_here(record: logging.LogRecord) -> bool:
+    return not is_forwarded(record)
 
 
 def _can_write(handler: Any) -> bool:

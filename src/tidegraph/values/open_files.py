@@ -29,7 +29,7 @@ _OF_VARIABLES: Final = "mask", "scale", "always_mask", "chartostring"
 
 
 def reduce_file(file: Any) -> Any:
-    """One for reading goes on from where it is. Every process adds to the end of one for writing."""
+    """One for reading goes on from where it is. All processes add to the end of any other."""
     if file.closed:
         return closed, ()
     if (number := file.fileno()) < 3:

@@ -155,7 +155,7 @@ _Random: Final[Any] = type(
 
 
 def shared_states(libraries: Collection[str]) -> list[tuple[str, Any]]:
-    """Of the streams behind ``random`` and ``numpy.random``, for ``seed``. Only if they may be so."""
+    """For ``seed``: of the streams behind ``random`` and ``numpy.random``, if they are seeded."""
     found: list[tuple[str, Any]] = [("random", random.getstate())] * ("random" in libraries)
     numpys = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
     if "numpy" in libraries and numpys is not None and was_seeded(numpys._bit_generator):

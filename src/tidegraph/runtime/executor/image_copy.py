@@ -5,7 +5,6 @@ import importlib
 import io
 import os
 import pickle
-import sys
 import threading
 from collections.abc import Callable, Iterable
 from importlib.machinery import ModuleSpec, SourceFileLoader
@@ -149,7 +148,7 @@ def _is_kept(obj: Any) -> bool:
 def _importing(package: str, children: list[str], own: Any) -> Callable[[str], Any]:
     """The script has these submodules as attributes, since it has imported them."""
 
-    def __getattr__(name: str) -> Any:  # noqa: N807
+    def __getattr__(name: str) -> Any:
         if name in children:
             return importlib.import_module(f"{package}.{name}")
         if own is not None:
