@@ -5,6 +5,7 @@ objects are pickled to tell.
 """
 
 import abc
+import enum
 import functools
 import gc
 import io
@@ -18,13 +19,15 @@ from typing import Any, Final, NamedTuple
 from xxhash import xxh3_128, xxh3_128_digest
 
 from tidegraph.client import set_orders
+from tidegraph.values import classes, images, sets, sharing
 from tidegraph.values import image_loading as loading
-from tidegraph.values import images, sets, sharing
 from tidegraph.values.image_loading import Reference
 from tidegraph.values.images import Call, ImagePickler, Outliner
 
 LARGE: Final = 1 << 16  # bytes of a piece that goes by its digest
+LONGEST_ATOM: Final = 1024  # of a text that goes with the numbers
 
+_KEEPERS: Final = "re", "numpy", "typing", "types", "zoneinfo"
 _CONTAINERS: Final = frozenset(map(id, (list, dict, set)))
 _TRIES: Final = 3  # since another thread may change what is being pickled
 
@@ -61,7 +64,7 @@ class Part:
         self._opaque = [*pickler.opaque, *(x for x in self.met if type(x) is bytearray)]
         # Other objects may be copied twice, so that no module needs another for an equal value.
         shared = {*map(id, self._sized), *map(id, pickler.plain)}
-        shared.update(id(x) for x in self._opaque if type(x).__hash__ in (None, object.__hash__))
+        shared.update(id(x) for x in self._opaque if _has_identity(x))
         shared.update(id(x) for x in (*self._opaque, *self.met) if _is_global(x, setting.held))
         self.exports: dict[int, Reference] = {
             x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
@@ -112,9 +115,19 @@ def are_same(first: Collection[Any], second: Collection[Any]) -> bool:
     return len(first) == len(second) and all(map(operator.is_, first, second))
 
 
+def _has_identity(obj: Any) -> bool:
+    kind: Any = type(obj)
+    if issubclass(kind, type):
+        return classes.may_need_definition(obj)
+    return kind.__hash__ in (None, object.__hash__)
+
+
 def _is_global(obj: Any, held: Collection[int]) -> bool:
-    """Other than a library's function or class."""
-    return id(obj) in held and not callable(obj) and not issubclass(type(obj), types.ModuleType)
+    """Other than one that modules have in common only because a library keeps just one."""
+    if id(obj) not in held or callable(obj) or issubclass(type(obj), types.ModuleType | enum.Enum):
+        return False
+    is_short = type(obj) in (str, bytes) and len(obj) <= LONGEST_ATOM
+    return not is_short and type(obj).__module__.partition(".")[0] not in _KEEPERS
 
 
 def _copy(piece: Any, copies: dict[bytes, bytes]) -> tuple[bytes, bytes]:

@@ -3,7 +3,7 @@
 Saved jobs name these functions, so they keep their names and their arguments.
 """
 
-import _abc
+import _abc  # type: ignore[import-not-found]
 import abc
 import builtins
 import ctypes

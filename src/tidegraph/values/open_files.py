@@ -78,7 +78,7 @@ def reopen(path: str, mode: str, text: tuple[Any, ...], position: int, name: Any
     raw.name = name
     file: Any = io.BufferedReader(raw) if mode == "r" else raw
     if text:
-        file = io.TextIOWrapper(file, *text, write_through=True)
+        file = io.TextIOWrapper(file, text[0], text[1], text[2], write_through=True)
     if position:
         file.seek(position)
     return file

@@ -113,9 +113,9 @@ class _Restorer:
         if identity in self._made or kind == _ABOVE:
             return self._made[identity]
         if kind == _HOLDER:
-            return self._holder(_load(described[1][1]), described[2], *described[3:], own)
+            return self._holder(_load(described[1][1]), described[2], described[3], identity, own)
         if kind == _CODE:
-            return self._definition(*described[1:], own)
+            return self._definition(described[1], described[2], described[3], identity, own)
         self._made[identity] = self._whole(kind, described[1], identity, own)
         return self._made[identity]
 
