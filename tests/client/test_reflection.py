@@ -101,7 +101,7 @@ REFUSED = {
     "library.functions(memo, 'LIMIT') * 2": "the global LIMIT",
     "library.setting('LIMIT')": "any global LIMIT of the script",
     "len(Ocean.__base__.__subclasses__())": "Model's subclass Land",
-    "library.heirs(Model)": "Model's subclass Land",
+    "library.heirs(Model)": "Model's subclass Ocean",  # Land comes with library.Shape
     "library.heirs(library.Plugin)": "Plugin's subclass Mine",
 }
 
