@@ -5,24 +5,29 @@ objects are pickled to tell.
 """
 
 import abc
+import enum
 import functools
 import gc
 import io
 import itertools
 import operator
 import pickle
+import types
 from collections.abc import Callable, Collection
 from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128, xxh3_128_digest
 
+from tidegraph.client import set_orders
+from tidegraph.values import classes, images, sets, sharing
 from tidegraph.values import image_loading as loading
-from tidegraph.values import images, sets, sharing
 from tidegraph.values.image_loading import Reference
 from tidegraph.values.images import Call, ImagePickler, Outliner
 
 LARGE: Final = 1 << 16  # bytes of a piece that goes by its digest
+LONGEST_ATOM: Final = 1024  # of a text that goes with the numbers
 
+_KEEPERS: Final = "re", "numpy", "typing", "types", "zoneinfo"
 _CONTAINERS: Final = frozenset(map(id, (list, dict, set)))
 _TRIES: Final = 3  # since another thread may change what is being pickled
 
@@ -49,8 +54,8 @@ class Part:
         self.has_scripts_classes = pickler.has_scripts_classes
         self.definitions = pickler.plain
         self.classes = [x for x in pickler.plain if issubclass(type(x), type)]
-        memo = {
-            id(x := obj.original if type(obj) is sets.StandIn else obj): (index, x)
+        self.memo = memo = {
+            id(x := obj.original if issubclass(type(obj), sets.StandIn) else obj): (index, x)
             for index, obj in pickler.memo.copy().values()
         }
         self.met = [x for _, x in memo.values()]
@@ -59,13 +64,24 @@ class Part:
         self._opaque = [*pickler.opaque, *(x for x in self.met if type(x) is bytearray)]
         # Other objects may be copied twice, so that no module needs another for an equal value.
         shared = {*map(id, self._sized), *map(id, pickler.plain)}
-        shared.update(id(x) for x in self._opaque if type(x).__hash__ in (None, object.__hash__))
+        shared.update(id(x) for x in self._opaque if _has_identity(x))
         shared.update(id(x) for x in (*self._opaque, *self.met) if _is_global(x, setting.held))
         self.exports: dict[int, Reference] = {
             x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
         }
         self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
         self._digest, self._contents = self._digest_now(), self._contents_now()
+
+    @functools.cached_property
+    def orders(self) -> list[tuple[set_orders.Order, bool]]:
+        """The pickle's own lists and tuples are left out, which nothing else holds."""
+        held, found = [step[-1] for step in self.steps], dict[int, Any]()
+        seen = {id(x) for x in self.met}
+        for x in held:  # which grows
+            if id(x) in seen and id(x) not in found and type(x) is not str:
+                found[id(x)] = x
+                held += gc.get_referents(x) if type(x) is not types.FunctionType else ()
+        return list(set_orders.candidates(found.values()))
 
     def fits(self, known: dict[int, Reference]) -> bool:
         """Whether it may still follow the parts that hold these."""
@@ -99,9 +115,19 @@ def are_same(first: Collection[Any], second: Collection[Any]) -> bool:
     return len(first) == len(second) and all(map(operator.is_, first, second))
 
 
+def _has_identity(obj: Any) -> bool:
+    kind: Any = type(obj)
+    if issubclass(kind, type):
+        return classes.may_need_definition(obj)
+    return kind.__hash__ in (None, object.__hash__)
+
+
 def _is_global(obj: Any, held: Collection[int]) -> bool:
-    """Other than a library's function or class."""
-    return id(obj) in held and not callable(obj) and not issubclass(type(obj), type(gc))
+    """Other than one that modules have in common only because a library keeps just one."""
+    if id(obj) not in held or callable(obj) or issubclass(type(obj), types.ModuleType | enum.Enum):
+        return False
+    is_short = type(obj) in (str, bytes) and len(obj) <= LONGEST_ATOM
+    return not is_short and type(obj).__module__.partition(".")[0] not in _KEEPERS
 
 
 def _copy(piece: Any, copies: dict[bytes, bytes]) -> tuple[bytes, bytes]:

@@ -29,7 +29,7 @@ _OF_VARIABLES: Final = "mask", "scale", "always_mask", "chartostring"
 
 
 def reduce_file(file: Any) -> Any:
-    """One for reading goes on from where it is. Every process adds to the end of one for writing."""
+    """One for reading goes on from where it is. All processes add to the end of any other."""
     if file.closed:
         return closed, ()
     if (number := file.fileno()) < 3:
@@ -78,7 +78,7 @@ def reopen(path: str, mode: str, text: tuple[Any, ...], position: int, name: Any
     raw.name = name
     file: Any = io.BufferedReader(raw) if mode == "r" else raw
     if text:
-        file = io.TextIOWrapper(file, *text, write_through=True)
+        file = io.TextIOWrapper(file, text[0], text[1], text[2], write_through=True)
     if position:
         file.seek(position)
     return file

@@ -41,6 +41,9 @@ of_script = b""
 in_image: Callable[[str, int], Any] = lambda *_: None  # noqa: E731
 """Set by an executor. Gives an object within a module's global, by its part and its index."""
 
+code_for_tasks: Callable[[types.CodeType], types.CodeType] = lambda code: code  # noqa: E731
+"""Set by a client: see ``client.set_orders``."""
+
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 _Maker = Callable[[], Any] | None
 
@@ -230,6 +233,7 @@ def attach(
     unsent.add_the_rest(function, sent, is_original=is_scripts or not is_value)
     if is_scripts:
         script, number = _SCRIPT, _number_of(function)
+        arguments = code_for_tasks(arguments[0]), *arguments[1:]
     elif _SENT in named and departure.is_as_sent(function):
         script, _, known = named[_SENT]
         is_same = function in _copies and departure.is_unchanged([function])
@@ -301,13 +305,17 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
 
 def roll_call(in_modules: Callable[[Any], str] = lambda _: "") -> bytes:
     """The script's globals: each a constant that ``is`` can tell, a place in a module, or blank."""
-    constants = (bool, type(None))
     named = {
-        name: x if type(x) in constants else _imported_as(x, in_modules)
+        name: x if _is_constant(x) else _imported_as(x, in_modules)
         for name, x in list(authors.script_globals().items())
         if type(name) is str and name[:2] != "__" and name.isidentifier()
     }
     return _SCRIPT.encode() + msgspec.msgpack.encode(named)
+
+
+def _is_constant(value: Any) -> bool:
+    """Every process has just one object with this value."""
+    return value is None or type(value) is bool or (type(value) is int and -5 <= value <= 256)
 
 
 def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
@@ -317,7 +325,7 @@ def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
     with contextlib.suppress(Exception):
         if not (alias or type(value) in _ATOMS) and _found_at(place := _place_of(value)) is value:
             return place
-    return alias if alias or type(value) in _ATOMS else in_modules(value)
+    return alias or in_modules(value)
 
 
 def _place_of(value: Any) -> str:
