@@ -3,6 +3,7 @@
 Each program is a module ``h``, and what its script does before a task calls ``h.get``. In a module
 that is to be refused, the line that ends in ``#!`` is the one to be named.
 """
+# ruff: noqa: E501
 
 import subprocess
 
@@ -84,9 +85,12 @@ REFUSED = {
     "a codec": f"{CODEC}numcodecs.register_codec(Flip) #!",
     "a decorator": "import dask.sizeof as d\nclass T: pass\n@d.sizeof.register(T) #!\n"
     "def _(x): return 7\ndef get(): return d.sizeof(T())",
+    "an own decorator's argument": f"{M}def a(x):\n def b(f):\n  {ADD} #!\n return b\n@a(1)\ndef c(): pass{GET}",
+    "a kept context": "import joblib\nC = joblib.parallel_config(n_jobs=3) #!\n"
+    "def get(): return joblib.effective_n_jobs(None)",
     "an abstract class": "import numbers\nclass T: pass\nnumbers.Number.register(T) #!\n"
     "def get(): return isinstance(T(), numbers.Number)",
-    "a constructor for YAML": "import yaml\nyaml.SafeLoader.add_constructor('tag:yaml.org,2002:int', max) #!\n"
+    "a constructor for YAML": "import yaml\nyaml.SafeLoader.add_constructor('!lab', max) #!\n"
     "def get(): return len(yaml.SafeLoader.yaml_constructors)",
     "a colormap": "import matplotlib as m\nm.colormaps.register(m.colormaps['gray'], name='lab') #!\n"
     "def get(): return 'lab' in m.colormaps",
@@ -168,6 +172,10 @@ RIGHT = {
     "a flag that only tasks raise": FLAG,
     "a cache that only tasks fill": CACHED,
     "a set-up in every call": (f"{M}def get():\n {ADD}\n {GUESS}", "h.get()"),
+    "a test of the library itself": (
+        f"{M}def get():\n if not mimetypes.guess_type('a.zq')[0]: {ADD}\n {GUESS}",
+        "h.get()",
+    ),
     "a branch that is not taken": f"{M}import sys\nif sys.platform == 'win32': {ADD}{GET}",
     "the main block": f"{LIMIT}if __name__ == '__main__': netCDF4.set_chunk_cache(1234)",
     "a patch that is undone": "import statistics as s\nold, s.mean = s.mean, len\ns.mean = old\n"

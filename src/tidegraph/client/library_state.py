@@ -168,7 +168,8 @@ class _Description:
 
 
 def _parts(value: Any) -> Iterable[Any]:
-    if issubclass(kind := type(value), dict):
+    kind: Any = type(value)
+    if issubclass(kind, dict):
         return list(dict.items(value))
     if issubclass(kind, list | tuple | set | frozenset | deque):
         return list(value)

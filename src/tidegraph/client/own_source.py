@@ -33,7 +33,7 @@ _WORD: Final = re.compile(r"\w+")
 _STORED: Final = re.compile(r"^ *(?:del +)?(\w+)[.\[][^=(\n]*=", re.MULTILINE)
 _INDIRECT: Final = re.compile(r"import|(del|set)attr\(|register|addfont|enter_|modules\[")
 _LONGEST: Final = 6
-_NEVER_IMPORTED: Final = "__name__ == '__main__'", "'__main__' == __name__", "TYPE_CHECKING"
+_NEVER_IMPORTED: Final = "__name__ == '__main__'", "'__main__' == __name__"
 
 
 class Use(enum.Enum):
@@ -277,7 +277,7 @@ class Program:
             case ast.Tuple(parts) | ast.List(parts) | ast.BoolOp(_, parts) | ast.Dict(_, parts):
                 return self._among((x, scope) for x in parts)
             case ast.Lambda(parameters, value):
-                body = [ast.Return(value, lineno=0)]
+                body: list[ast.stmt] = [ast.Return(value, lineno=0)]
                 return [Scope(ast.FunctionDef("", parameters, body, []), scope, scope.source)]
             case ast.IfExp(_, one, other):
                 return self._among([(one, scope), (other, scope)])
@@ -352,7 +352,7 @@ class Program:
             is_other = (
                 not scope.outer
                 and type(node) is ast.If
-                and ast.unparse(node.test).endswith(_NEVER_IMPORTED)
+                and ast.unparse(node.test) in _NEVER_IMPORTED
             )
             branches = isinstance(node, ast.If | ast.While | ast.ExceptHandler | ast.Match)
             inner, is_optional = scope.source.scopes.get(node, scope), is_conditional or branches
@@ -397,7 +397,7 @@ class Program:
     def _pass(self, call: ast.Call, scope: Scope, function: Scope) -> None:
         """Only what a library may hold, and not all that its functions make."""
         names = [x.arg for x in function.parameters if x.arg not in ("self", "cls")]
-        named = ((x.arg, x.value) for x in call.keywords if x.arg in names)
+        named = ((str(x.arg), x.value) for x in call.keywords if x.arg in names)
         for name, value in (*zip(names, call.args, strict=False), *named):
             for meaning in (x for x in self.meanings(value, scope) if type(x) is tuple):
                 is_new = (given := (_Passed(meaning), scope.source.top)) not in function.given[name]
@@ -437,6 +437,7 @@ class Program:
 
     def _flags_in(self, node: Any, scope: Scope) -> frozenset[str]:
         """Those that decide whether a statement's parts run."""
+        tested: list[ast.AST]
         match node:
             case ast.If(test) | ast.While(test) | ast.Match(test):
                 tested = [test]
@@ -498,10 +499,9 @@ class Program:
                 found += touching
                 wanted |= self._names_for(function.source.attributes, Use.EFFECT, function)
                 if touching or self._holds(self._result(function), Use.EFFECT):
-                    is_special = function.node.name.startswith("__") and function.outer
-                    wanted.add(
-                        getattr((function.outer if is_special else function).node, "name", "")
-                    )
+                    is_special = function.node.name.startswith("__")
+                    owner = (is_special and function.outer) or function
+                    wanted.add(getattr(owner.node, "name", ""))
             due = []
         return list(dict.fromkeys(found))
 
@@ -563,14 +563,15 @@ def _expressions_in(statement: Any) -> Iterator[ast.expr]:
     if isinstance(statement, (*_FUNCTIONS, ast.ClassDef)):
         defined = [ast.Name(statement.name, ast.Load())]
         for x in statement.decorator_list:
-            yield ast.copy_location(
-                ast.Call(x.func if type(x) is ast.Call else x, [*defined], []), x
-            )
+            for callee in (x, x.func) if type(x) is ast.Call else (x,):
+                yield ast.copy_location(ast.Call(callee, [*defined], []), x)
         return
-    pending = [x for x in ast.iter_child_nodes(statement) if isinstance(x, ast.expr | ast.withitem)]
+    pending: list[Any] = [
+        x for x in ast.iter_child_nodes(statement) if isinstance(x, ast.expr | ast.withitem)
+    ]
     for node in pending:  # which grows
         if type(node) is ast.withitem and type(node.context_expr) is ast.Call:
             pending += node.context_expr.args  # since what it does is undone
         elif type(node) not in (ast.Constant, ast.Name, ast.Lambda):
-            pending += ast.iter_child_nodes(node)  # type: ignore[arg-type]
+            pending += ast.iter_child_nodes(node)
             yield from [node] * isinstance(node, ast.Call | ast.Attribute | ast.Subscript)
