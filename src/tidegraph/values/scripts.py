@@ -41,6 +41,9 @@ of_script = b""
 in_image: Callable[[str, int], Any] = lambda *_: None  # noqa: E731
 """Set by an executor. Gives an object within a module's global, by its part and its index."""
 
+vet_module: Callable[[str], None] = lambda _: None  # noqa: E731
+"""Set by an executor. Raises if no task may use the own module of this name."""
+
 code_for_tasks: Callable[[types.CodeType], types.CodeType] = lambda code: code  # noqa: E731
 """Set by a client: see ``client.set_orders``."""
 
@@ -239,10 +242,18 @@ def attach(
         is_same = function in _copies and departure.is_unchanged([function])
         number = _copies[function][0] if is_same else 0
         stamps = {name: known[name] for name in sent if name in known}
+    elif not is_value and named.get("__spec__") and authors.are_analysts(named):
+        return _make_inner, (named["__name__"], make, arguments), *reduced[2:]
     else:
         return reduced
     filling = script, number, is_value, stamps, set_state, state
     return _make, (script, number, is_value, make, arguments), filling, None, None, _fill
+
+
+def _make_inner(module: str, make: Any, arguments: tuple[Any, ...]) -> Any:
+    """A module's lambda or inner function comes by value, and so does not import it."""
+    vet_module(module)
+    return make(*arguments)
 
 
 def _note(sent: dict[str, Any]) -> dict[str, bytes]:

@@ -18,6 +18,7 @@ from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
+from tidegraph.values import authors
 
 MACHINES_OWN: Final = (
     "_ CONDA_* CPATH *_VISIBLE_DEVICES DBUS_* DISPLAY HOME HOST HOSTNAME KRB5* LD_* LOGNAME "
@@ -38,12 +39,6 @@ _texts: Final[set[str]] = set()  # that own code has had so far, and that could 
 _searched: Final[dict[int, object]] = {}  # by id
 
 
-def _is_own(named: dict[str, Any]) -> bool:
-    from tidegraph.values import authors  # which ``import tidegraph`` is not to load
-
-    return authors.are_analysts(named)
-
-
 def is_machines(name: str) -> bool:
     return bool(_IS_MACHINES(name)) and not name.startswith(PARAMETERS)
 
@@ -60,10 +55,10 @@ def named() -> set[str]:
     other = None if main == threading.get_ident() else sys._current_frames().get(main)
     for frame in (sys._getframe(1), other):
         while frame is not None:
-            if id(frame.f_code) not in _searched and _is_own(frame.f_globals):
+            if id(frame.f_code) not in _searched and authors.are_analysts(frame.f_globals):
                 _search(frame.f_code)
             frame = frame.f_back
-    script = vars(sys.modules["__main__"])
+    script = authors.script_globals()
     for value in list(script.values()):
         for part in list(vars(value).values()) if type(value) is type else (value,):
             if type(part) is FunctionType and part.__globals__ is script:
@@ -82,7 +77,7 @@ def named() -> set[str]:
 @functools.lru_cache(maxsize=1)
 def _own_modules(_count: int, _last: str) -> list[ModuleType]:
     modules = (x for x in list(sys.modules.values()) if type(x) is ModuleType)
-    return [x for x in modules if vars(x).get("__file__") and _is_own(vars(x))]
+    return [x for x in modules if vars(x).get("__file__") and authors.are_analysts(vars(x))]
 
 
 def _search(part: object) -> None:
@@ -164,7 +159,7 @@ def _asker() -> FrameType | None:
         frame, called = frame.f_back, frame.f_code.co_name
     is_runner = str(frame.f_globals.get("__name__")).startswith(("tidegraph.", "dask."))
     is_the_task = is_runner and called == "getenv" and called not in frame.f_code.co_names
-    return frame if is_the_task or _is_own(frame.f_globals) else None
+    return frame if is_the_task or authors.are_analysts(frame.f_globals) else None
 
 
 def _constants(frame: FrameType) -> Iterator[str]:
