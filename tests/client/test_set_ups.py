@@ -249,6 +249,80 @@ RIGHT = {
 }
 
 
+# A library whose names say nothing, so only its state can tell.
+LIBRARY = """__tidegraph_library__ = True
+import contextvars, functools, threading, numpy as np
+mode, lazy, TABLE, HOOKS, ARRAY = 1, None, {}, [], np.zeros(1)
+LOCAL, VARIABLE = threading.local(), contextvars.ContextVar("v", default=0)
+def swap(x):
+    global mode
+    old, mode = mode, x
+    return old
+def total(x):
+    global lazy
+    lazy = lazy or {"a": 1}
+    return lazy["a"] + x
+def remember(x): TABLE["a"] = x
+def hook(f): HOOKS.append(f)
+def table(): return TABLE
+def far(x): a(x)
+def a(x): b(x)
+def b(x): c(x)
+def c(x): d(x)
+def d(x): remember(x)
+def tune(x): ARRAY[0] = x
+def local(x): LOCAL.x = x
+def vary(x): VARIABLE.set(x)
+@functools.cache
+def shared(): return {}
+class Plugin:
+    every, scale = {}, 1
+    def __init__(self, x): Plugin.every["a"] = x
+    @classmethod
+    def pick(cls, x): cls.scale = x
+class Model:
+    def publish(self): TABLE["a"] = self
+class One:
+    only = None
+    def __new__(cls):
+        cls.only = cls.only or super().__new__(cls)
+        return cls.only
+"""
+L, END, SWAP = "import lab\n", "\ndef get(): return lab.mode", "lab.swap(2) #!"
+REFUSED |= {
+    line: f"{L}{line} #!{END}"
+    for line in (
+        *("lab.swap(2)", "X = lab.swap(2)", "X = lab.remember(2)", "assert lab.swap(2)"),
+        *("lab.far(2)", "lab.tune(2)", "lab.local(2)", "lab.vary(2)", "lab.ARRAY[0] = 2"),
+        *("lab.Plugin(2)", "X = lab.Plugin(2)", "lab.Plugin.pick(2)", "del lab.Plugin.scale"),
+        *("lab.Model().publish()", "lab.One().x = 2", "lab.shared()['a'] = 2", "lab.mode += 1"),
+        *("lab.table().update(a=2)", "X = lab.hook(lambda: 1)", "import os; os.putenv('A', 'b')"),
+    )
+}
+REFUSED |= {
+    name: (f"{L}import contextlib, functools, threading\n{module}{END}", "h.f()")
+    for name, module in {
+        "an event": f"E = threading.Event()\ndef f():\n if not E.is_set():\n  {SWAP}\n  E.set()\n return 1",
+        "a thread's flag": f"T = threading.local()\ndef f():\n if not vars(T):\n  {SWAP}\n  T.a = 1\n return 1",
+        "or": f"D = None\ndef a():\n {SWAP}\n return 1\ndef f():\n global D\n D = D or a()\n return D",
+        "a choice": f"D = {{}}\ndef a():\n {SWAP}\ndef f():\n return D or D.setdefault(1, a())",
+        "a cache that is no decorator": f"def a():\n {SWAP}\n return 1\nf = functools.cache(a)",
+        "a default": f"def f(done=[]):\n if not done:\n  {SWAP}\n  done.append(1)\n return 1",
+        "a function that replaces itself": f"def f():\n global f\n {SWAP}\n f = int\n return 1",
+        "a class's flag": f"class C:\n up = 0\n @classmethod\n def f(c):\n  if c.up: return 1\n  {SWAP}\n  c.up = 1\nf = C.f",
+        "a cached property": f"class C:\n @functools.cached_property\n def p(s):\n  {SWAP}\n  return 1\nX = C()\ndef f(): return X.p",
+        "a list to be done": "DUE = [2]\ndef f():\n while DUE:\n  lab.swap(DUE.pop()) #!\n return 1",
+        "an own context": f"@contextlib.contextmanager\ndef c():\n {SWAP}\n yield\nwith c(): f = int",
+        "a plain function for the script": f"def f():\n {SWAP}",
+    }.items()
+}
+RIGHT |= {
+    "what a library fills by itself": f"{L}X = lab.total(1){END}",
+    "a change that is undone": f"{L}old = lab.swap(2)\nlab.swap(old){END}",
+    "a flag, for a library that the script uses": (FLAG, "h.mimetypes.guess_type('a')"),
+}
+
+
 @pytest.fixture(scope="module")
 def cluster():
     with LocalCluster(1, dashboard_address=None) as shared:
@@ -258,6 +332,7 @@ def cluster():
 def run(folder, cluster, program):
     module, before = (program, "") if type(program) is str else program
     (folder / "h.py").write_text(module)
+    (folder / "lab.py").write_text(LIBRARY)
     (folder / "bystander.py").write_text("def get(): return 'untouched'")
     source = SCRIPT.format(before)
     script = start_script(folder, source, cluster.cluster_file, cwd=folder, stderr=subprocess.PIPE)
@@ -290,3 +365,10 @@ def test_an_ordinary_module_gives_the_serial_answer(tmp_path, cluster, name):
 def test_a_set_up_through_another_own_module_raises_too(tmp_path, cluster, module, other):
     (tmp_path / "other.py").write_text(other)
     assert "__tidegraph_setup__" in run(tmp_path, cluster, module)[1]
+
+
+def test_a_packages_set_up_raises_in_tasks_of_its_modules(tmp_path, cluster):
+    (tmp_path / "kit").mkdir()
+    (tmp_path / "kit/__init__.py").write_text(f"{M}{ADD}")
+    (tmp_path / "kit/part.py").write_text(f"{M}{GET}")
+    assert "__init__.py:2:" in run(tmp_path, cluster, "from kit.part import get")[1]

@@ -9,6 +9,7 @@ import dis
 import functools
 import importlib
 import inspect
+import itertools
 import json
 import os
 import subprocess
@@ -30,8 +31,9 @@ ATOMS: Final = str, bytes, int, float, complex, type(None)
 _DEFINITIONS: Final = type, FunctionType, BuiltinFunctionType, MethodType
 _WEAK: Final = weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet
 _ALWAYS_CALLED: Final = "__new__", "__init__", "__call__", "__setitem__", "__wrapped__"
-_STORE: Final = dis.opmap["STORE_GLOBAL"]
-_DEEPEST, _MOST_PARTS, _PATIENCE = 6, 50_000, 120.0
+_STORES: Final = "STORE_GLOBAL", "STORE_SUBSCR", "STORE_ATTR"
+_FILLERS: Final = "add", "append", "extend", "insert", "set", "setdefault", "update"
+_LONGEST, _DEEPEST, _MOST_PARTS, _PATIENCE = 4, 6, 50_000, 120.0
 _PROBE: Final = f"import sys; sys.path[:] = sys.argv[1:]; import {__name__} as m; m.describe_new()"
 
 _as_imported: Final[dict[Path, str]] = {}
@@ -46,6 +48,8 @@ def at(path: Path) -> Any:
                 found = found.__closure__[int(name)].cell_contents
             elif name in ("__self__", "__func__"):
                 found = getattr(found, name)
+            elif found is MISSING:
+                break
             elif type(found) is ModuleType:
                 found = vars(found)[name] if name in vars(found) else _lazy(found, name)
             else:
@@ -65,12 +69,33 @@ def _lazy(module: ModuleType, name: str) -> Any:
     return MISSING
 
 
+@functools.cache
 def assigned_by(function: Path) -> list[Path]:
-    """The globals that it binds, if it takes anything that it could give them."""
-    if type(found := at(function)) is not FunctionType or not found.__code__.co_argcount:
+    """The variables that it stores an argument in, as against those that it fills by itself."""
+    is_class = isinstance(found := at(function), type)
+    if type(found := at((*function, "__init__")) if is_class else found) is not FunctionType:
         return []
-    steps = dis.get_instructions(found) if _STORE in found.__code__.co_code[::2] else ()
-    return [(found.__globals__["__name__"], x.argval) for x in steps if x.opcode == _STORE]
+    code, names = found.__code__, set[str]()
+    is_open = bool(code.co_flags & inspect.CO_VARKEYWORDS)
+    given = set(code.co_varnames[is_class : code.co_argcount + code.co_kwonlyargcount + is_open])
+    if not any(map(_is_variable, (at((found.__module__, x)) for x in code.co_names))):
+        return []
+    for _, line in itertools.groupby(
+        dis.get_instructions(code), lambda x: x.positions and x.positions.lineno
+    ):
+        steps = [
+            (x.opname, y)
+            for x in line
+            for y in (x.argval if type(x.argval) is tuple else [x.argval])
+        ]
+        stores = any(step in _STORES or (type(x) is str and x in _FILLERS) for step, x in steps)
+        if stores and any("LOAD_FAST" in step and x in given for step, x in steps):
+            names.update(x for _, x in steps if type(x) is str)
+    return [x for x in behind(function, 0)[0] if x[-1] in names] if names else []
+
+
+def _is_variable(value: Any) -> bool:
+    return value is not MISSING and not (inspect.isroutine(value) or inspect.ismodule(value))
 
 
 def is_compiled(function: Any) -> bool:
@@ -92,6 +117,7 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
     """
     variables, names, seen, is_opaque = list[Path](), set(_ALWAYS_CALLED), set[int](), False
     packages = {_package(start[0])}
+    holders: list[tuple[Path, int]] = []  # classes and objects, whose attributes it may name
     pending = [(start, 0)] + [(start[:-1], 0)] * (len(start) > 2)
     for path, level in pending:  # which grows
         if id(found := at(path)) in seen and not issubclass(type(found), ATOMS):
@@ -103,7 +129,11 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
             module = str(found.__globals__.get("__name__"))
             packages.update([_package(module)] * (level == 0))
             if level <= calls and _package(module) in packages:
-                names.update(used := set(_names_in(found.__code__)))
+                used = set(_names_in(found.__code__))
+                pending += (
+                    ((*x, y), at_level) for x, at_level in holders for y in sorted(used - names)
+                )
+                names |= used
                 pending += ((x, level + 1) for x in _named(module, used, packages))
                 cells = map(str, range(len(found.__closure__ or ())))
                 pending += (((*path, x), level) for x in cells)
@@ -114,8 +144,10 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
         elif found is not MISSING and not issubclass(type(found), ModuleType):
             is_class = issubclass(type(found), type)
             variables += [path] * (not is_class and not _is_cache(path[-1], found))
-            if _package(str((found if is_class else type(found)).__module__)) in packages:
-                pending += (((*path, x), level) for x in sorted(names) if len(path) < _DEEPEST)
+            home = _package(str((found if is_class else type(found)).__module__))
+            if home in packages and len(path) < _LONGEST:
+                holders.append((path, level))
+                pending += (((*path, x), level) for x in sorted(names))
     return variables, is_opaque
 
 
@@ -177,6 +209,8 @@ def _parts(value: Any) -> Iterable[Any]:
         return [value.get(None)]
     if kind is functools.partial:
         return value.func, value.args, value.keywords
+    with contextlib.suppress(TypeError, ValueError):  # unless it is an array
+        return [xxh3_64_hexdigest(memoryview(value).tobytes())]
     attributes: dict[str, Any] = {}
     for name in ("__dict__", *getattr(kind, "__slots__", ())):
         with contextlib.suppress(Exception):

@@ -29,9 +29,14 @@ _FUNCTION: Final = re.compile(
     r"(?P<body>(?:(?P=margin) .*\n| *(?:#.*)?\n)++)",
     re.MULTILINE,
 )
+_IMPORT: Final = re.compile(r"(?:\bfrom +([\w.]+) +|\b)import\b *(\([^)]*|(?:\\\n|[^\n;])*)")
+_IMPORTED: Final = re.compile(r"(?:^|[,(])[\s\\]*([\w.*]+)")
 _WORD: Final = re.compile(r"\w+")
-_STORED: Final = re.compile(r"^ *(?:del +)?(\w+)[.\[][^=(\n]*=", re.MULTILINE)
-_INDIRECT: Final = re.compile(r"import|(del|set)attr\(|register|addfont|enter_|modules\[")
+_STORED: Final = re.compile(r"(?:^|[:;,]) *(?:del +(?=(\w+))|(\w+)[.\[][^=(\n]*=)", re.MULTILINE)
+_INDIRECT: Final = re.compile(  # what may matter with any library, or without naming one
+    r"__import__|import_module|modules\[|(del|set)attr\(|enter_|(put|unset)env"
+    r"|register|addfont|set_default|set_display"
+)
 _LONGEST: Final = 6
 _NEVER_IMPORTED: Final = "__name__ == '__main__'", "'__main__' == __name__"
 
@@ -151,7 +156,6 @@ class Scope:
                     self.source.attributes[node.name].append((inner, self))
             case ast.Import(aliases):
                 for x in aliases:
-                    self.source.imported.update([x.name] * (not self.is_function))
                     top = x.name.partition(".")[0]
                     self._give(x.asname or top, (x.name if x.asname else top,))
             case ast.ImportFrom(module, aliases, level):
@@ -159,7 +163,6 @@ class Scope:
                     name = "." * level + (module or "")
                     name = importlib.util.resolve_name(name, self.source.module.__package__)
                     for x in aliases:
-                        self.source.imported.update([f"{name}.{x.name}"] * (not self.is_function))
                         self._give(x.asname or x.name, (name, x.name))
 
     def _bind(self, target: Any, value: Any) -> None:
@@ -201,19 +204,31 @@ class Source:
         self.scopes: dict[ast.AST, Scope] = {}
         self.attributes = collections.defaultdict[str, list[tuple[Any, Scope]]](list)
         self.written: set[str] = set()  # the variables that its functions change
-        self.imported: set[str] = set()
         self.bodies: dict[
             int, str
         ] = {}  # of functions, by their first lines, until they are wanted
-        tree, self.lines = ast.Module([], []), list[str]()
-        with contextlib.suppress(Exception):  # the file has gone, or is being edited
-            text = self.spec.loader.get_source(self.spec.name)  # type: ignore[union-attr]
-            self.lines = text.split("\n")
-            try:
-                tree = _parsed(_FUNCTION.sub(self._set_aside, text + "\n"))
-            except SyntaxError:
-                self.bodies, tree = {}, _parsed(text)
-        self.top = Scope(tree, None, self)
+        self.text = ""
+        with contextlib.suppress(Exception):  # the file has gone
+            self.text = self.spec.loader.get_source(self.spec.name) + "\n"  # type: ignore[union-attr]
+        self.imported = set(self._imports())
+
+    def _imports(self) -> Iterator[str]:
+        """Each module, with a dot after it. Among them are those that only functions import."""
+        for module, names in _IMPORT.findall(self.text):
+            with contextlib.suppress(ImportError):
+                start = (
+                    module and f"{importlib.util.resolve_name(module, self.module.__package__)}."
+                )
+                yield from (f"{start}{x}." for x in _IMPORTED.findall(re.sub("#.*", "", names)))
+
+    @functools.cached_property
+    def top(self) -> Scope:
+        for text in (_FUNCTION.sub(self._set_aside, self.text), self.text, ""):
+            with contextlib.suppress(SyntaxError):  # at last, because the file is being edited
+                tree = _parsed(text)
+                break
+            self.bodies = {}
+        return Scope(tree, None, self)
 
     def _set_aside(self, function: re.Match[str]) -> str:
         """Few bodies are of any concern, and to parse all would delay a script's first graph."""
@@ -222,6 +237,11 @@ class Source:
             return function[0]
         self.bodies[function.string.count("\n", 0, function.start("body")) + 1] = body
         return f"{function['head']}{function['margin']} pass" + "\n" * body.count("\n")
+
+
+def _stored_in(text: str) -> Iterator[str]:
+    """The names whose attributes or items it may change."""
+    return map("".join, _STORED.findall(text))
 
 
 def _parsed(text: str) -> Any:
@@ -341,11 +361,16 @@ class Program:
             is_unused = type(node) is ast.Assign and _last_names(node.targets[0]) == ["_"]
             dropped = set(_dropped(node.value)) if is_unused or type(node) is ast.Expr else set()
             is_optional = is_conditional or (bool(dropped) and type(node.value) is not ast.Call)
-            for part in _expressions_in(node):
+            parts = list(_expressions_in(node))
+            is_optional |= scope.is_function and any(
+                type(x) in (ast.BoolOp, ast.IfExp) for x in parts
+            )
+            undone = [x.context_expr for x in getattr(node, "items", ())]
+            for part in parts:
                 for meaning, use in self._uses(part, scope, part in dropped):
                     if type(meaning) is Scope:
-                        yield meaning, is_optional
-                    elif self._matters(meaning, use):
+                        yield meaning, is_optional or part in undone
+                    elif part not in undone and self._matters(meaning, use):
                         yield Touch(meaning, use, scope, part, is_optional)
             if isinstance(node, _FUNCTIONS) or not _is_compound(node):
                 continue
@@ -429,11 +454,24 @@ class Program:
                         yield Guard(scope, scope.node.body, flags)
                 elif any(x in ".".join(meaning).lower() for x in ("cache", "memo", "once")):
                     yield Guard(scope, scope.node.body, frozenset([scope.node.name]))
+        name = scope.node.name
+        wrappers = {k for k, x in vars(scope.source.module).items() if _is_cache_of(x, name)}
+        if flags := frozenset(wrappers | ({name} & self._flags - scope.given.keys())):
+            yield Guard(scope, scope.node.body, flags)
         for index, node in enumerate(scope.statements):
             if flags := self._flags_in(node, scope):
                 rest = scope.statements[index:] if _may_leave(node) else [node]
                 inner = {id(y) for x in rest for y in list(statements_in([x]))[1:]}
                 yield Guard(scope, [x for x in rest if id(x) not in inner], flags)
+
+    def remembers(self, function: Scope) -> bool:
+        """Whether it has a use for anything that one call could leave to the next."""
+        top = function.source.top.given
+        names = _names_among(function.node.body) - function.given.keys()
+        given = [y for x in names for y, _ in top.get(x, ())] + function.node.args.defaults
+        return any(isinstance(x, ast.List | ast.Dict | ast.Set | ast.Call) for x in given) or any(
+            isinstance(y, ast.AST) for x in names & self._flags for y, _ in top.get(x, ())
+        )
 
     def _flags_in(self, node: Any, scope: Scope) -> frozenset[str]:
         """Those that decide whether a statement's parts run."""
@@ -459,6 +497,29 @@ class Program:
         return frozenset((names - scope.given.keys()) & self._flags)
 
     @functools.cached_property
+    def tops(self) -> dict[str, Scope]:
+        """Of the modules that are worth parsing. Many use only libraries that cannot matter."""
+        own = tuple(f"{x}." for x in self.sources)
+        names = {name for name, x in self.sources.items() if self._may_matter(x, own)}
+        names |= {
+            k
+            for k, x in self.sources.items()
+            if names and any(y.startswith(own) for y in x.imported)
+        }
+        return {name: x.top for name, x in self.sources.items() if name in names}
+
+    def _may_matter(self, source: Source, own: tuple[str, ...]) -> bool:
+        libraries = (tuple(x.split(".")[:-1]) for x in source.imported if not x.startswith(own))
+        if self._holds(list(libraries), Use.EFFECT) or _INDIRECT.search(source.text):
+            return True
+        imported = {y for _, x in _IMPORT.findall(source.text) for y in _WORD.findall(x)}
+        named = vars(source.module)
+        return any(
+            x in imported or isinstance(named.get(x), ModuleType | type)
+            for x in _stored_in(source.text)
+        )
+
+    @functools.cached_property
     def _flags(self) -> set[str]:
         sources = self.sources.values() if self.functions else ()  # which reads all that they call
         return set[str]().union(*(x.written for x in sources)) - {"self", "cls"}
@@ -466,8 +527,8 @@ class Program:
     @functools.cached_property
     def functions(self) -> list[Scope]:
         """Those with a touch that matters. One that has no word for such a thing is not read."""
-        every = [y for x in self.sources.values() for y in x.scopes.values() if y.is_function]
-        tops = [x.top for x in self.sources.values()]
+        tops = self.tops.values()
+        every = [y for x in tops for y in x.source.scopes.values() if y.is_function]
         wanted = {y for x in tops for y in self._names_for(x.given, Use.EFFECT)}
         patched = {y for x in tops for y in self._names_for(x.given, Use.CHANGED)}
         stars = (y[0] for x in tops for y, _ in x.given.get("*", ()) if y[0] not in self.sources)
@@ -488,7 +549,8 @@ class Program:
                 for x in every
                 if not x.text
                 or _INDIRECT.search(x.text)
-                or not patched.isdisjoint(_STORED.findall(x.text))
+                or "import" in x.text
+                or not patched.isdisjoint(_stored_in(x.text))
             ],
         )
         while due := due or [x for x, words in unread.items() if not wanted.isdisjoint(words)]:
@@ -533,6 +595,10 @@ def _onwards(path: Path, step: str) -> Path:
     return *path[: -1 if is_past else None], step
 
 
+def _is_cache_of(value: Any, name: str) -> bool:
+    return type(value) is functools._lru_cache_wrapper and getattr(value, "__name__", "") == name
+
+
 def _is_within(inner: Scope | None, outer: Scope) -> bool:
     return inner is not None and (inner is outer or _is_within(inner.outer, outer))
 
@@ -570,8 +636,6 @@ def _expressions_in(statement: Any) -> Iterator[ast.expr]:
         x for x in ast.iter_child_nodes(statement) if isinstance(x, ast.expr | ast.withitem)
     ]
     for node in pending:  # which grows
-        if type(node) is ast.withitem and type(node.context_expr) is ast.Call:
-            pending += node.context_expr.args  # since what it does is undone
-        elif type(node) not in (ast.Constant, ast.Name, ast.Lambda):
+        if type(node) not in (ast.Constant, ast.Name, ast.Lambda):
             pending += ast.iter_child_nodes(node)
-            yield from [node] * isinstance(node, ast.Call | ast.Attribute | ast.Subscript)
+            yield node
