@@ -28,6 +28,7 @@ _WRITES: Final = Use.REPLACE, Use.RAW, Use.REDIRECT, Use.FILL
 _REPORT: Final = re.compile(
     r"(?<![a-z])(status|progress|heartbeat|log|done|readme)(?![a-z])|\.png$", re.IGNORECASE
 )
+_ONE_WRITER: Final = ".h5", ".hdf5", ".nc"
 _READ_IN_SIGHT: Final = ".json", ".yaml", ".yml", ".npy", ".npz", ".pkl", ".pickle"
 
 
@@ -84,7 +85,8 @@ class ScratchTurns:
                 name_locks.release(path if turn.token else _beside(path, 0))
 
     def _needs_turn(self, path: str, use: Use) -> bool:
-        if use not in (*_WRITES, Use.PASS, Use.REMOVE) or len(self.held) >= _MOST_TURNS:
+        is_write = use in _WRITES or (use is Use.UPDATE and path.endswith(_ONE_WRITER))
+        if not (is_write or use in (Use.PASS, Use.REMOVE)) or len(self.held) >= _MOST_TURNS:
             return False
         if _REPORT.search(os.path.basename(path)) or (path, use is not Use.PASS) in self._harmless:
             return False
