@@ -94,6 +94,8 @@ REFUSED = {
     "def get(): return len(yaml.SafeLoader.yaml_constructors)",
     "a colormap": "import matplotlib as m\nm.colormaps.register(m.colormaps['gray'], name='lab') #!\n"
     "def get(): return 'lab' in m.colormaps",
+    "a named color": "import matplotlib.colors as c\nc.get_named_colors_mapping()['red'] = 'b' #!\n"
+    "def get(): return c.to_hex('red')",
     "an object that stays in force": "import joblib\njoblib.parallel_config(n_jobs=3) #!\n"
     "def get(): return joblib.effective_n_jobs(None)",
     "a context that is never left": "import rasterio\nE = rasterio.Env(ZQ='1')\nE.__enter__() #!\n"
@@ -191,6 +193,8 @@ RIGHT = {
     "L.setLevel(10)\nL.addHandler(logging.NullHandler())\nL.propagate = False\nL.info('a')\n"
     "logging.getLogger('dask').setLevel(40)\nlogging.addLevelName(5, 'TRACE')\n"
     "def get(): return L.level, logging.getLevelName(5)",
+    "logging's clock, and long numbers": "import logging, sys, time\nlogging.Formatter.converter = time.gmtime\n"
+    "sys.set_int_max_str_digits(0)\ndef get(): return logging.Formatter.converter, len(str(10**5000))",
     "arrays and tables": "import numpy as np, pandas as pd, xarray as xr\nA = np.zeros((2, 2))\nA[0] = 1\n"
     "np.fill_diagonal(A, 3)\nA.flags.writeable = False\nnp.save('a', A)\nnp.seterr(all='ignore')\n"
     "T = pd.DataFrame(A)\nT['c'] = 1\nT.set_index('c', inplace=True)\nT.to_csv('t')\n"

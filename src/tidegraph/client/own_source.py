@@ -35,7 +35,7 @@ _WORD: Final = re.compile(r"\w+")
 _STORED: Final = re.compile(r"(?:^|[:;,]) *(?:del +(?=(\w+))|(\w+)[.\[][^=(\n]*=)", re.MULTILINE)
 _INDIRECT: Final = re.compile(  # what may matter with any library, or without naming one
     r"__import__|import_module|modules\[|(del|set)attr\(|enter_|(put|unset)env"
-    r"|register|addfont|set_default|set_display"
+    r"|register|addfont|set_default|set_display|named_colors"
 )
 _LONGEST: Final = 6
 _NEVER_IMPORTED: Final = "__name__ == '__main__'", "'__main__' == __name__"

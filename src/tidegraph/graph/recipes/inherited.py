@@ -18,6 +18,7 @@ from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import imports
 from tidegraph.values import authors
 
 MACHINES_OWN: Final = (
@@ -69,8 +70,8 @@ def named() -> set[str]:
     for module in _own_modules(len(modules), modules[-1]):
         if id(spec := vars(module).get("__spec__")) not in _searched:
             _searched[id(spec)] = spec
-            with contextlib.suppress(Exception):  # it has no source any longer
-                _add(spec.loader.get_code(spec.name))  # type: ignore[union-attr]
+            with contextlib.suppress(Exception):  # its loader gives no code
+                _add(imports.code_of(module))
     return _texts
 
 
