@@ -41,7 +41,7 @@ What is common and has a getter is carried in the settings: options by conventio
 ## Cost
 
 Processor time of `refusals` in one run on a busy machine. Fifty modules of seventy lines that use only NumPy and logging took 16 ms at first, and 0.04 ms after that.
-Library-heavy code is slower: xclim's 39,000 lines, taken for own modules, took 2.5 s at first and 31 ms after. The new process costs the library's import, once: 0.1 s for the standard library, and 2.5 s for Iris.
+Library-heavy code is slower: xclim's 39,000 lines, taken for own modules, took 2.3 s at first and 35 ms after. The new process costs the library's import, once: 0.1 s for the standard library, and 2.5 s for Iris.
 
 ## What it misses
 
