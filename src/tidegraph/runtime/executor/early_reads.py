@@ -48,7 +48,7 @@ class EarlyReads:
         self.refused: str | None = None  # in this run, which may have caught the error
         self._by_target: dict[str, list[tuple[Unfinished, Box]]] = {}
         self._by_folder = defaultdict[str, list[str]](list)
-        _globs.activate(True)
+        globs.activate(True)
 
     def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
         self.refused = None
@@ -174,4 +174,4 @@ def _searching(found: Iterator[Any], pattern: str) -> Iterator[Any]:
     yield from found
 
 
-_globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})
+globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})

@@ -1,7 +1,7 @@
 """The analyst's own modules, for a job or a dataset that 0.3.0 saved. It sent no image.
 
-The module is imported again, and then given the values that the job describes. A job is refused if
-the module has been edited, or if its import would now remove or overwrite a file.
+The module is imported again, and then given the values that the job describes. A task is refused if
+it calls a function that has been edited, or if the import would now remove or overwrite a file.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.environment import VALUES_BLOB, ModuleState
 from tidegraph.runtime.executor.image_copy import Pull
 from tidegraph.values import decode, definitions, unsent
+from tidegraph.values.codec import ATOMS
 
 # A value is described by itself, or by a tuple that starts with one of these and may end in its id.
 _COPY, _LARGE, _LOCAL, _HOLDER, _CODE, _ABOVE = range(6)
@@ -45,8 +46,6 @@ def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
     def execute_and_restore(module: types.ModuleType) -> None:
         if module.__name__ != state.name:  # a zip file has one loader for all its modules
             return execute(module)  # type: ignore[no-any-return]
-        if zlib.crc32(loader.get_data(getattr(loader, "copy", spec.origin))) != state.source:
-            raise GraphError(f"{spec.origin} has been edited. {_ADVICE}")
         with _refusing_to_destroy(state.name):
             execute(module)
         fields = pickle.loads(zlib.decompress(state.packed))
@@ -163,6 +162,8 @@ class _Restorer:
         self._made[identity] = own
         cells = {}
         if type(inner) is types.FunctionType:
+            if not label.endswith(f":{_checksum(inner.__code__)}"):
+                raise LookupError
             cells = dict(zip(inner.__code__.co_freevars, inner.__closure__ or (), strict=True))
         for key, described in attributes.items():
             if key == "()":  # what a cached function keeps
@@ -188,6 +189,11 @@ class _Restorer:
         old = vars(holder).get(name, getattr(holder, name, _ABSENT))
         if (new := self._restore(described, old)) is not old:
             setattr(holder, name, new)
+
+
+def _checksum(code: types.CodeType) -> int:
+    words = ascii([code.co_names, [x for x in code.co_consts if type(x) in ATOMS]])
+    return zlib.crc32(code.co_code + words.encode())
 
 
 class _Unpickler(pickle.Unpickler):

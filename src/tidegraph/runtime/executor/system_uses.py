@@ -53,7 +53,9 @@ def install() -> None:
 def mind_readers() -> None:
     """These hooks are installed only once there is a half-written file to meet."""
     hooks = {module: dict.fromkeys(names, _reads) for module, names in early_reads.OPENERS.items()}
-    Hooks({**hooks, "os": {"listdir": _lists, "scandir": _lists}}).activate(True)
+    hooks |= {"os": {"listdir": _lists, "scandir": _lists}}
+    Hooks({**hooks, "glob": {"_StringGlobber.scandir": _lists}}).activate(True)
+    early_reads.globs.activate(True)
 
 
 def _replace(module: Any, name: str, hook: Hook) -> None:
