@@ -26,6 +26,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 ## The design
 
+- [An analyst's modules as an image](modules-as-an-image.md)
 - [Splitting state from I/O: what others do, and what we took](state-and-io.md)
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)

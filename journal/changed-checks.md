@@ -1754,3 +1754,29 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A worker that lacks a mount runs tasks that name no path on it, beside a sound one | Only with `--shared` (`test_a_worker_that_differs_only_in_undeclared_folders_takes_its_share`). Without, it runs what cannot move | **Weaker in time, stricter in answers:** no path is searched for. Compiled code and scripts are new cases |
 | Two tasks that read a path from a file meet on both workers, and are right with a retry | Eight such tasks are right until the worker is found out, with or without one | No task starts there now |
 | Paths are found in closures, bytes, NumPy's text and frames; a module that the search imports is run once, and after Pint's registry | Removed | That search has gone. Only writers' own arguments are still read |
+
+## Own modules as an image
+
+Tasks now get a copy of a module and no executor imports it, so an edit waits for a reload and a random name is the script's. Unless another file is named, these are in `tests/client/test_module_values.py`. Most were also renamed.
+
+| Old demand | New demand | Why |
+|---|---|---|
+| An edit reaches tasks with no reload, merged with the script's changes: six tests of values, caches, entries, models, arrays and what was only read | The serial answer before a reload, and the serial answer, which must differ, after it | No serial run sees an edit without a reload |
+| V90's two scripts reload only on the serial side | Both sides print before and after a reload | The same |
+| `test_own_code.py`: an imported module's edit is seen after a `chdir` | The script's value until the reload | The same |
+| An edit imports no other module again: a counter on `sys` | An edit and a reload do not: a file that the import adds to has one mark | Stricter: no executor imports it at all |
+| A changed array of 80 MB, a lock, a dataset that was opened from another file or changed, and a remade template, registry or console raise | Each has the serial value. A generator raises, with the remedy | They travel now |
+| A temporary folder, a scratch file's random name, a cached `mkdtemp` and names from `getpid` differ in tasks | Each is the script's | That is the serial answer. Tasks take turns at such files |
+| A getter, a flag or a function's own flag sets a library up again in each executor (`mimetypes`, `csv`, `sys`) | The module's `__tidegraph_setup__` does, and follows the script's changes. Without one, `test_set_ups.py` demands a refusal | A flag now arrives as the script has it |
+| A cached getter runs again in the task | It does not, and has the script's entries | Serially it runs once |
+| An equal boto3 client or `ctypes` library that was made anew works | It raises with the remedy, and with the hook has the serial value, also once it differs | Newly refused, and in the changelog |
+| SQLite's `create_function` at a module's top works | It does in the hook | The same |
+| V120's `--status` gives the serial answer | It raises for its `ctypes` library, and a new `--hook` case must give the serial answer | The same |
+| A module's cursor gives its query's rows again | It raises, and the script still has its rows | The same |
+| A task may `deepcopy` a dictionary that holds a lock | It may take the lock and `copy` the dictionary, as the script can | The old demand raises serially |
+| A sparse matrix that was only read is not sent apart | Dropped: the test still compares with the serial run. `test_module_images.py` bounds what a change sends | Nothing is compared with an import now |
+| A large model is not encoded again: `Parts._encode` is removed | The same, with `ImagePickler` removed | As strict |
+| A write three folders above a shipped package raises `PermissionError` | Or `GraphError` | The look before it is now refused first |
+| `test_late_units.py`: an own module that holds the registry is imported late, and a failure to import it fails tasks | The same for a library, and the first also for an own module | An own module is not imported |
+| `test_reflection.py`: an unsent `LIMIT = 5` raises; `heirs(Model)` names `Land` | `LIMIT = 500` raises; it names `Ocean` | Small integers are now sent (V83). `Land` comes with the module's class that it is registered with |
+| Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |

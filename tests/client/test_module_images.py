@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import contextlib
 import importlib
 import logging
 import os
@@ -14,6 +15,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+from tests.bugs.marks import expect, open_bug
 from tests.client.test_module_values import load, lone, run, run_script  # noqa: F401
 from tidegraph import Client, GraphError
 from tidegraph.client import module_images
@@ -258,6 +260,17 @@ def test_a_plugin_may_be_imported_in_the_middle_of_its_library(lone, load, first
     run_script(lone, script)
 
 
+def test_a_value_that_the_script_has_put_in_a_library_is_still_the_modules(lone, load):
+    library("host", "import decimal\nSTEP = decimal.Decimal(1)")
+    pathlib.Path("h.py").write_text("import decimal\nSTEP = decimal.Decimal(2)")
+    script = """
+        import host, h
+        host.STEP = h.STEP
+        assert client.submit(lambda: h.STEP).result() == 2
+    """
+    run_script(lone, script)
+
+
 def test_a_class_is_in_the_registry_that_its_librarys_hook_put_it_in(lone, load):
     library(
         "host",
@@ -344,6 +357,19 @@ def test_a_shipped_module_never_misses_a_file_beside_it(run, load, kind):
         assert run(helper.get, modules=["moved/helper.py"])
     except GraphError as error:
         assert "lies beside a shipped module" in str(error)
+
+
+@open_bug("V88: nothing shows what C code looks for")
+def test_c_code_finds_a_file_above_a_shipped_module_or_raises(run, load):
+    helper = load("""
+        import ctypes, pathlib
+        def get():
+            return not ctypes.CDLL(None).access(bytes(pathlib.Path(__file__).parents[1] / "a"), 0)
+    """)
+    os.renames("helper.py", "moved/helper.py")
+    pathlib.Path("a").touch()
+    with contextlib.suppress(GraphError):
+        expect(run(helper.get, modules=["moved/helper.py"]), "it seemed to be absent")
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="the syntax is newer")

@@ -40,7 +40,7 @@ class Setting(NamedTuple):
 
     own: Collection[str]
     known: dict[int, Reference]  # by id: what the earlier ones hold
-    held: Collection[int]  # the ids of all globals
+    held: dict[int, str]  # the places of all globals, by id
     packages: tuple[str, ...]  # their folders
     copies: dict[bytes, bytes]  # large pieces, by digest
 
@@ -61,11 +61,14 @@ class Part:
         self.met = [x for _, x in memo.values()]
         self._sized = [x for x in self.met if id(type(x)) in _CONTAINERS]
         self._dicts = [x for x in (*self._sized, *pickler.plain) if type(x) is dict]
-        self._opaque = [*pickler.opaque, *(x for x in self.met if type(x) is bytearray)]
+        self._opaque = [x for x in pickler.opaque if id(x) not in pickler.named]
+        self._opaque += (x for x in self.met if type(x) is bytearray)
         # Other objects may be copied twice, so that no module needs another for an equal value.
         shared = {*map(id, self._sized), *map(id, pickler.plain)}
         shared.update(id(x) for x in self._opaque if _has_identity(x))
-        shared.update(id(x) for x in (*self._opaque, *self.met) if _is_global(x, setting.held))
+        shared.update(
+            x for x in memo.keys() & setting.held.keys() if _is_shared_as_a_global(memo[x][1])
+        )
         self.exports: dict[int, Reference] = {
             x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
         }
@@ -122,9 +125,9 @@ def _has_identity(obj: Any) -> bool:
     return kind.__hash__ in (None, object.__hash__)
 
 
-def _is_global(obj: Any, held: Collection[int]) -> bool:
-    """Other than one that modules have in common only because a library keeps just one."""
-    if id(obj) not in held or callable(obj) or issubclass(type(obj), types.ModuleType | enum.Enum):
+def _is_shared_as_a_global(obj: Any) -> bool:
+    """Not one that modules have in common only because a library keeps just one."""
+    if callable(obj) or issubclass(type(obj), types.ModuleType | enum.Enum):
         return False
     is_short = type(obj) in (str, bytes) and len(obj) <= LONGEST_ATOM
     return not is_short and type(obj).__module__.partition(".")[0] not in _KEEPERS

@@ -6,11 +6,13 @@ Saved jobs name these functions, so they keep their names and their arguments.
 import _abc  # type: ignore[import-not-found]
 import abc
 import builtins
+import contextlib
 import ctypes
 import gc
 import importlib
 import marshal
 import pickle
+import pkgutil
 import sys
 import types
 from collections.abc import Callable, Iterable
@@ -95,6 +97,15 @@ def library(name: str) -> Any:
         return importlib.import_module(name)
     except ImportError as error:
         return _Unimported(error)
+
+
+def named_if_equal(place: str, pickled: bytes) -> Any:
+    """A library's global, unless the script's has another value."""
+    named = pkgutil.resolve_name(place)
+    with contextlib.suppress(Exception):  # as for quantities of two registries
+        if (copy := pickle.loads(pickled)) != named and copy == pickle.loads(pickled):
+            return copy
+    return named
 
 
 def bind(named: dict[str, Any], name: str, value: Any) -> None:
