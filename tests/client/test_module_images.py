@@ -10,6 +10,8 @@ import pathlib
 import pickle
 import sys
 import textwrap
+import threading
+import time
 
 import numpy as np
 import pytest
@@ -104,6 +106,18 @@ CHANGED = {
         "  return D.execute('select * from t, pragma_busy_timeout').fetchall()",
         "",
     ),
+    "own way to pickle": (
+        "class Config:\n def __reduce__(self): return Config, ()\nC = Config()\n"
+        "def get(): return getattr(C, 'k', 1)",
+        "h.C.k = 2",
+    ),
+    "own way past a socket": (
+        "import socket\nclass Link:\n"
+        " def __init__(self, k): self.k, self.s = k, socket.socketpair()\n"
+        " def __reduce__(self): return Link, (self.k,)\nL = Link(1)\n"
+        "def get(): return L.k, L.s[0].type",
+        "h.L.k = 2",
+    ),
     "small tools": (
         "import itertools, multiprocessing, struct, types\nS, C = struct.Struct('<h'), "
         "itertools.count(3, 2)\nD = {}\nV, L = types.MappingProxyType(D), multiprocessing.Lock()\n"
@@ -163,6 +177,29 @@ def test_a_compiled_function_keeps_its_cache_on_disk(run, load):
     helper = load("import numba\n@numba.njit(cache=True)\ndef get(): return 7")
     assert run(lambda: helper.get()) == 7
     assert list(pathlib.Path().rglob("*.nbi"))
+
+
+def test_a_tasks_write_to_a_plain_view_of_a_memmap_reaches_the_file(run, load):
+    helper = load("""
+        import numpy
+        A = numpy.asarray(numpy.memmap("a", mode="w+", shape=9))[2:]
+        def mark(): A[1] = 7
+    """)
+    run(helper.mark)
+    assert helper.A[1] == pathlib.Path("a").read_bytes()[3] == 7
+
+
+def test_a_queue_that_a_thread_of_the_script_reads_is_refused(run, load):
+    helper = load("import queue\nROWS = queue.Queue()\ndef add(): ROWS.put(1)")
+    (reader := threading.Thread(target=helper.ROWS.get)).start()
+    try:
+        while not helper.ROWS.not_empty._waiters:
+            time.sleep(0.01)
+        with pytest.raises(GraphError, match="a thread of the script reads it"):
+            run(helper.add)
+    finally:
+        helper.add()
+        reader.join()
 
 
 def test_modules_share_what_they_share_for_the_script(run, load):

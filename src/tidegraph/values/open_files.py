@@ -18,6 +18,7 @@ import weakref
 from typing import Any, Final, NoReturn
 
 from tidegraph.errors import GraphError
+from tidegraph.values import sharing
 
 _PRAGMAS: Final = "foreign_keys", "busy_timeout", "query_only", "recursive_triggers", "synchronous"
 _OF_DATABASES: Final = "isolation_level", "row_factory", "text_factory", "autocommit"
@@ -95,23 +96,25 @@ def reduce_csv_writer(writer: Any) -> Any:
     return functools.partial(sys.modules["csv"].writer, **dialect), (write.__self__,)
 
 
-def reduce_memmap(array: Any) -> Any:
-    if array.mode in (None, "c") or not os.path.exists(array.filename or ""):
+def reduce_mapped(array: Any) -> Any:
+    """For a memmap, or a plain view of one. Any other array gives ``NotImplemented``."""
+    whole, numpy = sharing.owner(array), sys.modules["numpy"]
+    if type(whole) is not numpy.memmap or type(array) not in (numpy.memmap, numpy.ndarray):
         return NotImplemented
-    whole = array
-    while isinstance(whole.base, type(array)):
-        whole = whole.base
+    if whole.mode in (None, "c") or not array.size or not os.path.exists(whole.filename or ""):
+        return NotImplemented
     start = whole.offset + array.ctypes.data - whole.ctypes.data
-    where = str(array.filename), "r" if array.mode == "r" else "r+"
-    return remap, (*where, array.shape, array.dtype, start, array.strides)
+    where = str(whole.filename), "r+" if array.flags.writeable else "r"
+    return remap, (type(array), *where, (array.shape, array.dtype), start, array.strides)
 
 
-def remap(path: str, mode: Any, shape: Any, dtype: Any, start: int, strides: Any) -> Any:
+def remap(kind: Any, path: str, mode: Any, form: Any, start: int, strides: Any) -> Any:
     import numpy
 
     whole = numpy.memmap(path, "u1", mode)
-    made = numpy.ndarray.__new__(numpy.memmap, shape, dtype, whole, start, strides)
-    vars(made).update(vars(whole), offset=start)
+    made = numpy.ndarray.__new__(kind, form[0], form[1], whole, start, strides)
+    if kind is numpy.memmap:
+        vars(made).update(vars(whole), offset=start)
     return made
 
 
