@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import contextlib
 import importlib
 import logging
 import os
@@ -9,11 +10,14 @@ import pathlib
 import pickle
 import sys
 import textwrap
+import threading
+import time
 
 import numpy as np
 import pytest
 import xarray as xr
 
+from tests.bugs.marks import expect, open_bug
 from tests.client.test_module_values import load, lone, run, run_script  # noqa: F401
 from tidegraph import Client, GraphError
 from tidegraph.client import module_images
@@ -102,6 +106,18 @@ CHANGED = {
         "  return D.execute('select * from t, pragma_busy_timeout').fetchall()",
         "",
     ),
+    "own way to pickle": (
+        "class Config:\n def __reduce__(self): return Config, ()\nC = Config()\n"
+        "def get(): return getattr(C, 'k', 1)",
+        "h.C.k = 2",
+    ),
+    "own way past a socket": (
+        "import socket\nclass Link:\n"
+        " def __init__(self, k): self.k, self.s = k, socket.socketpair()\n"
+        " def __reduce__(self): return Link, (self.k,)\nL = Link(1)\n"
+        "def get(): return L.k, L.s[0].type",
+        "h.L.k = 2",
+    ),
     "small tools": (
         "import itertools, multiprocessing, struct, types\nS, C = struct.Struct('<h'), "
         "itertools.count(3, 2)\nD = {}\nV, L = types.MappingProxyType(D), multiprocessing.Lock()\n"
@@ -161,6 +177,29 @@ def test_a_compiled_function_keeps_its_cache_on_disk(run, load):
     helper = load("import numba\n@numba.njit(cache=True)\ndef get(): return 7")
     assert run(lambda: helper.get()) == 7
     assert list(pathlib.Path().rglob("*.nbi"))
+
+
+def test_a_tasks_write_to_a_plain_view_of_a_memmap_reaches_the_file(run, load):
+    helper = load("""
+        import numpy
+        A = numpy.asarray(numpy.memmap("a", mode="w+", shape=9))[2:]
+        def mark(): A[1] = 7
+    """)
+    run(helper.mark)
+    assert helper.A[1] == pathlib.Path("a").read_bytes()[3] == 7
+
+
+def test_a_queue_that_a_thread_of_the_script_reads_is_refused(run, load):
+    helper = load("import queue\nROWS = queue.Queue()\ndef add(): ROWS.put(1)")
+    (reader := threading.Thread(target=helper.ROWS.get)).start()
+    try:
+        while not helper.ROWS.not_empty._waiters:
+            time.sleep(0.01)
+        with pytest.raises(GraphError, match="a thread of the script reads it"):
+            run(helper.add)
+    finally:
+        helper.add()
+        reader.join()
 
 
 def test_modules_share_what_they_share_for_the_script(run, load):
@@ -258,6 +297,17 @@ def test_a_plugin_may_be_imported_in_the_middle_of_its_library(lone, load, first
     run_script(lone, script)
 
 
+def test_a_value_that_the_script_has_put_in_a_library_is_still_the_modules(lone, load):
+    library("host", "import decimal\nSTEP = decimal.Decimal(1)")
+    pathlib.Path("h.py").write_text("import decimal\nSTEP = decimal.Decimal(2)")
+    script = """
+        import host, h
+        host.STEP = h.STEP
+        assert client.submit(lambda: h.STEP).result() == 2
+    """
+    run_script(lone, script)
+
+
 def test_a_class_is_in_the_registry_that_its_librarys_hook_put_it_in(lone, load):
     library(
         "host",
@@ -344,6 +394,19 @@ def test_a_shipped_module_never_misses_a_file_beside_it(run, load, kind):
         assert run(helper.get, modules=["moved/helper.py"])
     except GraphError as error:
         assert "lies beside a shipped module" in str(error)
+
+
+@open_bug("V88: nothing shows what C code looks for")
+def test_c_code_finds_a_file_above_a_shipped_module_or_raises(run, load):
+    helper = load("""
+        import ctypes, pathlib
+        def get():
+            return not ctypes.CDLL(None).access(bytes(pathlib.Path(__file__).parents[1] / "a"), 0)
+    """)
+    os.renames("helper.py", "moved/helper.py")
+    pathlib.Path("a").touch()
+    with contextlib.suppress(GraphError):
+        expect(run(helper.get, modules=["moved/helper.py"]), "it seemed to be absent")
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="the syntax is newer")

@@ -18,7 +18,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
-from tidegraph.graph.recipes import permits
+from tidegraph.graph.recipes import anchors
 from tidegraph.graph.recipes.chunk_keys import has_chunk
 from tidegraph.graph.recipes.environment import Unfinished
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
@@ -48,7 +48,7 @@ class EarlyReads:
         self.refused: str | None = None  # in this run, which may have caught the error
         self._by_target: dict[str, list[tuple[Unfinished, Box]]] = {}
         self._by_folder = defaultdict[str, list[str]](list)
-        _globs.activate(True)
+        globs.activate(True)
 
     def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
         self.refused = None
@@ -144,13 +144,12 @@ def _after(look: Callable[..., None]) -> Hook:
 
 
 def _may_go_on(write: Unfinished, target: str) -> bool:
-    while target and not os.path.isdir(target):  # ``exists`` has a hook, which leads here
-        target = target.rpartition("/")[0]
-    if write.is_concealed and permits.are_unreadable(f"{target}/{write.fence}"):
-        return True
-    while target and not permits.stands(f"{target}/{write.fence}"):
-        target = target.rpartition("/")[0]
-    return bool(target) or not write.fence
+    names = list(map(os.fsdecode, write.fences))
+    pairs = zip(names[::2], names[1::2], strict=True)
+    over = (x for x in pairs if f"{target}/".startswith(os.path.realpath(x[0]).rstrip("/") + "/"))
+    if not names:
+        return not write.fence
+    return any(anchors.holds(fence, folder) for folder, fence in over)
 
 
 def sought() -> str | None:
@@ -174,4 +173,4 @@ def _searching(found: Iterator[Any], pattern: str) -> Iterator[Any]:
     yield from found
 
 
-_globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})
+globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})
