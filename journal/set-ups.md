@@ -37,6 +37,7 @@ What is common and has a getter is carried in the settings: options by conventio
 - A closure that a module makes travels by value, so its task never imported the module and was not refused. Only the test on a real cluster showed that.
 - Taking twelve installed packages for own modules found two endless searches, and refusals of `socket.inet_aton(x)` and the like. Compiled code that is given a local variable is now taken to work on that.
 - To stop a refusal of `result[...] = x` after `numpy_groupies.aggregate`, we passed over callable variables. pint's registry is callable, and its contexts were silently lost again. A function that demands more than a key is now taken to make its result.
+- The project's own helper modules were refused for an `ExitStack` in a function, for methods that were taken for flags, and for a function that nothing had called. A function that is meant for the script now counts only if the script names it.
 - Parsing every module cost 55 µs a line. Functions' bodies are now parsed only on demand, and a module that uses only listed libraries not at all.
 
 ## Cost

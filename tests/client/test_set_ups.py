@@ -100,6 +100,8 @@ REFUSED = {
     "def get(): return joblib.effective_n_jobs(None)",
     "a context that is never left": "import rasterio\nE = rasterio.Env(ZQ='1')\nE.__enter__() #!\n"
     "def get(): return rasterio.env.hasenv()",
+    "a stack that is never left": "import contextlib, rasterio\nS = contextlib.ExitStack()\n"
+    "S.enter_context(rasterio.Env(ZQ='1')) #!\ndef get(): return rasterio.env.hasenv()",
     "pint's contexts": "import pint\nu = pint.get_application_registry()\nu.enable_contexts('sp') #!\n"
     "def get(): return pint.Quantity(1, 'm').is_compatible_with('Hz')",
     "compiled state": f"{LIMIT}netCDF4.set_chunk_cache(1234) #!",
@@ -321,6 +323,13 @@ REFUSED |= {
     }.items()
 }
 RIGHT |= {
+    "a stack that is left": (
+        "import contextlib, tempfile\nN = 0\ndef get():\n global N\n if not N:\n  N = 1\n"
+        "  with contextlib.ExitStack() as s: s.enter_context(tempfile.TemporaryFile())\n return N\n"
+        "with contextlib.ExitStack() as t: t.enter_context(tempfile.TemporaryFile())",
+        "h.get()",
+    ),
+    "a function that nothing calls": "import tempfile\ndef a(x): tempfile.tempdir = x\ndef get(): return 1",
     "what a library fills by itself": f"{L}X = lab.total(1){END}",
     "a change that is undone": f"{L}old = lab.swap(2)\nlab.swap(old){END}",
     "a flag, for a library that the script uses": (FLAG, "h.mimetypes.guess_type('a')"),

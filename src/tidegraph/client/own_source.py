@@ -397,7 +397,11 @@ class Program:
             ):
                 paths = (x for x in self.meanings(base, scope) if type(x) is tuple)
                 yield from (((*x, ITEM), Use.CHANGED) for x in paths)
-            case ast.Call(ast.Attribute(_, "enter_context"), [manager]):
+            case ast.Call(ast.Attribute(ast.Name(stack), "enter_context"), [manager]) if not (
+                scope.is_function and stack in scope.given
+            ) and not any(
+                type(x) is ast.With and stack in _names_among(x.items) for x in scope.statements
+            ):
                 paths = (x for x in self.meanings(manager, scope) if type(x) is tuple)
                 yield from (((*x, "__enter__"), Use.EFFECT) for x in paths)
             case ast.Call(ast.Name("map"), [callee, *_]):

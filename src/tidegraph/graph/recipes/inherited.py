@@ -37,6 +37,9 @@ _LONGEST_TEXT: Final = 100_000
 _GO_BETWEENS: Final = frozenset({"os", "collections.abc", "posixpath", "string", __name__})
 
 _texts: Final[set[str]] = set()  # that own code has had so far, and that could be names
+in_the_script: Final[set[str]] = set()
+"""The functions, attributes and the like that it has used, as of the last call of ``named``."""
+
 _searched: Final[dict[int, object]] = {}  # by id
 
 
@@ -84,10 +87,13 @@ def _own_modules(_count: int, _last: str) -> list[ModuleType]:
 def _search(part: object) -> None:
     if id(part) not in _searched:
         _searched[id(part)] = part
-        _add(part)
+        for each in _add(part):
+            in_the_script.update(each.co_names if type(each) is CodeType else ())
+        in_the_script.update(re.findall(r"\w+", part) if type(part) is str else ())
 
 
-def _add(whole: object) -> None:
+def _add(whole: object) -> list[Any]:
+    """Gives its parts."""
     parts: list[Any] = [whole]
     for part in parts:  # which grows
         if type(part) is CodeType:
@@ -98,6 +104,7 @@ def _add(whole: object) -> None:
             parts.append(os.fsdecode(part))
         elif type(part) is str and len(part) < _LONGEST_TEXT:
             _texts.update(_WITHIN_TEXT.findall(part), [part] * (" " not in part))
+    return parts
 
 
 @contextlib.contextmanager
