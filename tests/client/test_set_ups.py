@@ -152,6 +152,11 @@ REFUSED = {
         f" def go(s):\n  if not s.up:\n   s.lib.setfirstweekday(6) #!\n  s.up = True\nX = C(){WEEK}",
         "h.X.go()",
     ),
+    "a library that is imported after a first graph": (
+        "import functools\n@functools.cache\ndef a():\n import wsgiref.util\n wsgiref.util.is_hop_by_hop = bool #!\n"
+        "def get():\n a()\n return __import__('wsgiref').util.is_hop_by_hop('a')",
+        "dask.delayed(h.get)().compute(); h.get()",
+    ),
     "a cached getter": (CACHED, "h.get()"),
     "a cached getter, after a first graph": (CACHED, "dask.delayed(h.get)().compute(); h.get()"),
     "compiled state behind a flag": (

@@ -110,6 +110,7 @@ def is_compiled(function: Any) -> bool:
     return FunctionType not in (type(function), type(call))
 
 
+@functools.cache
 def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
     """The variables that a function names within so many calls in its own package.
 
@@ -117,7 +118,9 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
     """
     variables, names, seen, is_opaque = list[Path](), set(_ALWAYS_CALLED), set[int](), False
     packages = {_package(start[0])}
-    holders: list[tuple[Path, int]] = []  # classes and objects, whose attributes it may name
+    holders: list[
+        tuple[Path, int, set[str]]
+    ] = []  # classes and objects, whose attributes it may name
     pending = [(start, 0)] + [(start[:-1], 0)] * (len(start) > 2)
     for path, level in pending:  # which grows
         if id(found := at(path)) in seen and not issubclass(type(found), ATOMS):
@@ -130,9 +133,8 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
             packages.update([_package(module)] * (level == 0))
             if level <= calls and _package(module) in packages:
                 used = set(_names_in(found.__code__))
-                pending += (
-                    ((*x, y), at_level) for x, at_level in holders for y in sorted(used - names)
-                )
+                for holder, depth, has in holders:
+                    pending += (((*holder, x), depth) for x in sorted(used - names & has))
                 names |= used
                 pending += ((x, level + 1) for x in _named(module, used, packages))
                 cells = map(str, range(len(found.__closure__ or ())))
@@ -146,8 +148,15 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
             variables += [path] * (not is_class and not _is_cache(path[-1], found))
             home = _package(str((found if is_class else type(found)).__module__))
             if home in packages and len(path) < _LONGEST:
-                holders.append((path, level))
-                pending += (((*path, x), level) for x in sorted(names))
+                holders.append(
+                    (
+                        path,
+                        level,
+                        has := set(object.__dir__(found))
+                        | set(type.__dir__(found) if is_class else ()),
+                    )
+                )
+                pending += (((*path, x), level) for x in sorted(names & has))
     return variables, is_opaque
 
 

@@ -254,6 +254,14 @@ class Program:
         self.sources, self._matters = sources, matters
         self._known = collections.defaultdict[Scope, dict[Any, list[Any]]](dict)  # by node
 
+    def with_modules(self, sources: Mapping[str, Source]) -> "Program":
+        """What has been worked out holds, if the only change is modules that these do not use."""
+        later = Program(sources, self._matters)
+        is_kept = all(sources.get(k) is x for k, x in self.sources.items())
+        if is_kept and all(self.near(x) == later.near(x) for x in self.sources.values()):
+            later._known = self._known
+        return later
+
     def meanings(self, node: Any, scope: Scope) -> list[Any]:
         """All that it may stand for: each a ``Path`` into a library, or an own ``Scope``."""
         if node not in (known := self._known[scope]):
@@ -366,7 +374,7 @@ class Program:
                 type(x) in (ast.BoolOp, ast.IfExp) for x in parts
             )
             undone = [x.context_expr for x in getattr(node, "items", ())]
-            for part in parts:
+            for part in (x for x in parts if type(x) is ast.Call or _is_changed(x)):
                 for meaning, use in self._uses(part, scope, part in dropped):
                     if type(meaning) is Scope:
                         yield meaning, is_optional or part in undone
@@ -418,6 +426,8 @@ class Program:
                     given = [*arguments, *(x.value for x in keywords)]
                     if is_dropped:
                         yield meaning, Use.EFFECT
+                    elif not self._matters(meaning, Use.TAKES_CODE):
+                        continue
                     elif any(self._is_own_code(x, scope) for x in given):
                         yield meaning, Use.TAKES_CODE
                     else:
@@ -467,6 +477,11 @@ class Program:
                 rest = scope.statements[index:] if _may_leave(node) else [node]
                 inner = {id(y) for x in rest for y in list(statements_in([x]))[1:]}
                 yield Guard(scope, [x for x in rest if id(x) not in inner], flags)
+
+    def near(self, home: Source) -> list[Source]:
+        """It, and the own modules that it imports."""
+        names = (y for x in home.imported for y in (x[:-1], x[:-1].rpartition(".")[0]))
+        return list(dict.fromkeys([home, *filter(None, map(self.sources.get, names))]))
 
     def remembers(self, function: Scope) -> bool:
         """Whether it has a use for anything that one call could leave to the next."""
@@ -599,6 +614,10 @@ def _onwards(path: Path, step: str) -> Path:
     return *path[: -1 if is_past else None], step
 
 
+def _is_changed(node: ast.AST) -> bool:
+    return type(getattr(node, "ctx", None)) in (ast.Store, ast.Del)
+
+
 def _is_cache_of(value: Any, name: str) -> bool:
     return type(value) is functools._lru_cache_wrapper and getattr(value, "__name__", "") == name
 
@@ -640,6 +659,6 @@ def _expressions_in(statement: Any) -> Iterator[ast.expr]:
         x for x in ast.iter_child_nodes(statement) if isinstance(x, ast.expr | ast.withitem)
     ]
     for node in pending:  # which grows
-        if type(node) not in (ast.Constant, ast.Name, ast.Lambda):
+        if type(node) not in (ast.Constant, ast.Name, ast.Lambda, ast.Load):
             pending += ast.iter_child_nodes(node)
             yield node
