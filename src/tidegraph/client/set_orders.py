@@ -69,11 +69,11 @@ def _order_of(obj: Any) -> tuple[Order, bool] | None:
 
 
 def lent(found: Iterable[tuple[str, Order, bool]]) -> Iterator[tuple[str, Order]]:
-    """Of ``candidates``, each with its module: one for each group of members, if a set had it."""
+    """Of ``candidates``, each with its module: one for each sequence that may be a set's."""
     groups: dict[frozenset[Any], list[tuple[str, Order, bool]]] = {}
     for each in found:
         groups.setdefault(frozenset(each[1]), []).append(each)
-    for group in groups.values():
+    for group in (x for x in groups.values() if not all(is_set for *_, is_set in x)):
         orders = {order for _, order, _ in group}
         made = {again for order in orders if (again := tuple(set(order))) != order}
         marks = [
@@ -110,8 +110,15 @@ def following(code: CodeType, sets: frozenset[str]) -> CodeType:
 def _recompiled(source: str, file: str, sets: frozenset[str]) -> dict[CodeType, CodeType]:
     try:
         with warnings.catch_warnings(action="ignore"):  # the import has shown them
-            trees = ast.parse(source), _Following(sets).visit(ast.parse(source))
-            old, new = (unsent.codes_in(compile(x, file, "exec", dont_inherit=True)) for x in trees)
+            old = unsent.codes_in(
+                compile(tree := ast.parse(source), file, "exec", dont_inherit=True)
+            )
+            lines = sorted(x.co_firstlineno for x in old[1:] if makes_a_set(x, sets))
+            for node in tree.body:
+                if lines and lines[0] <= (node.end_lineno or 0):
+                    _Following(sets).visit(node)
+                    lines = lines[bisect.bisect(lines, node.end_lineno or 0) :]
+            new = unsent.codes_in(compile(tree, file, "exec", dont_inherit=True))
         return dict(zip(old, new, strict=True))
     except (SyntaxError, ValueError, RecursionError):
         return {}
