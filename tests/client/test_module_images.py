@@ -122,7 +122,7 @@ CHANGED = {
         "import msgspec\nclass A(msgspec.Struct, tag=True, rename='camel', frozen=True):\n"
         " first_day: int\n rest: list[int] = []\n def twice(self): return 2 * self.first_day\n"
         "class B(A, kw_only=True):\n k: 'int' = 3\n n: int\n"
-        " def __post_init__(self): self.rest.append(K)\nK, X = 1, B(1, n=2)\n"
+        " def __post_init__(self): self.rest.append(K)\nK = 1\nX = B(1, n=2)\n"
         "def get():\n text = msgspec.json.encode([X, B(4, n=5)])\n"
         " return text, repr(msgspec.json.decode(text, type=list[A | B])), X.twice()",
         "h.K = 7; h.get()",

@@ -28,6 +28,11 @@ LARGE: Final = 1 << 16  # bytes of a piece that goes by its digest
 LONGEST_ATOM: Final = 1024  # of a text that goes with the numbers
 
 _KEEPERS: Final = "re", "numpy", "typing", "types", "zoneinfo"
+_IMMUTABLE: Final = frozenset(  # or else never changed, and so not pickled to tell
+    {"datetime", "pathlib", "typing", "_thread.lock", "_thread.RLock", "re.Pattern"}
+    | {"types.GenericAlias", "types.UnionType", "builtins.range", "builtins.method"}
+    | {"collections._tuplegetter", "_collections._tuplegetter", "builtins.mappingproxy"}
+)
 _CONTAINERS: Final = frozenset(map(id, (list, dict, set)))
 _TRIES: Final = 3  # since another thread may change what is being pickled
 
@@ -38,7 +43,7 @@ Step = tuple[Any, ...]
 class Setting(NamedTuple):
     """What the parts of one image are pickled in."""
 
-    own: Collection[str]
+    own: frozenset[str]
     known: dict[int, Reference]  # by id: what the earlier ones hold
     held: dict[int, str]  # the places of all globals, by id
     packages: tuple[str, ...]  # their folders
@@ -72,6 +77,7 @@ class Part:
         self.exports: dict[int, Reference] = {
             x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
         }
+        self._opaque = [x for x in self._opaque if not _is_immutable(type(x))]
         self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
         self._digest, self._contents = self._digest_now(), self._contents_now()
 
@@ -116,6 +122,11 @@ class Part:
 
 def are_same(first: Collection[Any], second: Collection[Any]) -> bool:
     return len(first) == len(second) and all(map(operator.is_, first, second))
+
+
+def _is_immutable(kind: type) -> bool:
+    module = str(kind.__module__)
+    return module.partition(".")[0] in _IMMUTABLE or f"{module}.{kind.__name__}" in _IMMUTABLE
 
 
 def _has_identity(obj: Any) -> bool:

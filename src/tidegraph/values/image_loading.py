@@ -18,8 +18,6 @@ import types
 from collections.abc import Callable, Iterable
 from typing import IO, Any, Final
 
-import msgspec
-
 from tidegraph.errors import GraphError
 from tidegraph.values import heirs, sets, unsent
 
@@ -215,13 +213,6 @@ def new_class(meta: Any, name: str, bases: Any, body: dict[str, Any], is_abstrac
         _abc._abc_init(kind)
     heirs.note_of_image(kind)
     return kind
-
-
-def new_struct(qualname: str, bases: Any, body: Any, fields: Any, options: Any) -> Any:
-    body = body | {name: msgspec.field(**given) for name, given in fields}
-    meta: Any = type(msgspec.Struct)
-    name = qualname.rpartition(".")[2]
-    return meta(name, bases, body | {"__qualname__": qualname}, **options)
 
 
 def assign(kind: Any, name: str, value: Any) -> None:
