@@ -47,5 +47,5 @@ Library-heavy code is slower: xclim's 39,000 lines, taken for own modules, took 
 
 ## What it misses
 
-A set-up in the script itself, or in `exec`. One that is a side effect of a call whose result is used, unless the function plainly stores its argument. One whose line is edited out of the file between the import and the first submission.
+A set-up in the script itself, or in `exec`. One that is a side effect of a call whose result is used, unless the function plainly stores its argument. Those two were right before, and are V150. One whose line is edited out of the file between the import and the first submission.
 A few right programs are refused, such as a compiled setter in a branch at the module's top that was not taken. The comment `# tidegraph: script only` is for those.
