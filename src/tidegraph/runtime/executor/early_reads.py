@@ -48,7 +48,7 @@ class EarlyReads:
         self.refused: str | None = None  # in this run, which may have caught the error
         self._by_target: dict[str, list[tuple[Unfinished, Box]]] = {}
         self._by_folder = defaultdict[str, list[str]](list)
-        globs.activate(True)
+        _globs.activate(True)
 
     def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
         self.refused = None
@@ -62,6 +62,10 @@ class EarlyReads:
                 self._by_target.setdefault(target, []).append((write, regions.get(target, [])))
                 if target not in regions:  # or else this graph's own stores may open that folder
                     self._by_folder[posixpath.dirname(target)].append(target)
+
+    def install(self) -> None:
+        """Without waiting for a graph to need its hooks."""
+        self._hooks.activate(True)
 
     def check(self, address: str) -> None:
         """It is a file, a part of an array, or a folder that is read as one data set."""
@@ -173,4 +177,4 @@ def _searching(found: Iterator[Any], pattern: str) -> Iterator[Any]:
     yield from found
 
 
-globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})
+_globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})

@@ -54,7 +54,6 @@ def mind_readers() -> None:
     hooks = {module: dict.fromkeys(names, _reads) for module, names in early_reads.OPENERS.items()}
     hooks |= {"os": {"listdir": _lists, "scandir": _lists}}
     Hooks({**hooks, "glob": {"_StringGlobber.scandir": _lists}}).activate(True)
-    early_reads.globs.activate(True)
 
 
 def _replace(module: Any, name: str, hook: Hook) -> None:
