@@ -161,6 +161,20 @@ def test_a_task_has_what_the_script_has(run, load, kind):
         logging.getLogger("lab").setLevel(0)
 
 
+def test_a_task_that_catches_a_refusal_fails_all_the_same(run, load):
+    helper = load("""
+        ROWS = (x for x in "ab")
+        def get():
+            try:
+                return next(ROWS)
+            except Exception:
+                return "none"
+    """)
+    with pytest.raises(GraphError, match=r"helper\.ROWS holds a generator"):
+        run(helper.get)
+    assert run(lambda: helper.__name__) == "helper"
+
+
 def test_a_cached_value_that_is_made_again_must_be_the_scripts(run, load):
     helper = load(CHANGED["cached connection"][0])
     helper.link()["k"] = 2
@@ -360,11 +374,13 @@ def test_a_look_beside_a_module_raises_where_its_folder_is_missing(run, load, mo
     monkeypatch.syspath_prepend("project")
     pathlib.Path("project/a").touch()
     pathlib.Path("project/helper.py").write_text(
-        f"import pathlib\nHERE = pathlib.Path(__file__).resolve().parent\ndef get(): return {look}"
+        f"import pathlib\nHERE = pathlib.Path(__file__).resolve().parent\ndef get(): return {look}\n"
+        "def trace(): return ''.join(__import__('traceback').format_stack())"
     )
     helper = load("")
     os.rename("project", "elsewhere")
     assert run(lambda: helper.HERE.name) == "project"
+    assert "in trace" in run(helper.trace)  # which looks for its source
     with pytest.raises(GraphError, match="near one of your modules"):
         run(helper.get)
 

@@ -10,8 +10,7 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any, Final
 
-from tidegraph.errors import GraphError
-from tidegraph.values import authors, definitions
+from tidegraph.values import authors, definitions, unsent
 from tidegraph.values.codec import ATOMS
 
 _clock: Final = itertools.count(1)
@@ -40,7 +39,7 @@ class _Remade(definitions.Awaited):
 
     def make(self, call: Callable[[], Any], function: Any) -> Any:
         if _look(value := call()) != self.look:
-            raise GraphError(
+            unsent.refuse_run(
                 f"what {function.__module__}.{function.__qualname__} has cached cannot be sent, "
                 "and calling it again gives another value than the script has. Keep what cannot "
                 "be pickled in a cached function of its own"

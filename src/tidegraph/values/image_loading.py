@@ -33,6 +33,7 @@ Reference = tuple[int, Any, Any]
 of an own package by its path."""
 
 _HEAP_TYPE: Final = 1 << 9
+_SEARCHERS: Final = "tidegraph", "cloudpickle", "tblib", "traceback", "reprlib"
 _REMEDY: Final = (
     f"Make it in the task, in a function under functools.cache, or in its module's {SET_UP}()"
 )
@@ -41,8 +42,14 @@ _REMEDY: Final = (
 class Unsendable(unsent.Refusing):
     """In place of a value that could not be pickled or loaded. Any use raises."""
 
-    def _refuse(self, *_: Any, **__: Any) -> Any:
-        raise GraphError(f"{self._reason}, so tasks cannot use it. {_REMEDY}")
+    def _refuse(self, *arguments: Any, **_: Any) -> Any:
+        """A search of a module's globals, as for ``__wrapped__``, may rightly pass over it."""
+        reason = f"{self._reason}, so tasks cannot use it. {_REMEDY}"
+        caller = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
+        is_probe = any(type(x) is str and x.startswith("_") for x in arguments[:1])
+        if is_probe or caller in _SEARCHERS:
+            raise GraphError(reason)
+        unsent.refuse_run(reason)
 
     __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __delitem__ = _refuse
     __iter__ = __next__ = __len__ = __contains__ = __bool__ = __enter__ = __exit__ = _refuse

@@ -17,11 +17,10 @@ from collections.abc import Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final
 
-from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import imports
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.values import authors
-from tidegraph.values.unsent import Refusing
+from tidegraph.values.unsent import Refusing, refuse_run
 
 MACHINES_OWN: Final = (
     "_ CONDA_* CPATH *_VISIBLE_DEVICES DBUS_* DISPLAY HOME HOST HOSTNAME KRB5* LD_* LOGNAME "
@@ -146,7 +145,7 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
             f'not sent, since your code does not spell out its name. Put "{text}" in your script'
         )
         if self._listed.get(name) is not name:
-            raise GraphError(reason)
+            refuse_run(reason)
         stand_in = Refusing(reason)
         stand_in.workers = self.decodevalue(self._data[key]) if key in self._data else None  # type: ignore[attr-defined]
         return stand_in
@@ -180,12 +179,26 @@ def _for_others(value: Any) -> Any:
 def _start(original: Any, *arguments: Any, **named: Any) -> Any:
     """A program that is given a copy of the variables has the worker's, as it would without."""
     if isinstance(given := named.get("env"), dict):
-        values = ((name, x, _for_others(x)) for name, x in given.items())
-        named["env"] = {name: y for name, x, y in values if y is not None or x is None}
+        named["env"] = _for_a_program(given)
     return original(*arguments, **named)
 
 
-_programs: Final = Hooks({"subprocess": {"Popen.__init__": _start}}, everywhere=False)
+def _spawn(original: Any, path: Any, argv: Any, env: Any, **named: Any) -> Any:
+    return original(path, argv, env and _for_a_program(env), **named)
+
+
+def _for_a_program(given: Any) -> dict[Any, Any]:
+    values = ((name, x, _for_others(x)) for name, x in given.items())
+    return {name: y for name, x, y in values if y is not None or x is None}
+
+
+_programs: Final = Hooks(
+    {
+        "subprocess": {"Popen.__init__": _start},
+        "os": dict.fromkeys(("posix_spawn", "posix_spawnp", "execve"), _spawn),
+    },
+    everywhere=False,
+)
 
 
 def _is_asked_by_own_code() -> bool:

@@ -325,6 +325,7 @@ PUBLIC: Final = (
     *_each("os.", "listdir scandir system"),
     *_each("", "genericpath.exists genericpath.isfile pathlib.Path.exists pathlib.Path.is_file"),
     *_each("", "subprocess.Popen.__init__ sqlite3.connect"),
+    *_each("", "os.posix_spawn os.posix_spawnp os.execve"),
     # What a task's own writes pass through.
     *_each("h5py.", "File.close HLObject.__init__"),
     *_each("pyarrow.", "OSFile ParquetWriter.__init__ ParquetWriter.close write_to_dataset"),
