@@ -374,7 +374,8 @@ def test_a_look_beside_a_module_raises_where_its_folder_is_missing(run, load, mo
     monkeypatch.syspath_prepend("project")
     pathlib.Path("project/a").touch()
     pathlib.Path("project/helper.py").write_text(
-        f"import pathlib\nHERE = pathlib.Path(__file__).resolve().parent\ndef get(): return {look}\n"
+        "import pathlib\nHERE = pathlib.Path(__file__).resolve().parent\n"
+        f"def get(): return {look}\n"
         "def trace(): return ''.join(__import__('traceback').format_stack())"
     )
     helper = load("")
