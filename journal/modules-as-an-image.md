@@ -20,7 +20,15 @@ That meant deciding from names and source which values were settings, caches or 
 Each module has three parts: numbers and short texts, definitions, and other values. A part's pickler is told the id of every shared object that an earlier part holds, and writes its index in that part's memo. So sharing survives, the parts form no cycle, and a module needs only those that it imports or refers to.
 The collector's view of containers, functions and classes shows whether a part has changed. Only libraries' objects are pickled to tell. Pieces of 64 kB or more go through the scheduler's store by digest.
 
-FIGURES
+The time of one call in ms, from submit to result, with one worker and a module of 20 functions and 2 dataclasses. Each cell is the range of three alternated runs on five cores of a busy machine.
+
+| Beside | First call: before; now | Unchanged: before; now | One number changed: before; now |
+|---|---|---|---|
+| That module | 125-244; 163-225 | 9-12; 12-14 | 14-16; 22-32 |
+| A global of 200 MB | 512-800; 1,723-2,017 | 34-42; 38-43 | 65-70; 49-55 |
+| 50 such modules | 1,337-2,315; 754-1,017 | 17-21; 20-21 | 120-149; 183-195 |
+
+A graph of only libraries' code takes no image, so its cost does not depend on the modules. With own code the first call still grows with them, since a task may import any by name.
 
 ## What surprised us
 
@@ -32,6 +40,7 @@ FIGURES
 - **A library's `__init_subclass__` does not run,** so its registry lacked the class. We look for the class in that library's containers, and enter the copy there.
 - **Leaving `None` out of a cache** let a getter set a library up again, but also let it drop a table again. All entries travel, and [a set-up is refused](set-ups.md).
 - **Keeping what did not change** across images would save reloading, but a task's cache in one module may rest on another's number. All start afresh. Numba keeps its compiled functions anyway.
+- **A broad `except` turned a refusal into a default.** The executor now notes each refusal, and fails the run at its end.
 - **SQLite's `detect_types`** has no attribute. The first draft read it at a fixed offset. A probe connection now shows where it is.
 
 ## Jobs that 0.3.0 saved
@@ -44,4 +53,4 @@ They describe values to be matched, and hold no code. `old_modules` imports the 
   So, as before, the analyst's own code is compiled again to put a new set in a lent order. That now covers the script's functions, and the orders are found in the values instead of traced through the source.
 - **V83, `is` on a global that was not sent.** Small integers are now sent, and a text, tuple or other object that the image holds is found there. A float inside a container has no identity in a pickle, C code reads the dictionary itself, and another script's names are unknown.
 - **V88, files near a module that a worker cannot read.** Python code and programs raise, above the module too, and for any module whose folder is missing. Names beside a shipped module are there as sockets, which C code finds and cannot read. Above it C code is still told that there is nothing.
-- **The source is not 2,000 lines shorter.** LINES
+- **The source is not 2,000 lines shorter.** The matching went, 3,779 lines in whole files. The spike needed 1,350 to replace it, but left programs wrong or refused that had been right: sets' orders, seeds, old jobs, plugins, registries and open files. With those, the split and [the refusal of set-ups](set-ups.md), the source is about 700 lines longer. Without that refusal it is about 600 shorter.
