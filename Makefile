@@ -4,6 +4,8 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 PINS ?= -c constraints.txt
+# uv prefers the newest of what is named first, and would take an older Dask for a newer cloudpickle.
+FOREMOST := dask xarray zarr fsspec
 # Tests start clusters of their own, so each test process is given about two cores.
 JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, len(os.sched_getaffinity(0)) // 2)))')
 CORES ?= $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)))')
@@ -56,15 +58,16 @@ test-libraries: $(VENV)/.dev
 
 test-oldest: ## Test writers, hooks and compiling on Python 3.11, with its older libraries
 	python=$$(bash .ci/python 3.11) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-3.11
+	.venv-3.11/bin/pytest -q tests/bugs/test_scripts.py -k 'J6- or revoke_as_root_ or task_still_runs_unconfined_' # they need the system's Python
 
 test-newest: ## The same on the newest Python here, with whatever libraries are newest today
 	rm -rf .venv-newest
-	python=$$(bash .ci/python) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-newest PINS=
+	python=$$(bash .ci/python) && $(MAKE) test-libraries PYTHON=$$python VENV=.venv-newest PINS='$(FOREMOST)'
 
-pins: | $(BIN)/uv ## Pin today's newest libraries in constraints.txt, for Python 3.12 and later
-	newest=$$(echo uv | $(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.13 --all-extras pyproject.toml -) && \
-	sed -i '/>= "3.12"$$/d' constraints.txt && \
-	echo "$$newest" | sed 's/$$/ ; python_version >= "3.12"/' >>constraints.txt
+pins: | $(BIN)/uv ## Pin today's newest libraries in constraints.txt, for Python 3.13 and later
+	newest=$$(printf '%s\n' $(FOREMOST) uv | $(BIN)/uv pip compile --quiet --no-header --no-annotate --python-version 3.13 --all-extras - pyproject.toml) && \
+	sed -i '/>= "3.13"$$/d' constraints.txt && \
+	echo "$$newest" | sed 's/$$/ ; python_version >= "3.13"/' >>constraints.txt
 
 fuzz: $(VENV)/.dev ## Compare generated programs with their serial runs (SEED= and EXAMPLES= for others)
 	FUZZ_EXAMPLES=$(EXAMPLES) FUZZ_SEED=$(SEED) $(BIN)/pytest -n $(JOBS) --timeout $$(( 600 + $(EXAMPLES) )) tests/fuzz $(ARGS)
@@ -106,7 +109,7 @@ $(BIN)/python:
 	$(PYTHON) -m venv $(VENV)
 
 $(BIN)/uv: | $(BIN)/python
-	$(BIN)/pip install --quiet --disable-pip-version-check $(PINS) uv
+	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt uv
 
 # One stamp for each extra in pyproject.toml.
 $(VENV)/.demo $(VENV)/.dev $(VENV)/.docs $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/uv

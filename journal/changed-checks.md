@@ -1784,3 +1784,13 @@ Tasks now get a copy of a module and no executor imports it, so an edit waits fo
 | `test_late_units.py`: an own module that holds the registry is imported late, and a failure to import it fails tasks | The same for a library, and the first also for an own module | An own module is not imported |
 | `test_reflection.py`: an unsent `LIMIT = 5` raises; `heirs(Model)` names `Land` | `LIMIT = 500` raises; it names `Ocean` | Small integers are now sent (V83). `Land` comes with the module's class that it is registered with |
 | Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |
+
+## Review of the entries from "Sharing and retries in 0.4.0" on
+
+An independent reviewer, a model that wrote none of these changes, read them against the diff of the tests and the simulator's checks from 2a9f8886 to e308bdbd. Chaos and the scenarios had no changed file.
+
+- **The entries that stand are accepted.** Each old demand was wrong or was outdated by its design, and the new one is as strict.
+- **One was not, and has been withdrawn.** T91's lone worker had lost its expected failure and its known issue, though the bug stood unless a folder was declared, and the manual gave it as a limit. The tests of undeclared mounts are now as they were.
+- `Rig` also forks a worker that replaces another, which therefore joins sooner than a real one.
+- **No test was deleted or eased without an entry.** But since CI's main run is on Python 3.13, `restart_loses_everything_on_python_3_11_2.py` is skipped there, and `make test-oldest` does not run it.
+- The guarantees had gained a silent limit under sshfs, which is now T190. They still allow files' ends, a sum's last bits and a sort's ties to differ where partitions' ends are unknown. After `partition_size=`, that had been part of V114.

@@ -16,7 +16,7 @@ from typing import Any, Final, Literal, NamedTuple
 
 from tidegraph.graph.recipes.library_hooks import Hooks
 
-TESTED: Final = {  # with Python 3.11, and with later ones: see constraints.txt
+TESTED: Final = {  # the older set and the newest: see constraints.txt
     "dask": ("2026.11.0", "2027.1.0"),
     "fsspec": ("2026.9.0", "2027.1.0"),
     "icechunk": ("1.1.22", "2.6.1"),
@@ -335,8 +335,9 @@ PUBLIC: Final = (
         for x in ("DataArray", "Dataset", "DataTree")
         for y in ("netcdf", "zarr")
     ),
-    *_each("", "tempfile.mkdtemp tempfile._mkstemp_inner subprocess.Popen._handle_exitstatus"),
-    *_each("", "yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
+    *_each("", "tempfile.mkdtemp yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
+    # These two are private, and have no drill. Only CI's tests show them to be reached.
+    *_each("", "tempfile._mkstemp_inner subprocess.Popen._handle_exitstatus"),
 )
 
 SPEEDUPS: Final = (
