@@ -8,6 +8,7 @@ import logging
 import os
 import pathlib
 import pickle
+import sqlite3
 import sys
 import textwrap
 import threading
@@ -19,7 +20,7 @@ import xarray as xr
 
 from tests.bugs.marks import expect, open_bug
 from tests.client.test_module_values import load, lone, run, run_script  # noqa: F401
-from tidegraph import Client, GraphError
+from tidegraph import Client, GraphError, LocalCluster
 from tidegraph.client import module_images
 
 # Each is a module, and what the script does to it before a task calls its ``get``.
@@ -127,6 +128,18 @@ CHANGED = {
         " return text, repr(msgspec.json.decode(text, type=list[A | B])), X.twice()",
         "h.K = 7; h.get()",
     ),
+    "attributes that a library's pickle leaves out": (
+        "import pandas, requests\nclass Obs(pandas.DataFrame): offset = 0\n"
+        "T, O, S = pandas.DataFrame({'x': [1]}), Obs({'x': [1]}), requests.Session()\n"
+        "def get(): return getattr(T, 'units', 'K'), O.offset, getattr(S, 'timeout', None)",
+        "h.T.units, h.O.offset, h.S.timeout = 'degC', 5, 5",
+    ),
+    "database's pragmas": (
+        "import sqlite3\nD = sqlite3.connect(':memory:')\n"
+        "D.execute('pragma case_sensitive_like=on')\n"
+        "def get(): return D.execute(\"select 'a' like 'A'\").fetchall()",
+        "",
+    ),
     "small tools": (
         "import itertools, multiprocessing, struct, types\nS, C = struct.Struct('<h'), "
         "itertools.count(3, 2)\nD = {}\nV, L = types.MappingProxyType(D), multiprocessing.Lock()\n"
@@ -159,6 +172,76 @@ def test_a_task_has_what_the_script_has(run, load, kind):
         assert run(helper.get) == helper.get()
     finally:
         logging.getLogger("lab").setLevel(0)
+
+
+def test_a_databases_own_function_never_gives_way_to_the_built_in_one(run, load):
+    helper = load("""
+        import sqlite3
+        D = sqlite3.connect(":memory:")
+        D.create_function("lower", 1, str.lower)
+        def get(): return D.execute("select lower('É')").fetchall()
+    """)
+    with pytest.raises(sqlite3.OperationalError, match="user-defined function"):
+        run(helper.get)
+    exec("def __tidegraph_setup__(): D.create_function('lower', 1, str.lower)", vars(helper))
+    assert run(helper.get) == helper.get()
+    helper.D.close()
+
+
+# Each runs as a script of its own, since it changes its process.
+APART = {
+    "alias": "import sys\nsys.modules['old'] = sys.modules[__name__]\nK = 2\n"
+    "def get(): return __import__('old').K, __import__('old').get is get",
+    "drawing": "import datetime, matplotlib.cm, matplotlib.dates as dates\n"
+    "dates.set_epoch('0000-12-31T00:00:00')\nmatplotlib.cm.viridis.set_bad('grey')\ndef get():\n"
+    " return dates.date2num(datetime.date(2000, 1, 1)), list(matplotlib.cm.viridis.get_bad())",
+    "overloads": "import numba, numba.extending as more\n@more.register_jitable\n"
+    "def a(x): return 2 * x\ndef b(x): return 3 * x\n@more.overload(b)\n"
+    "def _(x): return lambda x: 3 * x\n@numba.njit\ndef c(x): return a(x) + b(x)\n"
+    "def get(): return c(1.0)",
+    "typed containers": "import numba.typed\nD, L = numba.typed.Dict(), numba.typed.List([1])\n"
+    "D[1] = 2.0\ndef get(): return D[1], L[0]",
+    "stencil": "import numba, numpy\n@numba.stencil\ndef f(a): return a[-1] + a[1]\n"
+    "def get(): return f(numpy.ones(4)).tolist()",
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", APART)
+def test_a_task_has_what_an_import_did_beyond_its_module(lone, load, kind):
+    pathlib.Path("h.py").write_text(APART[kind])
+    run_script(lone, "import h\nassert client.submit(h.get).result() == h.get()")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "how", ["['sh', '-c', TEXT], cwd=WORK", "['sh', '-c', 'cd $0; ' + TEXT, WORK]"]
+)
+def test_programs_take_turns_at_a_modules_temporary_folder(load, how):
+    """The first reads only once the second has written, or is waiting for its turn."""
+    helper = load(f"""
+        import os, subprocess, sys, tempfile, time
+        WORK = tempfile.mkdtemp(dir=os.getcwd())
+        def until(name):
+            while not os.path.exists(name):
+                time.sleep(0.01)
+        def note_wait(frame, event, called):
+            if called is time.sleep and frame.f_code.co_name == "_await_turn":
+                os.makedirs("second", exist_ok=True)
+        def use(k):
+            TEXT = f"name=fort; echo {{k}} | tee $name.10"
+            sys.setprofile(note_wait if k == 2 else None)
+            subprocess.run({how})
+            sys.setprofile(None)
+            os.makedirs("first" if k == 1 else "second", exist_ok=True)
+            until("second")
+            with open(WORK + "/fort.10") as file:
+                return int(file.read())
+    """)
+    with LocalCluster(2, dashboard_address=None) as cluster, Client(cluster) as client:
+        first = client.submit(helper.use, 1)
+        helper.until("first")
+        assert client.gather([first, client.submit(helper.use, 2)]) == [1, 2]
 
 
 def test_a_task_that_catches_a_refusal_fails_all_the_same(run, load):
@@ -446,12 +529,13 @@ def test_generic_definitions_keep_their_parameters(run, load):
     assert run(helper.get) == helper.get()
 
 
-def test_a_large_global_is_read_again_only_if_it_may_have_changed(run, load):
+def test_a_read_only_global_may_be_changed_too(run, load):
     helper = load("import numpy\nA = numpy.ones(10**6)\ndef get(): return A.sum()")
     assert run(helper.get) == 10**6
     helper.A[0] = 2
     helper.A.flags.writeable = False
     assert run(helper.get) == helper.get()
-    helper.A = np.zeros(10**6)
+    helper.A.flags.writeable = True
+    helper.A[:] = np.zeros(10**6)
     helper.A.flags.writeable = False
     assert run(helper.get) == 0

@@ -9,7 +9,7 @@ import re
 import sys
 import weakref
 from collections.abc import Iterator
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.values import authors, digests, unsent
@@ -52,9 +52,17 @@ def _named_by(function: Any) -> Iterator[tuple[str, Any]]:
     for name, value in found:  # which grows, as by ``config.GAIN``
         if type(value) is ModuleType and authors.are_analysts(vars(value)) and name.count(".") < 4:
             found += [(f"{name}.{x}", vars(value)[x]) for x in attributes if x in vars(value)]
+        elif _is_analysts_function(value) and name.count(".") < 4:  # as by ``register_jitable``
+            own = value.__globals__
+            used = unsent.names_in(value.__code__).used
+            found += [(f"{name}.{x}", own[x]) for x in used if x in own and own[x] is not value]
     yield from found
     for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
         yield from ((name, value) for value in gc.get_referents(cell))
+
+
+def _is_analysts_function(value: Any) -> bool:
+    return type(value) is FunctionType and authors.are_analysts(value.__globals__)
 
 
 def _is_frozen(value: Any) -> bool:

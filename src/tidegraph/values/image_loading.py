@@ -130,9 +130,11 @@ def attempt(place: str, make: Any, arguments: tuple[Any, ...]) -> Any:
         return Unsendable(f"{place} could not be rebuilt ({error!r})")
 
 
-def attempt_to_fill(obj: Any, how: tuple[str, Any, Any, list[Any], list[Any]]) -> None:
-    """What ``pickle`` does with the rest of a reduction, in its order."""
-    place, fill, state, items, pairs = how
+def attempt_to_fill(
+    obj: Any, how: tuple[str, Any, Any, list[Any], list[Any], dict[str, Any]]
+) -> None:
+    """What ``pickle`` does with the rest of a reduction, in its order, and what that left out."""
+    place, fill, state, items, pairs, attributes = how
     if is_refused(obj):
         return
     try:
@@ -142,6 +144,8 @@ def attempt_to_fill(obj: Any, how: tuple[str, Any, Any, list[Any], list[Any]]) -
             obj[key] = value
         if state is not None:
             (fill or _set_state)(obj, state)
+        for name, value in attributes.items():
+            getattr(obj, "__dict__", {}).setdefault(name, value)
     except Exception as error:
         object.__setattr__(obj, "__class__", Unsendable)  # or the whole module is refused
         obj._reason = f"{place} could not be rebuilt ({error!r})"

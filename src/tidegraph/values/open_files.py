@@ -18,9 +18,13 @@ import weakref
 from typing import Any, Final, NoReturn
 
 from tidegraph.errors import GraphError
-from tidegraph.values import sharing
+from tidegraph.values import sharing, unsent
+from tidegraph.values.image_loading import SET_UP
 
-_PRAGMAS: Final = "foreign_keys", "busy_timeout", "query_only", "recursive_triggers", "synchronous"
+_PRAGMAS: Final = (  # that belong to a connection
+    *("foreign_keys", "busy_timeout", "query_only", "recursive_triggers", "synchronous"),
+    *("ignore_check_constraints", "legacy_alter_table", "reverse_unordered_selects"),
+)
 _OF_DATABASES: Final = "isolation_level", "row_factory", "text_factory", "autocommit"
 _OF_DIALECTS: Final = (
     *("delimiter", "doublequote", "escapechar", "lineterminator"),
@@ -130,9 +134,22 @@ def reduce_database(database: Any) -> Any:
     is_copied = not paths["main"] and cursor.execute("pragma page_count").fetchall()[0][0]
     detect_types = ctypes.c_int.from_address(id(database) + _place_of_detect_types()).value
     pragmas = {name: cursor.execute(f"pragma {name}").fetchall()[0][0] for name in _PRAGMAS}
+    functions = [x[:2] + x[4:5] for x in cursor.execute("pragma function_list")]
+    built_in = {name for name, is_built_in, _ in functions if is_built_in}
+    replaced = {
+        (x, count) for x, is_built_in, count in functions if x in built_in and not is_built_in
+    }
+    if any(os.fsdecode(name) == "like" for name, _ in replaced):
+        is_sensitive = cursor.execute("select 'a' not like 'A'").fetchall()[0][0]
+        pragmas["case_sensitive_like"] = is_sensitive  # which replaces that function
+    shadows = sorted((os.fsdecode(x), count) for x, count in replaced if os.fsdecode(x) != "like")
     state = {name: getattr(database, name) for name in _OF_DATABASES if hasattr(database, name)}
     made = type(database), paths["main"], database.serialize() if is_copied else b""
-    return reconnect, (*made, detect_types, pragmas), (getattr(database, "__dict__", None), state)
+    return (
+        reconnect,
+        (*made, detect_types, pragmas, shadows),
+        (getattr(database, "__dict__", None), state),
+    )
 
 
 @functools.cache
@@ -144,7 +161,10 @@ def _place_of_detect_types() -> int:
         return ctypes.string_at(id(probe), type(probe).__basicsize__).index(bytes(mark))
 
 
-def reconnect(kind: Any, path: str, contents: bytes, detect_types: int, pragmas: Any) -> Any:
+def reconnect(
+    kind: Any, path: str, contents: bytes, detect_types: int, pragmas: Any, shadows: Any
+) -> Any:
+    """``shadows`` are the script's functions in place of SQLite's, and cannot be read."""
     import sqlite3
 
     if path:
@@ -157,7 +177,13 @@ def reconnect(kind: Any, path: str, contents: bytes, detect_types: int, pragmas:
         database.deserialize(contents)
     for name, value in pragmas.items():
         database.execute(f"pragma {name} = {value}")
+    for name, count in shadows:
+        database.create_function(name, count, functools.partial(_refuse_function, name))
     return database
+
+
+def _refuse_function(name: str, *_: Any) -> NoReturn:
+    unsent.refuse_run(f"SQLite's function {name} is the script's own: create it in {SET_UP}()")
 
 
 def reduce_cursor(cursor: Any) -> Any:

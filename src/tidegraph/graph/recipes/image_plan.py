@@ -33,11 +33,12 @@ class Module(NamedTuple):
     needs: list[str]  # the own modules that are
     libraries: list[str]  # that it imports
     refusal: str  # why no task may use it, if so
-    is_plugin: bool  # a library may find it by an entry point, and keep it
+    is_plugin: bool  # a library may keep it, having found it by an entry point or been given it
 
 
 class Plan(NamedTuple):
     modules: dict[str, Module]
+    aliases: dict[str, str]  # other names that the script has given them in ``sys.modules``
     parts: list[Part]
     drawn: dict[str, str]  # texts that may be random names, by their places
     inline: bytes

@@ -45,11 +45,13 @@ class ImageCopy:
         return [name for name in self.plan.modules if name in found]
 
     def refusal(self, name: str) -> str:
+        name = self.plan.aliases.get(name, name)
         refusals = (self.plan.modules[x].refusal for x in (name, *self.needed_by([name])))
         return next(filter(None, refusals), "")
 
     def load(self, names: list[str]) -> None:
         """Libraries come first, since one of them may import some of these as its plugins."""
+        names = [self.plan.aliases.get(x, x) for x in names]
         wanted = [x for x in self.needed_by([*names, SHARED_PART]) if x not in self.loaded]
         for name in wanted:
             for library in self.plan.modules[name].libraries:
@@ -65,7 +67,7 @@ class ImageCopy:
 
     def module(self, name: str) -> ModuleType:
         """An import in the middle of a load gets one that is half filled, as in a circle."""
-        if name not in self._modules:
+        if (name := self.plan.aliases.get(name, name)) not in self._modules:
             self._modules[name] = _empty(name, self.plan.modules[name], self.lacking)
         return self._modules[name]
 

@@ -11,7 +11,7 @@ import os
 import re
 import sys
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, Final
 
@@ -24,6 +24,9 @@ _LISTERS: Final = "os", path_uses.__name__
 _WORD: Final = re.compile(r"""(>*)\s*(?:'([^']*)'|"([^"]*)"|([^\s'"<>|;&=()]+))""")
 _NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 _MOST_WORDS: Final = 16  # at each end of a command, that are taken for possible outputs
+
+before_program: Callable[[str], object] = len
+"""Is told of the folder that each is to start in."""
 
 
 def install() -> None:
@@ -230,6 +233,8 @@ def _system(original: Any, command: Any) -> Any:
 
 def _run(command: Any, folder: Any) -> None:
     words: list[tuple[str, Use]] = []
+    with contextlib.suppress(TypeError, OSError):
+        before_program(os.path.realpath(os.fsdecode(folder or ".")))
     with contextlib.suppress(TypeError):  # the library will say what is wrong with it
         parts = command[1:] if isinstance(command, list | tuple) else [command]
         found = dict(word for part in parts for word in _words(os.fsdecode(part)))
