@@ -7,11 +7,13 @@ listing is made for, and which call of a library's reads a path. The last is for
 
 import _io
 import builtins
+import contextlib
 import functools
 import glob
 import io
 import logging
 import os
+import re
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any, Final
@@ -22,6 +24,7 @@ from tidegraph.runtime.executor import (
     early_reads,
     file_watch,
     recording,
+    shipped,
     store_uses,
     uploads,
 )
@@ -29,6 +32,8 @@ from tidegraph.runtime.executor.file_watch import Finish, Use, report
 from tidegraph.runtime.executor.journal import RUNNING
 
 _MOST_READ: Final = 4096
+_WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
+_NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 
 _read: Final[dict[str, int]] = {}  # the run that last read each name
 _words: Sequence[int] = ()  # as in ``Journal.run``
@@ -68,6 +73,8 @@ def mind_looks() -> None:
     mind_listings()
     for module, name in ((os, "stat"), (os, "access"), (os.path, "lexists")):
         _replace(module, name, _looks)
+    _replace(os, "system", _system)
+    Hooks({"subprocess": {"Popen.__init__": _starts}}, everywhere=False).activate(True)
 
 
 def _disown() -> None:
@@ -126,6 +133,28 @@ def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:
     if named.get("dir_fd") is None:
         report(path, Use.LOOK)
     return original(path, *args, **named)
+
+
+def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    _report_words(args[0] if args else named.get("args"), named.get("cwd"))
+    original(own, *args, **named)
+
+
+def _system(original: Any, command: Any) -> Any:
+    _report_words(command, None)
+    return original(command)
+
+
+def _report_words(command: Any, folder: Any) -> None:
+    """A program cannot be made to raise, so each argument, and each word of one, is a look."""
+    paths = []
+    with contextlib.suppress(TypeError):  # the library will say what is wrong with it
+        parts = command[1:] if isinstance(command, list | tuple) else [command]
+        words = {x for text in map(os.fsdecode, parts) for x in (text, *_WORD.findall(text))}
+        top = os.fsdecode(folder or "")
+        paths = [os.path.join(top, x) for x in sorted(words) if not _NO_PATH.fullmatch(x)]
+    for path in paths if shipped.beside or shipped.lacking else ():
+        shipped.refuse_look(os.path.abspath(path), Use.LIST if "*" in path else Use.PASS)
 
 
 def _lists(original: Any, path: Any = None) -> Any:
