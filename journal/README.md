@@ -18,6 +18,8 @@ N for needless failures, and K for what had been written down as a limit.
 - [One lasting folder for fences](one-lasting-folder.md)
 - [Declared shared folders](declared-folders.md)
 - [A cached copy is compared, not dated](comparing-cached-copies.md)
+- [Let the kernel say what a run wrote](kernel-records-what-a-run-wrote.md)
+- [Unfinished work](unfinished.md)
 
 ## Versions of libraries
 

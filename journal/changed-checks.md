@@ -1755,9 +1755,6 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A staged write does not make its folder again, concealed or not | The one case | Likewise |
 | A copy of a folder has a permit that is not live | It has no fence | Stricter |
 | A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
-| A worker that lacks a mount runs tasks that name no path on it, beside a sound one | Only with `--shared` (`test_a_worker_that_differs_only_in_undeclared_folders_takes_its_share`). Without, it runs what cannot move | **Weaker in time, stricter in answers:** no path is searched for. Compiled code and scripts are new cases |
-| Two tasks that read a path from a file meet on both workers, and are right with a retry | Eight such tasks are right until the worker is found out, with or without one | No task starts there now |
-| Paths are found in closures, bytes, NumPy's text and frames; a module that the search imports is run once, and after Pint's registry | Removed | That search has gone. Only writers' own arguments are still read |
 
 ## Undoing lost runs
 
@@ -1776,9 +1773,7 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
 | Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |
 | A frozen executor has the state "stopped"; three workers have nine processes; a task can reach none of its worker's other children | It is stopped by SIGSTOP, traced or not; twelve; none but its own recorder | Each executor has a recorder, which has the task's own rights |
-| A worker that lacks a mount runs tasks that name no path on it, beside a sound one | Only with `--shared` (`test_a_worker_that_differs_only_in_undeclared_folders_takes_its_share`). Without, it runs what cannot move | **Weaker in time, stricter in answers:** no path is searched for. Compiled code and scripts are new cases |
-| Two tasks that read a path from a file meet on both workers, and are right with a retry | Eight such tasks are right until the worker is found out, with or without one | No task starts there now |
-| Paths are found in closures, bytes, NumPy's text and frames; a module that the search imports is run once, and after Pint's registry | Removed | That search has gone. Only writers' own arguments are still read |
+| Of two programs in a module's temporary folder, the first task reads once the second has written or has called `_await_turn` | It reads a second after the second's shell has begun, as in the test of scratch files | The wait is now in the kernel, where no profile function sees it |
 
 ## Own modules as an image
 

@@ -218,23 +218,18 @@ def test_a_task_has_what_an_import_did_beyond_its_module(lone, load, kind):
     "how", ["['sh', '-c', TEXT], cwd=WORK", "['sh', '-c', 'cd $0; ' + TEXT, WORK]"]
 )
 def test_programs_take_turns_at_a_modules_temporary_folder(load, how):
-    """The first reads only once the second has written, or is waiting for its turn."""
+    """The first reads only once the second has had time to write."""
     helper = load(f"""
-        import os, subprocess, sys, tempfile, time
+        import os, subprocess, tempfile, time
         WORK = tempfile.mkdtemp(dir=os.getcwd())
         def until(name):
             while not os.path.exists(name):
                 time.sleep(0.01)
-        def note_wait(frame, event, called):
-            if called is time.sleep and frame.f_code.co_name == "_await_turn":
-                os.makedirs("second", exist_ok=True)
         def use(k):
-            TEXT = f"name=fort; echo {{k}} | tee $name.10"
-            sys.setprofile(note_wait if k == 2 else None)
+            TEXT = f"name=fort; mkdir {{os.getcwd()}}/began-{{k}}; echo {{k}} | tee $name.10"
             subprocess.run({how})
-            sys.setprofile(None)
-            os.makedirs("first" if k == 1 else "second", exist_ok=True)
-            until("second")
+            if k == 1:
+                os.mkdir("first"), until("began-2"), time.sleep(1)
             with open(WORK + "/fort.10") as file:
                 return int(file.read())
     """)
