@@ -519,6 +519,26 @@ def test_a_run_may_not_add_to_what_another_has_put_in_its_place(client, tmp_path
     assert client.submit(collect, "alone", bool).result(PATIENCE) == "alone\n"
 
 
+def add_to_hdf5(path, number, then=bool):
+    with __import__("h5py").File(path, "a") as file:
+        time.sleep(0.05)
+        file[str(number)] = [number]
+        names = sorted(file)
+    then(False)
+    return names
+
+
+@pytest.mark.slow
+def test_runs_take_turns_at_an_hdf5_file_just_while_it_is_open(client, tmp_path, pause):
+    path = tmp_path / "rows.h5"
+    first = client.submit(add_to_hdf5, path, 0, pause)
+    with pause.meanwhile():
+        assert client.submit(add_to_hdf5, path, 1).result(PATIENCE) == ["0", "1"]
+    assert first.result(PATIENCE) == ["0"]
+    others = [client.submit(add_to_hdf5, tmp_path / "new.h5", n) for n in range(9)]
+    assert sorted(map(len, client.gather(others))) == list(range(1, 10))
+
+
 def test_runs_that_would_wait_for_each_other_raise(client, tmp_path):
     def cross(first, second):
         first.write_text("1")

@@ -9,8 +9,9 @@ Only a task's next run undoes a log, so no run is undone that will not run again
 been handed to that one, its own run may change nothing more.
 
 A run *holds* a file that it has emptied or made. Another that would empty or remove it waits for
-its turn, and is refused if it would wait for ever. Any other change of one path by two runs is
-noted in both logs, so that neither is undone over the other's work.
+its turn, and is refused if it would wait for ever. An update that asks for a turn waits only until
+the file is closed. Any other change of one path by two runs is noted in both logs, so that neither
+is undone over the other's work.
 """
 
 from collections.abc import Iterator
@@ -238,6 +239,7 @@ class Logs:
         if change.wants_turn:
             for other, theirs in self._others_at(log, change):
                 is_held = theirs.holds and (theirs.how is not How.LIST or change.before)
+                is_held = is_held and not (change.how is How.EDIT and theirs.after)
                 if is_held and other.stage is Stage.RUNNING:
                     return other.id
         return 0

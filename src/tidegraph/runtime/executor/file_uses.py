@@ -179,6 +179,18 @@ def _handle(parameter: str) -> Hook:
     return hook
 
 
+def _opens_hdf5(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    """HDF5 does not wait for its lock, so tasks that add to one file take turns at it."""
+    _report_handle(args, named, "name")
+    name, mode = (*args, named.get("name"))[0], (*args[1:], named.get("mode"))[0]
+    is_named = isinstance(name, str | bytes | os.PathLike)
+    if mode in ("a", "r+") and is_named and recording.is_on and _words[RUNNING] > 0:
+        recording.ask(recording.Locks(os.fsencode(os.path.realpath(name))))
+        with contextlib.suppress(FileExistsError):  # another has made it since HDF5 looked
+            return original(own, *args, **named)
+    return original(own, *args, **named)
+
+
 def _stand_in(module: str, parameter: str) -> Hook:
     """A class of open files that is written in C cannot be changed, so a subclass passes for it."""
 
@@ -217,7 +229,7 @@ _HOOKS: Final[dict[str, dict[str, Hook]]] = {
         "TimedRotatingFileHandler.doRollover": _logs_to,
     },
     "netCDF4": {"Dataset": _stand_in("netCDF4", "filename")},
-    "h5py": {"File.__init__": _handle("name")},
+    "h5py": {"File.__init__": _opens_hdf5},
     "tables": {"File.__init__": _handle("filename")},
     "pyarrow": {"OSFile": _stand_in("pyarrow", "path")},
 }

@@ -47,6 +47,7 @@ from tidegraph.runtime.executor.recording import (
     Discard,
     Exempt,
     Keep,
+    Locks,
     Report,
     Updates,
     Watch,
@@ -409,6 +410,8 @@ class _Recorder:
                 self._log.note_update(
                     request.path, programs.Outputs(self._tracer.processes).locked()
                 )
+            case Locks():
+                self._log.locking.add(request.path)
             case Keep():
                 return self._keep(request.paths)
             case Report():

@@ -45,6 +45,12 @@ class Updates(Record):
     path: bytes
 
 
+class Locks(Record):
+    """The run is about to open this file by a library that fails if another has it open."""
+
+    path: bytes
+
+
 class Keep(Record):
     paths: list[bytes]  # or else all
 
@@ -71,7 +77,7 @@ class Account(Record):
     has_unclosed: bool = False
 
 
-Request = Exempt | Watch | Updates | Keep | Report | Discard
+Request = Exempt | Watch | Updates | Locks | Keep | Report | Discard
 
 
 class _Thread(threading.local):

@@ -77,6 +77,7 @@ class RunLog:
         self.files: dict[bytes, Written] = {}
         self.unclosed: set[Written] = set()
         self.updated: dict[bytes, tuple[set[bytes], set[bytes]]] = {}  # see ``note_update``
+        self.locking: set[bytes] = set()  # it may not open these while another run has
         self.kept = Holding("kept")
         self._payments, self._cache = payments, cache + b"/" if cache else b"//"
         self._news, self._begun = dict[int, Change](), dict[bytes, BegunFile]()
@@ -139,12 +140,14 @@ class RunLog:
             if sight != half_files.sight_at(file.path) or (file.listing >= 0 and not sight):
                 continue  # the run has gone on meanwhile, or has yet to open it
             holds = (file.change.holds or file.change.is_afresh) and not file.change.is_cache
-            if not (sight and sight.size):
+            if not (sight and sight.size) and file.path not in self.locking:
                 holds = holds and not (is_closed or is_locked(file.path))
             if is_closed:
                 if file.change.how is not How.EDIT:
                     self._emptied.update([file.path] * (file.change.is_afresh and not holds))
                     self._revise(file, after=sight, holds=holds)
+                elif file.change.holds:
+                    self._revise(file, holds=False)
                 self._unmark(file)
                 self._shrink(file)
             elif holds != file.change.holds:
@@ -227,6 +230,9 @@ class RunLog:
             self._mark(file, Start.EMPTIED, change.before if found.st_size else None)
         else:
             self.files[path] = file = Written(path, self._old(How.EDIT, path, found))
+        if found and path in self.locking and file.listing < 0:
+            self._revise(file, holds=True, wants_turn=True)
+            self.must_wait = True
         file.may_be_mapped |= bool(flags & os.O_RDWR)
         file.opening, file.opened_at = file.opening + 1, time.monotonic()
         self.unclosed.add(file)
