@@ -1755,9 +1755,6 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A staged write does not make its folder again, concealed or not | The one case | Likewise |
 | A copy of a folder has a permit that is not live | It has no fence | Stricter |
 | A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
-| A worker that lacks a mount runs tasks that name no path on it, beside a sound one | Only with `--shared` (`test_a_worker_that_differs_only_in_undeclared_folders_takes_its_share`). Without, it runs what cannot move | **Weaker in time, stricter in answers:** no path is searched for. Compiled code and scripts are new cases |
-| Two tasks that read a path from a file meet on both workers, and are right with a retry | Eight such tasks are right until the worker is found out, with or without one | No task starts there now |
-| Paths are found in closures, bytes, NumPy's text and frames; a module that the search imports is run once, and after Pint's registry | Removed | That search has gone. Only writers' own arguments are still read |
 
 ## Undoing lost runs
 
@@ -1799,6 +1796,35 @@ No run is interrupted any more: one that has acted finishes, and any other is ki
 | `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
 | The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |
 | A frozen executor has the state "stopped"; three workers have nine processes; a task can reach none of its worker's other children | It is stopped by SIGSTOP, traced or not; twelve; none but its own recorder | Each executor has a recorder, which has the task's own rights |
+| Of two programs in a module's temporary folder, the first task reads once the second has written or has called `_await_turn` | It reads a second after the second's shell has begun, as in the test of scratch files | The wait is now in the kernel, where no profile function sees it |
+
+## Own modules as an image
+
+Tasks now get a copy of a module and no executor imports it, so an edit waits for a reload and a random name is the script's. Unless another file is named, these are in `tests/client/test_module_values.py`. Most were also renamed.
+
+| Old demand | New demand | Why |
+|---|---|---|
+| An edit reaches tasks with no reload, merged with the script's changes: six tests of values, caches, entries, models, arrays and what was only read | The serial answer before a reload, and the serial answer, which must differ, after it | No serial run sees an edit without a reload |
+| V90's two scripts reload only on the serial side | Both sides print before and after a reload | The same |
+| `test_own_code.py`: an imported module's edit is seen after a `chdir` | The script's value until the reload | The same |
+| An edit imports no other module again: a counter on `sys` | An edit and a reload do not: a file that the import adds to has one mark | Stricter: no executor imports it at all |
+| A changed array of 80 MB, a lock, a dataset that was opened from another file or changed, and a remade template, registry or console raise | Each has the serial value. A generator raises, with the remedy | They travel now |
+| A temporary folder, a scratch file's random name, a cached `mkdtemp` and names from `getpid` differ in tasks | Each is the script's | That is the serial answer. Tasks take turns at such files |
+| A getter, a flag or a function's own flag sets a library up again in each executor (`mimetypes`, `csv`, `sys`) | The module's `__tidegraph_setup__` does, and follows the script's changes. Without one, `test_set_ups.py` demands a refusal | A flag now arrives as the script has it |
+| A cached getter runs again in the task | It does not, and has the script's entries | Serially it runs once |
+| An equal boto3 client or `ctypes` library that was made anew works | It raises with the remedy, and with the hook has the serial value, also once it differs | Newly refused, and in the changelog |
+| SQLite's `create_function` at a module's top works | It does in the hook | The same |
+| V120's `--status` gives the serial answer | It raises for its `ctypes` library, and a new `--hook` case must give the serial answer | The same |
+| A module's cursor gives its query's rows again | It raises, and the script still has its rows | The same |
+| A task may `deepcopy` a dictionary that holds a lock | It may take the lock and `copy` the dictionary, as the script can | The old demand raises serially |
+| A sparse matrix that was only read is not sent apart | Dropped: the test still compares with the serial run. `test_module_images.py` bounds what a change sends | Nothing is compared with an import now |
+| A large model is not encoded again: `Parts._encode` is removed | The same, with `ImagePickler` removed | As strict |
+| A write three folders above a shipped package raises `PermissionError` | Or `GraphError` | The look before it is now refused first |
+| `test_late_units.py`: an own module that holds the registry is imported late, and a failure to import it fails tasks | The same for a library, and the first also for an own module | An own module is not imported |
+| `test_reflection.py`: an unsent `LIMIT = 5` raises; `heirs(Model)` names `Land` | `LIMIT = 500` raises; it names `Ocean` | Small integers are now sent (V83). `Land` comes with the module's class that it is registered with |
+| The planted bug `settings-only-on-opening` patches the line that calls the replay | The same bug, in the line that calls the images | As strict |
+| Chaos's attacks hold the C library in a global | In a cached function | A `ctypes` library no longer travels. The attacks are the same |
+| Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |
 
 ## Review of the entries from "Sharing and retries in 0.4.0" on
 
@@ -1809,3 +1835,6 @@ An independent reviewer, a model that wrote none of these changes, read them aga
 - `Rig` also forks a worker that replaces another, which therefore joins sooner than a real one.
 - **No test was deleted or eased without an entry.** But since CI's main run is on Python 3.13, `restart_loses_everything_on_python_3_11_2.py` is skipped there, and `make test-oldest` does not run it.
 - The guarantees had gained a silent limit under sshfs, which is now T190. They still allow files' ends, a sum's last bits and a sort's ties to differ where partitions' ends are unknown. After `partition_size=`, that had been part of V114.
+
+Another independent reviewer, a model that wrote none of these changes, read the five rows that were added or changed after fa6f65e7 against their tests' diffs, and accepts them all. Each old demand was outdated. The clock test, T164's script and the footprint demand the rest as before, and the three files whose rows were withdrawn are those of 2cd11efb, byte for byte.
+N96's script wants the same answer but, now as before, does not count runs, so it does not show "the same finished work".

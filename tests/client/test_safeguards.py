@@ -172,7 +172,7 @@ def test_only_the_operation_that_lost_its_safeguard_is_refused(site, tmp_path):
     )
     assert saved == read == "ok" and not (tmp_path / "b").exists()
     assert "making a Zarr array is refused with zarr 99.1.0" in made
-    assert f"Install zarr=={registry.TESTED['zarr'][sys.version_info >= (3, 12)]}" in made
+    assert f"Install zarr=={registry.TESTED['zarr'][sys.version_info >= (3, 13)]}" in made
 
 
 def test_a_refused_save_leaves_the_previous_store(site, tmp_path):
@@ -269,3 +269,14 @@ def test_a_tested_release_is_not_drilled(client, monkeypatch, tmp_path):
     monkeypatch.setattr(checks, "fault_of", lambda _: "it was drilled")
     da.ones(4, chunks=2).to_zarr(tmp_path / "a")
     assert da.from_zarr(tmp_path / "a").sum().compute() == 4
+
+
+def test_drills_need_no_thread_of_zarrs_own(site, tmp_path):
+    """Copying an array begins many reads at once, and each of them finds a drill due."""
+    release(site, "zarr")
+    zarr.create_array(tmp_path / "a", data=np.ones(40), chunks=(1,))
+    statements = (
+        "zarr.config.set({'threading.max_workers': 2})",
+        "assert zarr.from_array('b', data=zarr.open('a'))[:].sum() == 40",
+    )
+    assert outcomes(site, tmp_path, *statements) == ["ok"] * 2

@@ -337,6 +337,30 @@ def test_a_temporary_file_does_not_excuse_a_skipped_one(client, tmp_path, crash)
         client.submit(days).result(PATIENCE)
 
 
+def test_a_rerun_that_hears_nothing_from_outside_owes_nothing(client, tmp_path):
+    def parts():
+        text(out / uuid.uuid4().hex, bool)
+        if not (tmp_path / "tried").exists():
+            os.mkfifo(tmp_path / "tried")  # which holds no data, and so is not recorded
+            text(out / "report of the error", bool)
+            raise ValueError
+
+    (out := tmp_path / "out").mkdir()
+    client.submit(parts, retries=1).result(PATIENCE)
+    assert [*tree(out).values()] == [b"1\n1\n"]
+
+
+def test_but_a_listing_that_shows_a_log_is_such_news(client, tmp_path):
+    def days():
+        if "a.log" not in os.listdir(tmp_path):
+            text(tmp_path / "a", bool)
+            with logging_to(tmp_path / "a.log"):
+                os._exit(1)
+
+    with pytest.raises(TaskError, match=f"{tmp_path}/a may be missing"):
+        client.submit(days).result(PATIENCE)
+
+
 def test_keeping_files_does_nothing_outside_a_task(tmp_path):
     assert keep_files() is keep_files(tmp_path) is None
 
@@ -479,6 +503,40 @@ def through_scratch(path, number):
 def test_runs_that_empty_one_path_take_turns(client, tmp_path):
     futures = [client.submit(through_scratch, tmp_path / "status", n) for n in range(9)]
     assert client.gather(futures) == list(range(9))
+
+
+@pytest.mark.parametrize("clear", [lambda x: x.write_text(""), lambda x: x.unlink(missing_ok=True)])
+def test_a_run_may_not_add_to_what_another_has_put_in_its_place(client, tmp_path, pause, clear):
+    def collect(line, then):
+        clear(path), then(False), add(path, line)
+        return path.read_text()
+
+    path = tmp_path / "scratch"
+    future = client.submit(collect, "first", pause)
+    with pause.meanwhile():
+        assert client.submit(collect, "second", bool).result(PATIENCE) == "second\n"
+    assert f"another task has written {path}" in str(future.exception(PATIENCE))
+    assert client.submit(collect, "alone", bool).result(PATIENCE) == "alone\n"
+
+
+def add_to_hdf5(path, number, then=bool):
+    with __import__("h5py").File(path, "a") as file:
+        time.sleep(0.05)
+        file[str(number)] = [number]
+        names = sorted(file)
+    then(False)
+    return names
+
+
+@pytest.mark.slow
+def test_runs_take_turns_at_an_hdf5_file_just_while_it_is_open(client, tmp_path, pause):
+    path = tmp_path / "rows.h5"
+    first = client.submit(add_to_hdf5, path, 0, pause)
+    with pause.meanwhile():
+        assert client.submit(add_to_hdf5, path, 1).result(PATIENCE) == ["0", "1"]
+    assert first.result(PATIENCE) == ["0"]
+    others = [client.submit(add_to_hdf5, tmp_path / "new.h5", n) for n in range(9)]
+    assert sorted(map(len, client.gather(others))) == list(range(1, 10))
 
 
 def test_runs_that_would_wait_for_each_other_raise(client, tmp_path):

@@ -60,7 +60,7 @@ def fault_of(safeguard: Safeguard) -> str:
 def refusal(safeguard: Safeguard, fault: str) -> str:
     suspects = _untested(safeguard) or safeguard.libraries
     found = " and ".join(f"{name} {version_of(name)}" for name in suspects)
-    end = sys.version_info >= (3, 12)
+    end = sys.version_info >= (3, 13)
     pins = " ".join(f"{PACKAGES.get(name, name)}=={TESTED[name][end]}" for name in suspects)
     return (
         f"{safeguard.operation} is refused with {found}, since {fault}. "
@@ -130,11 +130,14 @@ def _enter(safeguards: list[Safeguard], original: Any, /, *args: Any, **named: A
 
 
 async def _enter_later(due: list[Safeguard], call: Any) -> Any:
-    """The drill may need the loop that this runs in."""
+    """The drill may need the loop that this runs in, and every thread of that loop's pool."""
     import asyncio
+    from concurrent.futures import ThreadPoolExecutor
 
-    for safeguard in due:
-        await asyncio.to_thread(require, safeguard)
+    with contextlib.ExitStack() as stack:
+        stack.callback((pool := ThreadPoolExecutor(1)).shutdown, wait=False)
+        for safeguard in due:
+            await asyncio.wrap_future(pool.submit(require, safeguard))
     return await call()
 
 

@@ -16,7 +16,7 @@ from typing import Any, Final, Literal, NamedTuple
 
 from tidegraph.graph.recipes.library_hooks import Hooks
 
-TESTED: Final = {  # with Python 3.11, and with later ones: see constraints.txt
+TESTED: Final = {  # the older set and the newest: see constraints.txt
     "dask": ("2026.11.0", "2027.1.0"),
     "fsspec": ("2026.9.0", "2027.1.0"),
     "icechunk": ("1.1.22", "2.6.1"),
@@ -325,6 +325,7 @@ PUBLIC: Final = (
     *_each("os.", "listdir scandir system"),
     *_each("", "genericpath.exists genericpath.isfile pathlib.Path.exists pathlib.Path.is_file"),
     *_each("", "subprocess.Popen.__init__ sqlite3.connect"),
+    *_each("", "os.posix_spawn os.posix_spawnp os.execve"),
     # What a task's own writes pass through.
     *_each("pyarrow.", "OSFile write_to_dataset"),
     *_each("", "netCDF4.Dataset tables.File.__init__ zarr.save zarr.save_array"),

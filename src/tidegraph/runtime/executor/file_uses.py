@@ -7,11 +7,13 @@ listing is made for, and which call of a library's reads a path. The last is for
 
 import _io
 import builtins
+import contextlib
 import functools
 import glob
 import io
 import logging
 import os
+import re
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any, Final
@@ -21,6 +23,7 @@ from tidegraph.runtime.executor import (
     early_reads,
     file_watch,
     recording,
+    shipped,
     store_uses,
     uploads,
 )
@@ -28,6 +31,8 @@ from tidegraph.runtime.executor.file_watch import Finish, Use, report
 from tidegraph.runtime.executor.journal import RUNNING
 
 _MOST_READ: Final = 4096
+_WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
+_NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 
 _read: Final[dict[str, int]] = {}  # the run that last read each name
 _words: Sequence[int] = ()  # as in ``Journal.run``
@@ -67,6 +72,8 @@ def mind_looks() -> None:
     mind_listings()
     for module, name in ((os, "stat"), (os, "access"), (os.path, "lexists")):
         _replace(module, name, _looks)
+    _replace(os, "system", _system)
+    Hooks({"subprocess": {"Popen.__init__": _starts}}, everywhere=False).activate(True)
 
 
 def _disown() -> None:
@@ -127,6 +134,28 @@ def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:
     return original(path, *args, **named)
 
 
+def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    _report_words(args[0] if args else named.get("args"), named.get("cwd"))
+    original(own, *args, **named)
+
+
+def _system(original: Any, command: Any) -> Any:
+    _report_words(command, None)
+    return original(command)
+
+
+def _report_words(command: Any, folder: Any) -> None:
+    """A program cannot be made to raise, so each argument, and each word of one, is a look."""
+    paths = []
+    with contextlib.suppress(TypeError):  # the library will say what is wrong with it
+        parts = command[1:] if isinstance(command, list | tuple) else [command]
+        words = {x for text in map(os.fsdecode, parts) for x in (text, *_WORD.findall(text))}
+        top = os.fsdecode(folder or "")
+        paths = [os.path.join(top, x) for x in sorted(words) if not _NO_PATH.fullmatch(x)]
+    for path in paths if shipped.beside or shipped.lacking else ():
+        shipped.refuse_look(os.path.abspath(path), Use.LIST if "*" in path else Use.PASS)
+
+
 def _lists(original: Any, path: Any = None) -> Any:
     is_named = path is None or isinstance(path, str | bytes | os.PathLike)
     if is_named and file_watch.minds_reads() and (pattern := early_reads.sought()):
@@ -147,6 +176,18 @@ def _handle(parameter: str) -> Hook:
         original(own, *args, **named)
 
     return hook
+
+
+def _opens_hdf5(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    """HDF5 does not wait for its lock, so tasks that add to one file take turns at it."""
+    _report_handle(args, named, "name")
+    name, mode = (*args, named.get("name"))[0], (*args[1:], named.get("mode"))[0]
+    is_named = isinstance(name, str | bytes | os.PathLike)
+    if mode in ("a", "r+") and is_named and recording.is_on and _words[RUNNING] > 0:
+        recording.ask(recording.Locks(os.fsencode(os.path.realpath(name))))
+        with contextlib.suppress(FileExistsError):  # another has made it since HDF5 looked
+            return original(own, *args, **named)
+    return original(own, *args, **named)
 
 
 def _stand_in(module: str, parameter: str) -> Hook:
@@ -187,7 +228,7 @@ _HOOKS: Final[dict[str, dict[str, Hook]]] = {
         "TimedRotatingFileHandler.doRollover": _logs_to,
     },
     "netCDF4": {"Dataset": _stand_in("netCDF4", "filename")},
-    "h5py": {"File.__init__": _handle("name")},
+    "h5py": {"File.__init__": _opens_hdf5},
     "tables": {"File.__init__": _handle("filename")},
     "pyarrow": {"OSFile": _stand_in("pyarrow", "path")},
 }

@@ -51,6 +51,7 @@ from tidegraph.runtime.executor.recording import (
     Exempt,
     HasOutlets,
     Keep,
+    Locks,
     Report,
     Updates,
     Watch,
@@ -261,8 +262,9 @@ class _Recorder:
                     self._words[NOTED] = self._run.assignment
         if kind is Kind.OPEN and not is_a_look and is_a_named_pipe(path):
             self._act()
-        if self._minds_news and kind is Kind.OPEN and not (is_ours or flags & os.O_WRONLY):
-            self._payments.reads(path)
+        may_hear = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & os.O_WRONLY)
+        if self._minds_news and may_hear and not (is_ours or self._payments.has_heard):
+            self._payments.reads(path, may_list=kind is Kind.OPEN)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
 
     def _meet(self, call: Call) -> None:
@@ -304,7 +306,7 @@ class _Recorder:
                 sights = plan.sights if plan and has_waited and tries_left else ()
                 if plan and (error or not all(half_files.is_as(*sight) for sight in sights)):
                     plan.done(False)
-                    if call.path in self._log.updated and not error:  # by what it read before
+                    if plan.must_stay and not error:
                         self._contested, error = call.path, errno.EDEADLK
                     if not error:
                         held.append((stop, call))
@@ -445,6 +447,8 @@ class _Recorder:
                 self._log.note_update(
                     request.path, programs.Outputs(self._tracer.processes).locked()
                 )
+            case Locks():
+                self._log.locking.add(request.path)
             case Keep():
                 return self._keep(request.paths)
             case Report():
