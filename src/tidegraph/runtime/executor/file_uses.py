@@ -178,12 +178,12 @@ def _handle(parameter: str) -> Hook:
     return hook
 
 
-def _opens_hdf5(original: Any, own: Any, *args: Any, **named: Any) -> None:
+def _opens_hdf5(original: Any, own: Any, *args: Any, **named: Any) -> Any:
     """HDF5 does not wait for its lock, so tasks that add to one file take turns at it."""
     _report_handle(args, named, "name")
     name, mode = (*args, named.get("name"))[0], (*args[1:], named.get("mode"))[0]
-    is_named = isinstance(name, str | bytes | os.PathLike)
-    if mode in ("a", "r+") and is_named and recording.is_on and _words[RUNNING] > 0:
+    adds = mode in ("a", "r+") and recording.is_on and _words[RUNNING] > 0
+    if adds and isinstance(name, str | bytes | os.PathLike):
         recording.ask(recording.Locks(os.fsencode(os.path.realpath(name))))
         with contextlib.suppress(FileExistsError):  # another has made it since HDF5 looked
             return original(own, *args, **named)
