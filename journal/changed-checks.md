@@ -1800,8 +1800,8 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 
 - **The entries about edits, values that now travel, cached getters, `deepcopy`, reflection, the planted bug and the expected failures are accepted.** Each old demand was outdated, and the new one compares with the serial run.
 - **The new refusals are accepted as the design's cost, but they are weaker demands.** A boto3 client, a `ctypes` library, a cursor's rows and a set-up behind a flag gave the serial answer, and now raise until the module is changed. The changelog has each.
-- **The entry on temporary folders and names from `getpid` is not accepted.** The old demand kept tasks out of each other's scratch files, and 0.3.0's manual promised it. The new one only compares names. "Tasks take turns" is untrue of a folder that a program runs in, which is V164, and V86 now applies to all these names.
-- **The entry on `create_function` is not as strict.** The test moved the line into the hook, and nothing demands a refusal without one. A function that replaces one of SQLite's own is silently lost, which is V162.
+- **The entry on temporary folders and names from `getpid` is not accepted.** The old demand kept tasks out of each other's scratch files, and 0.3.0's manual promised it. The new one only compares names. "Tasks take turns" is untrue of a database, or of a file that they read first, which is V164. V86 has been widened to all these names.
+- **The entry on `create_function` was not as strict.** The test moved the line into the hook, and nothing demanded a refusal without one, so a function in place of SQLite's own was silently lost. A new test demands an error, but not its remedy, which is N183.
 - The wider error for a write near a shipped package applies at all three heights, and not only to the third. The test still demands an error and an untouched draft.
 - **No test was deleted or skipped.** Two changes have no entry, and ease nothing: `test_texts.py` builds `Images` in place of `Replay`, and a test of sets closes its database after the task and not before.
-- The guarantees are unchanged. The manual no longer says that temporary folders are each process's own. It still says that a read-only array is not read again, which is V163.
+- The guarantees are unchanged. The manual no longer says that temporary folders are each process's own.

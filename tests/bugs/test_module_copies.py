@@ -1,4 +1,4 @@
-"""A task's copy of a module lacks something that importing the module would have given it."""
+"""A task's copy of a module must have what importing the module would have given it."""
 
 import subprocess
 
@@ -33,7 +33,8 @@ def cluster():
 
 @pytest.fixture
 def outcome(tmp_path, cluster):
-    def outcome(module, script=COMPARES.format("")):
+    def outcome(module, script=""):
+        script = script or COMPARES.format("")
         (tmp_path / "h.py").write_text(module)
         options = {"cwd": tmp_path, "stderr": subprocess.PIPE}
         process = start_script(tmp_path, script, cluster.cluster_file, **options)
@@ -55,11 +56,23 @@ ATTRIBUTES = {
 }
 
 
-@open_bug("V160: the library's pickle leaves the attribute out")
 @pytest.mark.parametrize("kind", ATTRIBUTES)
 def test_a_librarys_object_keeps_an_attribute_that_its_module_gave_it(outcome, kind):
     module = f"{ATTRIBUTES[kind]}\nX.units = 'degC'\ndef get(): return getattr(X, 'units', 'K')"
     expect_right_or_a_remedy(outcome(module))
+
+
+@open_bug("V160: only public attributes with plain values are added to a library's pickle")
+@pytest.mark.parametrize(("name", "value"), [("source", "pathlib.Path('a')"), ("_scale", "0.1")])
+def test_so_it_does_a_private_one_or_an_object(outcome, name, value):
+    module = f"import pandas, pathlib\nX = pandas.DataFrame()\nX.{name} = {value}\n"
+    expect_right_or_a_remedy(outcome(f"{module}def get(): return getattr(X, {name!r}, None)"))
+
+
+@open_bug("V161: NumPy's functions are taken to change only what travels")
+def test_a_set_up_of_numpy_is_right_or_raises(outcome):
+    module = "from numpy import ma\nma.masked_print_option.enable(False)\n"
+    expect_right_or_a_remedy(outcome(f"{module}def get(): return str(ma.array([1], mask=[1]))"))
 
 
 PLOTTING = {
@@ -70,18 +83,20 @@ PLOTTING = {
 }
 
 
-@open_bug("V161: Matplotlib's functions are taken to change only what travels")
 @pytest.mark.parametrize("kind", PLOTTING)
 def test_a_set_up_of_matplotlib_is_right_or_raises(outcome, kind):
     expect_right_or_a_remedy(outcome(PLOTTING[kind]))
 
 
-@open_bug("V162: a new connection has only some of the script's settings")
 @pytest.mark.parametrize(
     ("line", "query"),
     [
         ("DB.execute('pragma case_sensitive_like = on')", "select 'OSLO' like 'Os%'"),
-        ("DB.create_function('lower', 1, str.lower)", "select lower(char(197))"),
+        pytest.param(
+            "DB.create_function('lower', 1, str.lower)",
+            "select lower(char(197))",
+            marks=open_bug("N183: SQLite's error hides the refusal"),
+        ),
     ],
     ids=["pragma", "function"],
 )
@@ -91,7 +106,6 @@ def test_a_set_up_of_a_database_is_right_or_raises(outcome, line, query):
     expect_right_or_a_remedy(outcome(module))
 
 
-@open_bug("V163: a large read-only array is not read again")
 def test_a_change_to_an_array_that_is_read_only_again_is_seen(outcome):
     module = "import numpy\nA = numpy.zeros(10**6)\nA.setflags(False)\ndef get(): return A.sum()"
     change = "call.compute(); h.A.setflags(True); h.A[0] = 2; h.A.setflags(False)"
@@ -121,11 +135,41 @@ RUNS_TWO = """
 """
 
 
-@open_bug("V164: no turn is taken at a folder")
 @pytest.mark.parametrize("name", ["tempfile.mkdtemp(dir='.')", "f'scratch_{os.getpid()}'"])
 def test_programs_that_run_in_a_modules_scratch_folder_do_not_mix_their_files(outcome, name):
     shown = outcome(MODEL.format(name), RUNS_TWO)
     expect(shown == "(0, 1)" or "h.WORK" in shown, shown)
+
+
+SCRATCH = """
+import contextlib, numpy, os, sqlite3, time
+PATH = f"scratch_{{os.getpid()}}"
+def query(text):
+    with contextlib.closing(sqlite3.connect(PATH, isolation_level=None)) as database:
+        return database.execute(text).fetchone()
+def model(k):
+    {}
+    os.mkdir(f"written{{k}}")
+    deadline = time.monotonic() + 10  # which passes if they take turns
+    while not os.path.exists(f"written{{1 - k}}") and time.monotonic() < deadline:
+        time.sleep(0.01)
+    return int({})
+open(PATH, "a").close()
+"""
+USES = {
+    "database": ("query(f'pragma user_version = {k}')", "query('pragma user_version')[0]"),
+    "read first": (
+        "numpy.fromfile(PATH); numpy.array([k]).tofile(PATH)",
+        "numpy.fromfile(PATH, int)[0]",
+    ),
+}
+
+
+@open_bug("V164: tasks share the script's name, and take no turn at it")
+@pytest.mark.parametrize("kind", USES)
+def test_tasks_do_not_mix_their_contents_of_a_file_named_after_the_process(outcome, kind):
+    shown = outcome(SCRATCH.format(*USES[kind]), RUNS_TWO)
+    expect(shown == "(0, 1)" or "h.PATH" in shown, shown)
 
 
 CALLER = "\n@numba.njit\ndef outer(x): return inner(x)\ndef get(): return outer(1)"
@@ -136,7 +180,6 @@ EXTENSIONS = {
 }
 
 
-@open_bug("N180: numba's registrations are taken to travel")
 @pytest.mark.parametrize("kind", EXTENSIONS)
 def test_an_extension_of_numba_works_or_is_given_a_remedy(outcome, kind):
     expect_right_or_a_remedy(outcome(NUMBA + EXTENSIONS[kind]))
@@ -148,14 +191,12 @@ COMPILED = {
 }
 
 
-@open_bug("N181: an object of numba's is loaded with the script's pointers")
 @pytest.mark.parametrize("kind", COMPILED)
 def test_an_object_of_numbas_spares_tasks_that_do_not_use_it(outcome, kind):
     shown = outcome(f"{NUMBA}{COMPILED[kind]}\ndef get(): return 1")
     expect(shown == "right", shown)
 
 
-@open_bug("N182: only a module's own name is sent")
 def test_a_modules_second_name_works_or_is_given_a_remedy(outcome):
     module = "import pickle, sys\nK = 3\nsys.modules['old'] = sys.modules[__name__]\n"
     expect_right_or_a_remedy(outcome(module + "def get(): return pickle.loads(b'cold\\nK\\n.')"))
