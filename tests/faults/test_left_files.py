@@ -498,7 +498,7 @@ def test_a_cancelled_upload_is_whole_or_unsent(client, tmp_path, server, cache, 
     job = client.submit({"a": (export,)}, ["a"])
     eventually((tmp_path / "midway").exists, PATIENCE)
     job.cancel(force)
-    finished = {"day": b"half and the rest", "note": b"1\n"}
+    finished = {"day": b"old" * (mode == "a") + b"half and the rest", "note": b"1\n"}
     assert bucket.contents() == ({"day": b"old"} if force else finished)
 
 
