@@ -6,4 +6,6 @@
 
 **Cause.** All tasks now have the script's name, which brings these programs within V86. No turn is taken at a file that only C code names, or that a run reads first.
 
-**Test.** `test_tasks_do_not_mix_their_contents_of_a_file_named_after_the_process` in `tests/bugs/test_module_copies.py` is expected to fail.
+**Since then,** [the kernel's record](kernel-records-what-a-run-wrote.md) gives turns at any file that is emptied, read first or not. An update in place takes none, since tasks share databases on purpose.
+
+**Test.** `test_tasks_do_not_mix_their_contents_of_a_file_named_after_the_process` in `tests/bugs/test_module_copies.py` is expected to fail for a database.

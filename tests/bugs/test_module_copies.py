@@ -165,8 +165,10 @@ USES = {
 }
 
 
-@open_bug("V164: tasks share the script's name, and take no turn at it")
-@pytest.mark.parametrize("kind", USES)
+V164 = open_bug("V164: tasks share the script's name, and take no turn at a database")
+
+
+@pytest.mark.parametrize("kind", [pytest.param("database", marks=V164), "read first"])
 def test_tasks_do_not_mix_their_contents_of_a_file_named_after_the_process(outcome, kind):
     shown = outcome(SCRATCH.format(*USES[kind]), RUNS_TWO)
     expect(shown == "(0, 1)" or "h.PATH" in shown, shown)
