@@ -54,4 +54,16 @@ No hook could tell a closed header from a finished file (T116), or a half-filled
 
 ## Figures
 
-FIGURES
+All are from real clusters on a busy machine, except the last row but one.
+
+| What | Target | Figure | Verdict |
+|---|---|---|---|
+| 100 kills of `cdo`, `ncap2` and `tar` | None silently wrong | 100 right. The prototype's count for the hooks was 34 right and 30 wrong | Met |
+| The prototype's catalogue of programs and kills | None silently wrong | The first 476 cases were right. Of the rest, a part ran on earlier code: two raised, and none was wrong | Not shown in full |
+| Creating a small file | No slower than the hooks | 3.3 and 4.0 ms, against 2.9. Two runs and one, of 200 files | **Missed** in those runs |
+| A new Zarr array of 10,000 chunks, over its unwatched time | 1.3 | 1.16: 22.7 s over 19.6. The prototype measured 2.6 for the hooks | Met, in one run |
+| ARM64 | Works | A kill, an undoing, `keep_files` and two errors were right, under QEMU with Linux 6.1 | Met, in one run |
+| 5,000 random programs, undone within one process | None wrong | None; 11 were not undone | Met |
+| The source | 1,500 lines shorter | About 2,200 longer | **Missed** |
+
+[What is left](unfinished-files.md).
