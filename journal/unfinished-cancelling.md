@@ -6,8 +6,8 @@
 
 | State | Tests |
 |---|---|
-| Passed on the merged code | A soak of 1.2 million transitions. `tests/sim/test_finishing.py`, `test_driver.py`, `test_changes.py`, `test_lost_scheduler.py`, `test_side_effects.py`, `test_ending_futures.py` and `tests/docs`. The cancelling cases of the tests of turns, two writers, left files, restarts, retries, the client and the CLI. 22 of the 30 converted cases in `test_remote_half_files.py`. The scripts of J12, N130, T99, T101, T104, T149 and T156. On Python 3.13, 34 of the new tests |
-| Passed before the image was merged | The rest of `test_stopping.py` and `test_unfinished_runs.py`, `test_giving_up.py`, `test_futures.py` and `tests/scenarios`. The scripts of H86, H97, H98, T121, T123, T125, T126, T130, T131, T135, T148, T151, T157, T158 and T173 |
+| Passed with the image merged, before its last fixes | A soak of 1.2 million transitions. `tests/sim/test_finishing.py`, `test_driver.py`, `test_changes.py`, `test_lost_scheduler.py`, `test_side_effects.py`, `test_ending_futures.py` and `tests/docs`. The cancelling cases of the tests of turns, two writers, left files, restarts, retries, the client and the CLI. 22 of the 30 converted cases in `test_remote_half_files.py`. The scripts of J12, N130, T99, T101, T104, T149 and T156. On Python 3.13, 34 of the new tests |
+| Passed before the image was merged | The rest of `test_stopping.py` and `test_unfinished_runs.py`, `test_giving_up.py`, `test_futures.py` and `tests/scenarios`. The scripts of H63, H86, H97, H98, T120, T121, T123, T125, T126, T130, T131, T135, T136, T147, T148, T151, T154, T157, T158 and T173 |
 | Stopped for lack of time, with no failure so far | `test_seeded_cluster.py` (88 passed), `test_worker_process.py` and `test_doubts.py` |
 | Ran out of time on a busy machine | The second half of `test_change_logs.py`'s histories, and seed -29972 of `test_old_seeds.py`, which then passed alone |
 | Not run | All else: most of `tests/{bugs,faults,client,sim,worker,dashboard,cli}`, chaos, the outside checker, the model checker, the hunts for mutants, the fuzzer, Dask's suites and the benchmarks' tests |
