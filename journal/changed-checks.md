@@ -1783,6 +1783,7 @@ Tasks now get a copy of a module and no executor imports it, so an edit waits fo
 | A write three folders above a shipped package raises `PermissionError` | Or `GraphError` | The look before it is now refused first |
 | `test_late_units.py`: an own module that holds the registry is imported late, and a failure to import it fails tasks | The same for a library, and the first also for an own module | An own module is not imported |
 | `test_reflection.py`: an unsent `LIMIT = 5` raises; `heirs(Model)` names `Land` | `LIMIT = 500` raises; it names `Ocean` | Small integers are now sent (V83). `Land` comes with the module's class that it is registered with |
+| N86: a module that registers an Arrow type at its top is not imported again | It registers in the hook, and its import fails if it is repeated | Newly refused without the hook. Stricter, since even a first import in an executor fails |
 | The planted bug `settings-only-on-opening` patches the line that calls the replay | The same bug, in the line that calls the images | As strict |
 | Chaos's attacks hold the C library in a global | In a cached function | A `ctypes` library no longer travels. The attacks are the same |
 | Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |

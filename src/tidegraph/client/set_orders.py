@@ -69,11 +69,11 @@ def _order_of(obj: Any) -> tuple[Order, bool] | None:
 
 
 def lent(found: Iterable[tuple[str, Order, bool]]) -> Iterator[tuple[str, Order]]:
-    """Of ``candidates``, each with its module: one for each sequence that may be a set's."""
+    """Of ``candidates``, each with its module: one for each group of members, if a set had it."""
     groups: dict[frozenset[Any], list[tuple[str, Order, bool]]] = {}
     for each in found:
         groups.setdefault(frozenset(each[1]), []).append(each)
-    for group in (x for x in groups.values() if not all(is_set for *_, is_set in x)):
+    for group in groups.values():
         orders = {order for _, order, _ in group}
         made = {again for order in orders if (again := tuple(set(order))) != order}
         marks = [
