@@ -27,14 +27,10 @@ Never run with the image: most of `tests/faults` and `tests/cli`, the other bug 
 ## Programs that were right, and are now silently wrong
 
 - V150: a library's set-up inside `exec`, or deep inside a call whose result is kept.
-- V86 now covers a name from `getpid` or `mkdtemp`, which was each process's own. One machine's tasks take turns there, which is slower and raises after two minutes. Those of different machines that share the folder collide.
-- An attribute that a library's pickle drops, unless it is public and a plain value.
+- V164: a name from `getpid` or `mkdtemp` was each process's own. Tasks now [take turns](unfinished-files.md) at a file that they empty, which is slower and raises after two minutes. They collide if they update it in place.
+- V161: some set-ups of NumPy.
+- V160: an attribute that a library's pickle drops, unless it is public and a plain value.
 
 ## Slow
 
 A module whose import makes a set of text has the functions that make sets compiled again, in all own modules, at the first call. With 213 modules that took about 2 s, and the search for set-ups about 12 s.
-
-## With the record of what runs wrote
-
-Its turns replace `shared_names.py`, `client/module_names.py` and `Plan.drawn`. They must cover an HDF5 file that every task opens with mode `a` (N147), and programs that work in one temporary folder (`test_programs_take_turns_at_a_modules_temporary_folder`).
-`shipped.refuse_look` must be told of looks, listings and programs' arguments while `shipped.lacking` is set.
