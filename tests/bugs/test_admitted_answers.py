@@ -28,7 +28,6 @@ from tidegraph import ClusterError, GraphError, TaskError, wait
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.protocol.write_log import MOST_WRITES
-from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -52,8 +51,7 @@ def crashing_once(marker):
 
     def crash():
         if not marker.exists():
-            with unrecorded():
-                marker.touch()
+            marker.touch()
             os._exit(1)
 
     return crash

@@ -25,7 +25,6 @@ from tests.support import folders
 from tests.support.stores import Bucket
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphError, TargetInDoubt, TaskError, wait
-from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -53,8 +52,7 @@ def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):
         opens = target in ("remote", "bucket") and event == "open" and "w" in str(arguments[1])
         is_its = (opens or event == "os.rename") and folders.names_any_of(out, arguments)
         if is_its and not marker.exists():
-            with unrecorded():
-                marker.write_text(str(os.getpid()))
+            marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)  # in this thread, so that it goes no further
 
     rig.start(2, BRIEF)
@@ -121,8 +119,7 @@ def test_late_rows_do_not_reach_a_newer_graphs_table(rig):
 
     def hook(event, _):
         if event == "sqlite3.connect" and not marker.exists():
-            with unrecorded():
-                marker.write_text(str(os.getpid()))
+            marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     rig.start(2, BRIEF)
@@ -143,8 +140,7 @@ def stopping(marker, where):
 
     def stop():
         if not marker.exists():
-            with unrecorded():
-                marker.write_text(str(os.getpid()))
+            marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     def profile(frame, event, function):

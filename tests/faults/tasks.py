@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from tidegraph import current_task
-from tidegraph.runtime.executor.recording import unrecorded
 
 
 class Run(NamedTuple):
@@ -29,7 +28,7 @@ class Diary:
 
     def note(self, value: Any = None, *_: Any) -> Any:
         task = current_task()
-        with unrecorded(), self._file.open("a") as file:
+        with self._file.open("a") as file:
             file.write(f"{(task.key, task.fencing_token, os.getppid(), os.getpid())}\n")
         return value
 
@@ -70,7 +69,7 @@ def beat(path, seconds, value, until=None):
     """Takes this long, or lasts until a file exists, and keeps saying that it is running."""
     task, start = current_task(), time.time()
     while True:
-        with unrecorded(), open(path, "a") as file:
+        with open(path, "a") as file:
             file.write(f"{(task.key, os.getppid(), start, time.time())}\n")
         if time.time() > start + seconds or (until and until.exists()):
             return value

@@ -1,6 +1,5 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
-import contextlib
 import dataclasses
 import functools
 import logging
@@ -26,7 +25,6 @@ from tidegraph.client import (
     retrying,
     submission,
 )
-from tidegraph.client.aside import SettingAside
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
@@ -70,7 +68,7 @@ _PLAIN: Final = (list, tuple, set, frozenset)
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
-class Client(Publishing, SettingAside):
+class Client(Publishing):
     """Runs Dask graphs and collections on a cluster. Any number of threads may share one.
 
     ``cluster`` is a ``LocalCluster`` or the path of a cluster file. By default it is the file named
@@ -158,7 +156,7 @@ class Client(Publishing, SettingAside):
         self._writing: set[WritingJob] = set()
         self._dispatcher = Dispatcher(self._connection)
         parts = self._connection, own, self._writing, self._dispatcher
-        self._close = weakref.finalize(self, _close_unasked, *parts)
+        self._close = weakref.finalize(self, _close, *parts)
         chores.call_as_a_child_exits(self._close)
         finishing.connections.add(self._connection)
         current.enter(self._connection, self)
@@ -186,19 +184,18 @@ class Client(Publishing, SettingAside):
         def __getattr__(self, name: str) -> Any:
             raise unsupported.missing(self, name)
 
-    def close(self, timeout: float | None = None, *, force: bool = False) -> None:
+    def close(self) -> None:
         """Cancel unfinished jobs, except detached ones, and free what was persisted.
 
-        It first waits for whatever was given to ``fire_and_forget``. Then it waits for tasks that
-        may be writing, unless ``force`` or Ctrl-C kills them. It raises ``StillRunning`` after
-        ``timeout`` seconds of that, or if they cannot be heard. The client is closed all the same.
+        It first waits for whatever was given to ``fire_and_forget``, and after a task's error for
+        the tasks that have started.
         """
         try:
             if self._close.alive:
                 self._dispatcher.chores.warn_of_unfinished()
         finally:
             if parts := self._close.detach():
-                _close(*parts[2], force=force, timeout=math.inf if timeout is None else timeout)
+                _close(*parts[2], script_goes_on=True)
 
     def get(
         self,
@@ -349,14 +346,11 @@ class Client(Publishing, SettingAside):
         return waiting.gather(futures, errors)
 
     def cancel(self, futures: Any, force: bool = False) -> None:
-        """Cancel each of these futures and jobs. See ``Job.cancel``."""
+        """Cancel each of these futures and jobs. See ``Future.cancel``."""
         handles = list(waiting.handles_in(futures))
-        jobs = [item for item in handles if isinstance(item, Job)]
-        for job in jobs:
-            job._begin_to_cancel()
-        with cancelling.together(force):
+        with cancelling.together():
             for item in handles:
-                item.cancel(force)
+                item.cancel()
 
     def retry(self, failed: Any, *, mix_libraries: bool = False) -> Any:
         """Run again only what is missing of these futures, jobs or persisted collections.
@@ -695,28 +689,19 @@ def _close(
     writing: set[WritingJob],
     dispatcher: Dispatcher,
     *,
-    force: bool,
-    timeout: float,
+    script_goes_on: bool = False,
 ) -> None:
-    with contextlib.ExitStack() as last:  # each step is taken, whatever the earlier ones raise
-        if own is not None:
-            last.callback(own.close, timeout, force=force)
-        last.callback(connection.editions.close)
-        last.callback(_join, writing)
-        last.callback(dispatcher.close)
-        last.callback(connection.close)
-        last.callback(finishing.before_closing, connection, force=force, timeout=timeout)
-        last.callback(dask_defaults.withdraw, connection)
-        last.callback(current.leave, connection)
+    try:
         dispatcher.finish_awaited()
-
-
-def _join(writing: set[WritingJob]) -> None:
+        finishing.before_closing(connection)
+    finally:
+        current.leave(connection)
+        dask_defaults.withdraw(connection)
+        is_patient = script_goes_on and not connection.is_cluster_closed
+        connection.close(lambda session: finishing.abandon(session, is_patient))
+        dispatcher.close()
     for job in list(writing):
         job.join()
-
-
-def _close_unasked(*parts: Any) -> None:
-    """It has been collected, or the process is exiting."""
-    with finishing.unasked() as timeout:
-        _close(*parts, force=False, timeout=timeout)
+    connection.editions.close()
+    if own is not None:
+        own.close()

@@ -28,15 +28,7 @@ _WORKER_STATES: Final = (
     "draining",
     "silent",
 )
-_GRAPH_STATES: Final = (
-    "queued",
-    "arriving",
-    "running",
-    "rolling back",
-    "failing",
-    "stopping",
-    "done",
-)
+_GRAPH_STATES: Final = ("queued", "arriving", "running", "rolling back", "failing", "done")
 
 
 def render(report: StatusReport, dashboard_seconds: float) -> bytes:

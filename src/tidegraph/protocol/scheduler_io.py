@@ -138,13 +138,6 @@ class CancelRequested(Record):
     forget: bool = False  # nobody will ever ask how it ended
 
 
-class KillRequested(Record):
-    """These tasks' cancelled runs, or with none all the graph's, are not to be left to finish."""
-
-    graph: int
-    tasks: list[int] = []
-
-
 class DrainOrdered(Record):
     worker: int
     grace: float
@@ -186,7 +179,6 @@ SchedulerStimulus = (
     | Shelved
     | ShelfDamaged
     | CancelRequested
-    | KillRequested
     | DrainOrdered
     | UserChanged
     | Restarted

@@ -10,6 +10,9 @@ from tidegraph.protocol.control import Flow, Peer, SchedulerMessage, Slice, Work
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import WakeAt
 
+UNWIND_SECONDS: Final = 5.0
+"""For an interrupted run to clean up after itself, before it is killed."""
+
 UNIT_SECONDS: Final = 1.0
 """A unit that has lasted this long is divided. That is all that an executor's death can cost."""
 
@@ -65,18 +68,6 @@ class ExecutorDied(Record):
     culprit: int
     status: int
     undone: list[int] = []
-
-
-class WantsLeave(Record):
-    """The run in progress is about to act outside its process, and is held until ``GiveLeave``.
-
-    To act is to change a path, start a process or make a connection. So is to start a run in an
-    executor that has such things open, or whose calls cannot be watched. Leave lasts for the batch.
-    """
-
-    slot: int
-    generation: int
-    assignment: int
 
 
 class Overran(Record):
@@ -176,7 +167,6 @@ WorkerStimulus = (
     | Executed
     | ExecutorDied
     | Overran
-    | WantsLeave
     | Fetched
     | FetchFailed
     | Knocked
@@ -239,8 +229,8 @@ class KillExecutor(Record):
     generation: int
 
 
-class GiveLeave(Record):
-    """To the batch that ``WantsLeave``."""
+class InterruptExecutor(Record):
+    """Raise an exception in its run. It dies once that has unwound, with no result from it."""
 
     slot: int
     generation: int
@@ -341,7 +331,7 @@ WorkerInstruction = (
     Execute
     | AddSlot
     | KillExecutor
-    | GiveLeave
+    | InterruptExecutor
     | ExtendLease
     | Fetch
     | Knock

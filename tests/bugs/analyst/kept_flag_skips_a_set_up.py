@@ -1,8 +1,7 @@
 """Tasks skip a set-up that the script has done, since they are given its flag.
 
 The flag is in a cached getter's dictionary, and log lines are lost. With --status it is in an
-object whose method keeps the status that a C library returns. That library cannot be sent, so tasks
-must be refused, unless with --hook the module makes it again. The control's script does no work.
+object whose method keeps the status that a C library returns. The control's script does no work.
 """
 
 import sys
@@ -52,23 +51,14 @@ print(dask.delayed(helper.work)("task").compute())
 """
 
 
-HOOK = """
-def __tidegraph_setup__():
-    MODEL.__init__()
-"""
-
-
 def story(project):
-    source = STATUS + HOOK * ("--hook" in sys.argv) if "--status" in sys.argv else CACHED
-    project.write("helper.py", source)
+    project.write("helper.py", STATUS if "--status" in sys.argv else CACHED)
     return project.run(SCRIPT, CONTROL)
 
 
 def check():
     with Lab() as lab:
-        difference = lab.compare(story)
-        is_refused = "MODEL holds a CDLL" in str(difference) and "--hook" not in sys.argv
-        return not is_refused and difference
+        return lab.compare(story)
 
 
 main(check)

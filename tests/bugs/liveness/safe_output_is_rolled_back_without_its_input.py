@@ -19,7 +19,6 @@ from kit import CONTROL, main, say, until
 from kit.liveness import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
 
 ROWS, N, SIZE = 8, 4, 10_000
 
@@ -29,7 +28,7 @@ def scenario():
         return np.random.default_rng().random(a.shape)
 
     def add(a, noise, folder, block_id=None):
-        with unrecorded(), open(f"{folder}/steps", "a") as file:
+        with open(f"{folder}/steps", "a") as file:
             file.write(f"{os.getppid()} {block_id[0]}\n")
         time.sleep(0.5)
         return a + noise

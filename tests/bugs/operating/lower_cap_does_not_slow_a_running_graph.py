@@ -11,7 +11,6 @@ from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
 from kit.operating import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
 
 SECONDS = float(next((x[10:] for x in sys.argv if x.startswith("--seconds=")), 0.05))
 
@@ -19,7 +18,7 @@ SECONDS = float(next((x[10:] for x in sys.argv if x.startswith("--seconds=")), 0
 def work(journal, seconds):
     began = time.time()
     time.sleep(seconds)
-    with unrecorded(), open(journal, "a") as file:
+    with open(journal, "a") as file:
         file.write(f"{began} {time.time()}\n")
 
 

@@ -5,12 +5,11 @@ cancels the collection.
 """
 
 import gc
-import threading
 import time
 from pathlib import Path
 
 import dask
-from kit import CONTROL, Background, until, wait_until
+from kit import CONTROL, until, wait_until
 from kit.writers import Cluster, main
 
 
@@ -29,31 +28,23 @@ def load(folder, name):
     return path.read_text()
 
 
-def repeat(client, folder, held, dropping):
-    dropping.wait()
-    if CONTROL:
-        client.cancel(held)
-    held.clear()
-    gc.collect()
-    return client.submit(dask.delayed(load)(folder, "second")).result()
-
-
 def check(folder):
     with Cluster(folder, slots=2) as cluster, cluster.client() as client:
         data = client.persist(dask.delayed(load)(folder := Path(folder), "first"), wait=False)
         until((folder / "first began").exists)
-        script = Background(repeat, client, folder, held := [data], dropping := threading.Event())
+        if CONTROL:
+            client.cancel(data)
         del data
-        dropping.set()
+        gc.collect()
+        job = client.submit(dask.delayed(load)(folder, "second"))
         wait_until((folder / "second began").exists, 8)
         time.sleep(1)  # in which the first used to be stopped
         (folder / "first may look").touch()
         wait_until((folder / "table").exists, 3)
         (folder / "second may look").touch()
-        script.wait(4)
+        wait_until(job.done, 4)
         (folder / "go").touch()
-        script.wait(60)
-        return (held or script.value != "whole") and f"the repeat {script}"
+        return (text := job.result(60)) != "whole" and f"it read {text!r}, with no error"
 
 
 main(check)

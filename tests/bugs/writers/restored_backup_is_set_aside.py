@@ -2,7 +2,6 @@
 
 The task moves a table to a backup and writes it again with one more row. A passing error cuts its
 first run short, or with ``--cancel`` its user does. The control has neither.
-With ``--force`` it is killed, and the next run must not move the half table over the backup.
 """
 
 import sys
@@ -13,13 +12,12 @@ import dask
 from kit import CONTROL, main, until
 from kit.core import Cluster
 
-from tidegraph import Client, TaskError, keep_files
+from tidegraph import Client
 
-FORCES = "--force" in sys.argv
-CANCELS = FORCES or "--cancel" in sys.argv
+CANCELS = "--cancel" in sys.argv
 
 
-def add_row(table, trouble, seconds=0):
+def add_row(table, trouble):
     backup = table.with_suffix(".bak")
     rows = table.rename(backup).read_text() if table.exists() else ""
     try:
@@ -27,8 +25,7 @@ def add_row(table, trouble, seconds=0):
             file.write(rows)
             if trouble.is_dir():
                 trouble.rmdir()
-                keep_files(trouble)
-                time.sleep(seconds)
+                time.sleep(60 * CANCELS)
                 raise OSError("a passing error")
             file.write("row\n")
     except BaseException:
@@ -46,14 +43,10 @@ def check():
             trouble.mkdir()
         with Client(cluster.file) as client:
             if CANCELS and not CONTROL:
-                job = client.submit(dask.delayed(add_row)(table, trouble, 60 if FORCES else 3))
+                job = client.submit(dask.delayed(add_row)(table, trouble))
                 until(lambda: not trouble.exists())
-                job.cancel(FORCES)
-            try:
-                client.compute(dask.delayed(add_row)(table, trouble), retries=1)
-            except TaskError as error:
-                if not (FORCES and "table may be half written" in str(error)):
-                    raise
+                job.cancel()
+            client.compute(dask.delayed(add_row)(table, trouble), retries=1)
         found = {x.name: x.read_text().count("\n") for x in table.parent.iterdir()}
         return max(found.values()) < 20 and f"the 20 old rows are in no file: {found}"
 

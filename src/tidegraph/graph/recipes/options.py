@@ -13,7 +13,7 @@ from types import FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import imports
+from tidegraph.values import authors
 
 Values = dict[str, Any]
 
@@ -83,13 +83,11 @@ def loaded() -> dict[str, Options]:
 def _among(_count: int, _last: str) -> tuple[dict[str, Options], bool]:
     found, is_final, every = dict[int, tuple[str, Options]](), True, sys.modules.copy()
     names = (x for x in every if type(x) is str and ("." not in x or x.split(".")[-1] in _HOMES))
-    for name in sorted(
-        set(names) - imports.own_modules().keys() - {"__main__"}, key=lambda x: (len(x), x)
-    ):
+    for name in sorted(names, key=len):
         if not issubclass(type(module := every[name]), ModuleType):
             continue
         named = _namespace(module)
-        if named.get("__name__") != name:
+        if named.get("__name__") != name or authors.are_analysts(named):
             continue
         if getattr(named.get("__spec__"), "_initializing", False):
             is_final = False

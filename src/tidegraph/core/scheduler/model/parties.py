@@ -105,10 +105,11 @@ class Share:
 
 
 @dataclass
-class Stopping:
-    """A graph whose cancelled runs may be going on. See ``safety.stopping``."""
+class Unwinding:
+    """Cancelled runs that may still be cleaning up. See ``safety.stopping``."""
 
-    client: int  # which is waiting for those, unless it has gone
+    worker: int
+    graph: int
     since: float
 
 
@@ -125,7 +126,7 @@ class User:
     slots: int = 0  # that those could fill
     progress_at: float = 0.0  # when one of them last finished
     busy_micros: int = 0
-    stopping: dict[int, Stopping] = field(default_factory=dict)  # by graph
+    unwinding: dict[int, Unwinding] = field(default_factory=dict)  # by ticket
 
     def slots_on(self, w: Worker) -> int:
         return min(self.runs.get(w.id, 0), self.allotted.get(w.id, w.slots))
