@@ -41,7 +41,7 @@ Missing bytecode was a wrong guess: no library's module was compiled on import. 
 | fa6f65e7 | Shared with other work | 26 | 23. Most were faults of the changes in it, each since mended. [J110](bug-j110-local-worker-defeats-waiting-leases.md) was a race in the core, and [chaos](keeping-slots.md) missed its bound. J47 and J121 were not explained: each allows a few seconds for a save or a copy, and no event log was kept. Failed scripts now keep theirs |
 | e308bdbd | Shared, with a load of 320 | Stopped after 6 | 8, all of scripts that wait for a fixed time or judge by the clock, and none traced. Other work was on the cores that were set aside. `nice` does not help, since the kernel shares time between sessions first |
 | 05d357ce | Idle after its first three minutes | 23 | [Chaos](keeping-slots.md), by its bound |
-| 27dcc83d | Idle | Over 25 | `test_causes.py::test_a_lost_worker`. Slow starts made overhead the largest cause, and a verdict named only two, so it left out recomputation, which was about as large as compute. It now names every large one |
+| 27dcc83d | Idle | 27 | Chaos passed. One failure: `test_causes.py::test_a_lost_worker`. Slow starts made overhead the largest cause, and a verdict named only two, so it left out recomputation, which was about as large as compute. It now names every large one |
 
 Every whole run now writes its costs outside the checkout, and prints the command that copies them in.
 A failed script's test prints the ends of its cluster's logs as well as its output, and the summary repeats the first ten failures.
