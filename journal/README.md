@@ -13,6 +13,17 @@ The open ones are the [known issues](../docs/known-issues.md), and [tests/bugs/]
 An id's letter is its group: J for lost jobs, T for users' files, V for wrong answers, C for crashes, I for isolation, H for hangs,
 N for needless failures, and K for what had been written down as a limit.
 
+## Since 2cd11efb
+
+- [One lasting folder for fences](one-lasting-folder.md)
+- [Declared shared folders](declared-folders.md)
+- [A cached copy is compared, not dated](comparing-cached-copies.md)
+
+## Versions of libraries
+
+- [Safeguards that fail closed](safeguards.md)
+- [CI at both ends of the versions](both-ends.md)
+
 ## Since af1c33f2
 
 - [Letting runs finish](letting-runs-finish.md)
@@ -24,6 +35,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)
 - [Opening an earlier release's state](upgrading-the-state.md)
+- [Blobs by their digests](stored-blobs.md)
 - [Missing never means empty](missing-never-means-empty.md)
 - [A full disk costs memory](full-disks.md)
 - [What a death costs: checkpoints, and when to recompute](recovery.md)

@@ -16,3 +16,5 @@
 The worker is not set aside for that, since the others may be no better. Mounts that are made in other ways, as in containers, still need a witness. The client cannot be one: a laptop has folders of the same names that tasks rightly lack.
 
 systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_systemd_was_to`. With neither, nor a witness, no fix is possible: the worker's folder and mounts are then just those of a machine where that folder is rightly empty.
+
+**Declared folders.** All of that is closed for [a folder that is declared](declared-folders.md), and stays open for others.

@@ -1672,7 +1672,99 @@ Four independent testers judged these by reading.
 | The three loose excuses of `tests/outside`, and its dates of deaths | Above | Stricter. Any earlier detached job still counts as at stake |
 | The tests of T155, T159, V83, V88, N117, Icechunk's sync, and a program's unwinding | Fixes | Stricter, or as strict |
 
-These came later, and **have no verdict:** the witness lets dropped data's runs stop with their cancelled reader (T170, seeds 2299 and 3737); T151's expected failure goes through the exit hook; and the cases of T56, T161, T168, T171 and N135 are split into fixed and open parts.
+An independent reviewer, a model that wrote none of these changes, judged the rest by reading.
 
-The drivers' witness lets `Drain` pass a sync, for H102, which is looser. The outside checker's three loose excuses are [tightened](outside-checker.md#with-tighter-excuses-for-the-states-disk). Neither change has a verdict yet.
-Nor has J61's script, which now tries its removal again if the scheduler writes into the folder meanwhile.
+| Change | Why | Verdict |
+|---|---|---|
+| `witness._goes_with_a_reader` | T170; seeds 2299 and 3737 | The old check forbade a stop that the user had asked for. The new one is **wider than the rule:** it excuses every run of the dropped graph, also a sibling that the reader never needed, which is T170 itself |
+| T151's expected failure goes through the exit hook | `close` now waits 22 s | Stricter for an outage of 3 s, which must pass. **Narrower** for the open part: it shows the exit, but no longer a `close` that the outage outlasts |
+| T56's backdated copy of the same size must pass, and an unpacked one is expected to fail | A partial fix | Stricter |
+| J61's script tries its removal again | The scheduler may write there meanwhile | As strict. Only the set-up changes, and it raises if the folder stays |
+| H91's script takes its way of keeping as an argument | A second script shares it | As strict: the same workload, fault and limits |
+
+The reviewer then read the changed and removed lines of the tests, scenarios, chaos and the simulator's checks, except `catches.toml`. No file was deleted. These had not been listed:
+
+| Change | Verdict |
+|---|---|
+| V89's script waits 60 s, and not 30, for a path to be made again | As strict. That wait only decides whether the scene was set |
+| T74's test has two more cases, and the old ones copy their file first | Stricter. The copy has a new birth time, so they are still decided by the date |
+| More scripts are skipped without namespaces or mounts, and V113's without Zarr 2 | All are new. V113's proves nothing under Zarr 3 |
+| `test_overtaking.py`, `test_reflection.py`, `test_sharing_slots.py`, `test_seeded_cluster.py`, `test_old_seeds.py` and two scripts of drains gain cases or assertions | Stricter |
+| `test_units.py` lets a harmless task start twice | That case is new. The old one still allows one start |
+| Only a scripted run need bequeath a pack | A new path, which no random run is required to reach |
+| The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
+| The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
+| The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
+
+## Sharing and retries in 0.4.0
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_busy_clusters.py`: among 60 users on four slots, a graph of 10 s of work ends in 70 s (an expected failure) | It ends within 1.1 times its work over its share, 165 s, and must pass | Each of the 59 others has more work, so an exactly fair share needs 150 s. The guarantee allows 210 s. With one user the bound is as it was |
+| `test_bounded_waits.py`: 41 seeds pass, and three are expected to fail | All 160 pass | K15 |
+| `test_environments.py`: a retry on workers with an added library goes on after an `ImportError`, and fails for good after another error | After either it is refused twice with its work kept, then goes on with `mix_libraries=True`, and its first task has run once | V123. The old demand mixed two lists of libraries unasked |
+| The scripts of N96 and N145, and of J141 without a GPU, call `retry()` | They call `retry(mix_libraries=True)`, and want the same answer from the same finished work | V123 |
+| The simulator: a `keep_going` graph is suspended only once all that does not depend on a failure has run | The same, unless its client has closed it | J143. Closing such a graph used to end it as cancelled, which the simulator allowed. Now it is suspended, so that importers can read what it has finished (seeds 970 and 1128) |
+## CI in fifteen minutes
+
+| Test | Old demand | New demand | Why |
+|---|---|---|---|
+| `witness._going_with_a_reader` | Any run of dropped data may stop with a cancelled reader, or as its graph is removed | Only a run that leads to what that reader imports. A dropped graph's removal excuses nothing, unless its client has been missing since a restart | It excused T170 itself. `test_only_what_leads_to_a_cancelled_reader_may_stop_with_it` plants that bug |
+| T151's expected failure | Only an exit in an outage | Also a `close` that the outage outlasts, as at first. Its lease is 90 s, since a worker with one of 15 s ends the task before `close` gives up | It had been narrowed |
+| The soak stage and `test_a_longer_soak…` | 30 million transitions from seed 0 pass. Separately, the first 20 million pass and reach everything, within 900 s | One run of 30 million, whose first 20 million must reach everything. Like the stage, it has no time limit | They were the same seeds |
+| `test_bundles_hold_the_pieces_of_their_parts` | Each example takes under 200 ms, by Hypothesis's default | The same examples and assertions, with no clock | Tests do not assert speed |
+| `test_only_quiet_jobs_run_beside_chaos…` | Which jobs are in the second round | When each starts. Playing all of CI also checks that only quiet jobs run beside chaos | There is one queue |
+| `test_a_worker_that_takes_no_copies_holds_up_no_job` | Its set-up removes the spill folder once | It tries until a file is in the folder's place. The fault and the assertions are the same | The worker was making a file in it |
+| Scripts and `Rig` | Each scheduler and worker is a new Python | A cluster's first scheduler and its workers are forked from a parent with their imports, where nothing else that they inherit differs | [Processor time](ci-in-fifteen-minutes.md). Restarts, limits and workloads are as they were |
+## Settings and variables
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
+| `test_clocks_that_jump` names each process's shift in `CLOCK_SHIFT_FILE` | The same, in `LD_SHIFT_FILE`. Its faults, timing and assertions are unchanged | The test names that variable, so tasks were sent the client's and lost their worker's clock. `LD_*` are each machine's own |
+
+## Partitions whose ends are unknown
+
+| Old demand | New demand | Why |
+|---|---|---|
+| A loop over all partitions of a sort in doubt is not refused (three tests in `test_admitted_differences.py`, one of them open, and one in `test_call_sites.py`) | Such loops raise, and ask for `divisions=` (`test_unknown_ends.py`) | They see where partitions end, which was a silent difference |
+| `map_partitions(len)` after such a sort gives the serial lengths (open) | It raises (`test_unknown_ends.py`) | The serial ends cannot be known |
+| V114's script: the sample is the serial one (open) | It is that, or is refused with `npartitions=`. Its control must not be refused | The same |
+## With the newest libraries
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_an_open_file_is_read_whatever_has_its_name`: three files that are opened through one name read 1, 2 and 3 | The same, and the serial run must agree. With an xarray that shares handles, netCDF4's and h5netcdf's default must read 1, 1, 1, and a new unlocked case must still read 1, 2, 3 | xarray 2026.12 gives a name that is still open the same handle, in a serial run too |
+| T34's script first checks that the serial run gives 1, 2, 3 | That may be 1, 1, 1, and a new unlocked case must give 1, 2, 3. Tidegraph must equal the serial run in each, as before | The same |
+| `test_a_copy_of_a_spline_is_smoothed_again_like_the_original`: both have the same values | Both have the same status, and the same values unless that is 10 | SciPy 1.18 refuses three of the 16 cases with that status, and the original's values are then unwritten memory |
+| T164's script moves `Dataset.to_netcdf` to where xarray 2025.4 had it | It moves `DataArray.to_netcdf` too, and demands the same | The made-up release had a broken method, which the real one has not, and the safeguard's drill refused it for that |
+| `.ci/dask-versions` tries the oldest Dask and the newest known | It tries the oldest | The main run now has the newest |
+
+## Fences out of sight, declared folders and compared copies: T88, T91 and T56
+
+| Old demand | New demand | Why |
+|---|---|---|
+| The expected failures of T88 (two) and T56 | They must pass | Fixed |
+| A shared cluster leaves only its own files and the output in its working folder | And `.tidegraph`, where that is the top of a folder for data | The footprint has grown by that name |
+| Checks that no `.tidegraph-` name is left in a folder | `folders.leftovers`, which also looks in the home | They would have become empty |
+| Audit hooks that kill or freeze a writer at a call that names the target's folder (`test_writers.py`, `test_two_writers.py`, `test_admitted_losses.py`) | Or that names a `.tidegraph/` | Drafts have moved, and a rename names its target from a descriptor. The counts, limits and workloads are the same |
+| `test_no_usual_program_counts_or_copies_a_fence`: four commands are refused | All seven print what they do serially | Stricter |
+| A concealed fence never comes back, in 600 orders | A fence never does, in 300 | The two kinds of concealed fence have gone |
+| A settled fence is not made again | A fence does not serve its folder's successor, also on real processes | The same danger: a folder that is filled again in part |
+| Another cluster's writer waits until a pulse is answered twice; a client in a sticky folder pulses | Until the lock is touched three times, and is still waiting; the lock is touched | There is no pulse |
+| A staged write does not make its folder again, concealed or not | The one case | Likewise |
+| A copy of a folder has a permit that is not live | It has no fence | Stricter |
+| A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
+
+## Review of the entries from "Sharing and retries in 0.4.0" on
+
+An independent reviewer, a model that wrote none of these changes, read them against the diff of the tests and the simulator's checks from 2a9f8886 to e308bdbd. Chaos and the scenarios had no changed file.
+
+- **The entries that stand are accepted.** Each old demand was wrong or was outdated by its design, and the new one is as strict.
+- **One was not, and has been withdrawn.** T91's lone worker had lost its expected failure and its known issue, though the bug stood unless a folder was declared, and the manual gave it as a limit. The tests of undeclared mounts are now as they were.
+- `Rig` also forks a worker that replaces another, which therefore joins sooner than a real one.
+- **No test was deleted or eased without an entry.** But since CI's main run is on Python 3.13, `restart_loses_everything_on_python_3_11_2.py` is skipped there, and `make test-oldest` does not run it.
+- The guarantees had gained a silent limit under sshfs, which is now T190. They still allow files' ends, a sum's last bits and a sort's ties to differ where partitions' ends are unknown. After `partition_size=`, that had been part of V114.
+
+Another independent reviewer, a model that wrote none of these changes, read the five rows that were added or changed after fa6f65e7 against their tests' diffs, and accepts them all. Each old demand was outdated. The clock test, T164's script and the footprint demand the rest as before, and the three files whose rows were withdrawn are those of 2cd11efb, byte for byte.
+N96's script wants the same answer but, now as before, does not count runs, so it does not show "the same finished work".

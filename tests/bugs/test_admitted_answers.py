@@ -365,7 +365,7 @@ def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp
         (False, str),
         (True, str),
         (True, folders.sticky),
-        pytest.param(True, folders.crowded, marks=open_bug("T88: it can have no permit")),
+        (True, folders.crowded),
     ],
 )
 def test_a_program_between_two_writes_to_one_folder_sees_no_fence(

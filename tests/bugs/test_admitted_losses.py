@@ -21,6 +21,7 @@ from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import BRIEF, PATIENCE
 from tests.faults.test_doubts import silent_writers
 from tests.faults.test_two_writers import SIZE, elsewhere, filled, frame, paused, wake
+from tests.support import folders
 from tests.support.stores import Bucket
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphError, TargetInDoubt, TaskError, wait
@@ -49,7 +50,8 @@ def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):
 
     def hook(event, arguments):
         opens = target in ("remote", "bucket") and event == "open" and "w" in str(arguments[1])
-        if (opens or event == "os.rename") and str(out) in str(arguments) and not marker.exists():
+        is_its = (opens or event == "os.rename") and folders.names_any_of(out, arguments)
+        if is_its and not marker.exists():
             marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)  # in this thread, so that it goes no further
 

@@ -7,7 +7,7 @@ import dask
 import pytest
 
 from tests.bugs.marks import expect, open_bug
-from tests.faults.rig import PATIENCE
+from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
 
 pytestmark = pytest.mark.slow
@@ -30,8 +30,14 @@ def test_a_task_of_dropped_data_does_not_write_over_the_scripts_file(rig):
     expect(out.read_text() == "the script's own", "it was written over")
 
 
-@open_bug("T151: exiting waits for no scheduler that is away")
+@open_bug("T151: closing gives up on a scheduler that stays away")
 def test_no_clean_up_follows_a_client_that_closed_in_an_outage(rig):
+    survives = survives_closing(rig, lambda _: None, PATIENCE)  # or its worker ends the task first
+    expect(survives, "the script's file is gone")
+
+
+@open_bug("T151: exiting waits for no scheduler that is away")
+def test_no_clean_up_follows_a_client_that_exited_in_an_outage(rig):
     survives = survives_closing(rig, lambda client: client._close())  # its hook for the exit
     expect(survives, "the script's file is gone")
 
@@ -44,7 +50,7 @@ def test_no_clean_up_follows_a_client_that_closed_in_a_short_outage(rig):
         timer.cancel()
 
 
-def survives_closing(rig, once_frozen):
+def survives_closing(rig, once_frozen, lease=AMPLE):
     def convert():
         try:
             out.touch()
@@ -53,7 +59,7 @@ def survives_closing(rig, once_frozen):
             out.unlink()
 
     out = rig.folder / "out"
-    rig.start(1)
+    rig.start(1, lease)
     with rig.connect() as client:
         client.submit(convert)
         eventually(out.exists, PATIENCE)

@@ -15,6 +15,7 @@ import pytest
 
 from tests.faults.proxy import Proxy
 from tests.faults.tasks import Diary, blend, cell
+from tests.support import forks
 from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client, SchedulerUnavailable, at_most_once
 from tidegraph.eventlog.reader import find_logs
@@ -87,6 +88,7 @@ class Rig(contextlib.ExitStack):
         self.cluster_file = folder / "cluster.json"
         self.diary = Diary(folder)
         self.workers: list[Node] = []
+        self._has_had_scheduler = False
 
     def start(self, workers: int = 0, lease: float = AMPLE, *options: object, within=()) -> None:
         self._scheduler_command = ["scheduler", "--lease", lease, *options], within
@@ -105,7 +107,9 @@ class Rig(contextlib.ExitStack):
 
     def launch_scheduler(self, *options: object) -> Node:
         arguments, within = self._scheduler_command
-        return self._spawn([*arguments, *options], within, self.cluster_file)
+        # One that comes back takes as long over it as a real one.
+        is_first, self._has_had_scheduler = not self._has_had_scheduler, True
+        return self._spawn([*arguments, *options], within, self.cluster_file, may_fork=is_first)
 
     def refusal(self, *options: object) -> str:
         """What a scheduler says that must not start."""
@@ -135,7 +139,7 @@ class Rig(contextlib.ExitStack):
     def launch_worker(self, *options: object, link: bool = False, within=()) -> Node:
         proxy, path = self.proxied_file() if link else (None, self.cluster_file)
         own = ["--no-share-memory", "--memory-limit=1GB", f"--machine=m{len(self.workers)}"]
-        worker = self._spawn(["worker", *own, *options], within, path)
+        worker = self._spawn(["worker", *own, *options], within, path, may_fork=True)
         worker.link = proxy
         self.workers.append(worker)
         return worker
@@ -221,15 +225,17 @@ class Rig(contextlib.ExitStack):
     def _proxy(self, *addresses: str) -> Proxy:
         return self.enter_context(contextlib.closing(Proxy(*addresses)))
 
-    def _spawn(self, arguments, within, cluster_file: Path) -> Node:
+    def _spawn(self, arguments, within, cluster_file: Path, may_fork=False) -> Node:
         command = [*within, sys.executable, "-m", "tidegraph", *arguments]
-        return self.run_in_background(*command, f"--cluster-file={cluster_file}")
+        command.append(f"--cluster-file={cluster_file}")
+        return self.run_in_background(*command, may_fork=may_fork and not within)
 
-    def run_in_background(self, *command: object) -> Node:
+    def run_in_background(self, *command: object, may_fork=False) -> Node:
         variables = {k: v for k, v in os.environ.items() if not k.startswith("TIDEGRAPH_")}
         variables["PYTHONPATH"] = os.pathsep.join([str(ROOT), os.environ.get("PYTHONPATH", "")])
         with (self.folder / "messages").open("ab") as messages:
-            process = subprocess.Popen(
+            process = forks.popen(
+                may_fork and forks.prepare(variables, flags=[()]),
                 list(map(str, command)),
                 stderr=messages,
                 env=variables,

@@ -13,6 +13,7 @@ import pytest
 import zarr
 
 from tests.faults.rig import AMPLE, PATIENCE
+from tests.support import folders
 from tests.support.tasks import tree_sum
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, TaskError
@@ -151,7 +152,7 @@ def test_a_detached_job_is_retried_next_morning(rig, is_written):
         assert zarr.open_array(path)[:, 0].tolist() == list(range(1, 21))
     assert len((rig.folder / "loads").read_text()) == 20 - is_written
     rig.client.job(job).cancel()
-    assert not list(rig.folder.rglob("out.zarr/.tidegraph*"))
+    assert not [x for own in rig.folder.rglob("out.zarr") for x in folders.leftovers(own)]
 
 
 def test_another_analyst_can_neither_see_nor_retry_it(rig):

@@ -20,6 +20,7 @@ import zarr
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
+from tests.support import folders
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, TaskError
@@ -90,7 +91,7 @@ def test_of_two_writes_submitted_without_waiting_the_second_prevails(client, out
     jobs = [client.submit(write(out, 1, slowly)), client.submit(write(out, 2, int))]
     for job in jobs:
         job.result(PATIENCE)
-    assert read(out) == {2} and not list(out.rglob(".tidegraph*"))
+    assert read(out) == {2} and not folders.leftovers(out)
 
 
 def test_appends_to_parquet_without_waiting_keep_all_their_rows(client, out):
@@ -155,7 +156,7 @@ def test_a_detached_job_keeps_its_turn_when_its_client_has_gone(cluster, out, co
         if not collected:
             second.compute(write(out, 2, int))
         (again := second.job(job.id)).result(PATIENCE)
-        assert read(out) == {1 if collected else 2} and not list(out.glob(".tidegraph*"))
+        assert read(out) == {1 if collected else 2} and not folders.leftovers(out)
         again.cancel()
 
 
@@ -168,7 +169,7 @@ def stopping_once(marker: Path, renames_in: Path | None):
             os.kill(os.getpid(), signal.SIGSTOP)
 
     def hook(event, arguments):
-        if event in ("os.rename", "os.remove") and str(renames_in) in str(arguments):
+        if event in ("os.rename", "os.remove") and folders.names_any_of(renames_in, arguments):
             stop()
 
     return (lambda: sys.addaudithook(hook)) if renames_in else stop

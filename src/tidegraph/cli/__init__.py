@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import click
 
-from tidegraph.cli import forensics, give_up, operate, serve, simulate, slurm, users
+from tidegraph.cli import doctor, forensics, give_up, operate, serve, share, simulate, slurm, users
 from tidegraph.cli.messages import printable
 from tidegraph.errors import TidegraphError
 from tidegraph.version import VERSION
@@ -32,10 +32,12 @@ from tidegraph.version import VERSION
         operate.drain,
         operate.release,
         give_up.give_up,
+        share.share,
         forensics.why,
         forensics.replay,
         forensics.timeline,
         simulate.simulate,
+        doctor.doctor,
         users.user,
         users.worker_file,
     ],

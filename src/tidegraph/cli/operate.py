@@ -151,8 +151,9 @@ def cancel(jobs: tuple[Job, ...], cluster_file: Path) -> None:
 @click.command(cls=Command)
 @click.argument("jobs", metavar="JOB...", nargs=-1, required=True, type=job)
 @click.option("--wait", is_flag=True, help="Return only once they have ended.")
+@click.option("--mix-libraries", is_flag=True, help="Go on though workers have gained libraries.")
 @cluster_file
-def retry(jobs: tuple[Job, ...], wait: bool, cluster_file: Path) -> None:
+def retry(jobs: tuple[Job, ...], wait: bool, mix_libraries: bool, cluster_file: Path) -> None:
     """Have your failed detached jobs go on, and run only what is missing."""
     from tidegraph.client.client import Client
 
@@ -162,7 +163,7 @@ def retry(jobs: tuple[Job, ...], wait: bool, cluster_file: Path) -> None:
             if not each._has_failed():
                 raise click.ClickException(f"job {each.id} has not failed")
         for each in found:
-            click.echo(f"Retrying job {each.retry().id}.")
+            click.echo(f"Retrying job {each.retry(mix_libraries=mix_libraries).id}.")
         for each in found if wait else ():
             each.wait()
 

@@ -114,6 +114,14 @@ _scheduler = settings(
         help="A folder that every worker sees at this path. Checkpoints go there, where they "
         "outlive all workers, instead of into other workers' memory.",
     ),
+    setting(
+        "--shared",
+        cls=Several,
+        type=several,
+        metavar="PATH[:PATH...]",
+        help="Folders that every worker must have. One that lacks any takes no task. Mark each "
+        "with `tidegraph share`, unless it is itself a network's mount.",
+    ),
     setting("--state/--no-state", default=True, help="Keep what a restart needs to resume graphs."),
     setting(
         "--state-dir",
@@ -319,6 +327,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         advertise=options["advertise"] or "",
         tls=options["tls"],
         client_wait=options["client_wait"],
+        shared=[os.path.abspath(x) for x in options["shared"] or ()],
         settings=SchedulerSettings(
             lease=options["lease"],
             memory_budget=options["memory_budget"],

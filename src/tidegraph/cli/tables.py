@@ -50,6 +50,8 @@ def print_status(report: StatusReport, keys: TaskKeys, everything: bool) -> None
     if driver.stranded:
         stranded = amount(driver.stranded)
         console.print(f"The spool disk is full or failing: {stranded} waits.", style="bold red")
+    for sentence in driver.lacking:
+        console.print(f"Taking no task: {sentence}.", style="bold red")
     for gap, exposed in driver.unconfined.items():
         where = f"{len(exposed)} workers, such as" if exposed[1:] else "worker"
         console.print(f"Not confined: on {where} {exposed[0]}, tasks can {gap}.", style="bold red")

@@ -29,6 +29,7 @@ _CARRIERS: Final = {  # modules that only hand on a value or an error
     "tidegraph.client.writing",
     *("tidegraph.graph.writes.interrupts", "tidegraph.graph.recipes.library_hooks"),
     *(
+        "tidegraph.graph.safeguards.checks",
         "tidegraph.graph.writes.zarr_shards",
         "concurrent.futures.thread",
         "concurrent.futures._base",

@@ -352,7 +352,7 @@ class Client(Publishing):
             for item in handles:
                 item.cancel()
 
-    def retry(self, failed: Any) -> Any:
+    def retry(self, failed: Any, *, mix_libraries: bool = False) -> Any:
         """Run again only what is missing of these futures, jobs or persisted collections.
 
         They are not waited for: see ``Job.retry`` and ``Future.retry``. Given the error of a
@@ -360,13 +360,13 @@ class Client(Publishing):
         or None for a writer. It raises ``CannotRetry`` if that call had more to do than this job.
         """
         if isinstance(failed, BaseException):
-            return retrying.go_on(failed)
+            return retrying.go_on(failed, mix_libraries)
         handles = list(dict.fromkeys(waiting.handles_in(failed)))
         if not handles and not (isinstance(failed, _PLAIN) and not failed):
             raise TypeError("only jobs, futures, persisted collections and errors can be retried")
         jobs = [item for item in handles if isinstance(item, Job)]
         for job in sorted(jobs, key=lambda job: job._remote.graph):  # writers before their readers
-            job.retry()
+            job.retry(mix_libraries=mix_libraries)
         self._dispatcher.retry([item.key for item in handles if isinstance(item, Future)])
         return None
 
@@ -629,6 +629,7 @@ class Client(Publishing):
                     return self._start(dsk, keys, options, restore)
             finally:
                 files.give_up()
+        plan = plan._replace(fences=tuple(files.claims.own_folders))
         with files.beginning():
             remote = self._launch(compiled, plan, options)
         if remote.detached:

@@ -1,6 +1,5 @@
 """Put the ways in which a graph can fail into words."""
 
-import re
 import signal
 from collections.abc import Hashable, Sequence
 
@@ -21,9 +20,6 @@ from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
 
 _MOST_LINES, _LONGEST_LINE = 100, 300
-_WANT_OF_LIBRARY = re.compile(
-    r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b|codec not available|Protocol not known"
-)
 
 
 def explain(
@@ -84,6 +80,13 @@ def explain(
             return TaskError(key, f"{reason} than those for the rest of its graph; {advice}")
         case Ending.TOO_MANY_CORES:
             return TaskError(key, f"asks for more cores than your cap of {failed.amount} slots")
+        case Ending.OTHER_LIBRARIES if failed.suspension:
+            return ClusterError(
+                f"job {job} was not retried: its workers have gained libraries since {key!r} ran, "
+                "and that task may have had an effect or been read, so it is not run again. Its "
+                "result could differ with them. Submit the job again, or keep what it has "
+                "finished with retry(mix_libraries=True)"
+            )
         case Ending.OTHER_LIBRARIES:
             return ClusterError(
                 f"job {job} cannot go on: the workers that are left have other libraries than "
@@ -131,13 +134,6 @@ def together(errors: list[Exception]) -> Exception:
         first = task_error(first.key, reason, first.cause, first.remote_traceback)
     first.failures = first.failures or errors
     return first
-
-
-def is_want_of_library(error: BaseException | None) -> bool:
-    """Whether it asks its user to install one. Libraries say that with errors of many types."""
-    failures = error.failures if isinstance(error, TaskError) else []
-    texts = (f"{x} {getattr(x, 'remote_traceback', '')}" for x in (error, *failures))
-    return any(map(_WANT_OF_LIBRARY.search, texts))
 
 
 def _exit(status: int) -> str:

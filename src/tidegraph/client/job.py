@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, is_want_of_library, together
+from tidegraph.client.endings import explain, together
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -58,16 +58,15 @@ class Plan(NamedTuple):
     at_most_once: frozenset[int]
     fusion: Fusion
     restore: Callable[[Any], Any] | None
-    fences: tuple[str, ...]  # for whoever sees it end to remove
+    fences: tuple[str, ...]  # for whoever sees it end to remove, once it has its turn
     writes: bool = False
     futures: Mapping[tuple[int, int], Hashable] = {}  # that it reads, by their graphs and tasks
     claims: Claims | None = None  # if it writes, and could go on after a failure
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
-        fences = tuple(graph.files.claims.fences) if graph.files else ()
         once, fusion = graph.at_most_once, graph.fusion
-        rest = once, fusion, restore, fences, graph.files is not None
+        rest = once, fusion, restore, (), graph.files is not None
         futures = {(x.graph.graph, x.task): x.name for x in graph.owners if isinstance(x, Held)}
         claims = graph.files.claims if graph.files and graph.files.can_go_on else None
         return cls(graph.tasks, graph.outputs, graph.answer, *rest, futures, claims)
@@ -166,12 +165,15 @@ class Job:
             finishing.await_unwinding(self._connection, remote)
         return self.cancelled()
 
-    def retry(self) -> Self:
+    def retry(self, *, mix_libraries: bool = False) -> Self:
         """After a failure, run only what is missing, as it was submitted. Returns this job.
 
         Failed persisted collections that it reads are retried too. It does nothing unless the job
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
         It first waits for those of this process's unfinished writes that the job names.
+
+        If the workers have gained libraries meanwhile, the job begins again, or fails anew if that
+        could repeat an effect. With ``mix_libraries`` it keeps the results that it made without.
         """
         self._connection.refuse_forks()
         jobs: list[Job] = [self] if self._has_failed() else []
@@ -182,7 +184,7 @@ class Job:
             with job._retrying:
                 if job._has_failed():
                     job._await_writers()
-                    job._go_on(job._suspension())
+                    job._go_on(job._suspension(), mix_libraries)
                     job._on_retry(job)
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
@@ -229,15 +231,14 @@ class Job:
             raise found if isinstance(found, CannotRetry) else why
         return found
 
-    def _go_on(self, failed: GraphFailed) -> None:
+    def _go_on(self, failed: GraphFailed, mix_libraries: bool) -> None:
         old, own = self._remote, [] if self._plan.claims is None else [self._plan.claims]
         amendment = pack_amendment(reads.unfinished(besides=own))
-        lacked_library = is_want_of_library(self._failure())
 
         async def send(session: Session) -> None:
             remote = RemoteGraph.attached(session, old.graph) if old.detached else old
             remote.session.send(Preamble(old.graph, amendment, retried=failed.suspension))
-            remote.retry(failed.suspension, lacked_library=lacked_library)
+            remote.retry(failed.suspension, mix_libraries=mix_libraries)
             if self._done is old.settled:
                 self._done = remote.settled
             if remote.failure is None:

@@ -11,7 +11,7 @@ from typing import Final, Self
 
 from tidegraph.client import forerunners
 from tidegraph.client.gather import Announcement, Blob
-from tidegraph.client.notices import unmet_need, unsaved
+from tidegraph.client.notices import lacking_folder, unmet_need, unsaved
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
@@ -135,13 +135,13 @@ class RemoteGraph:
             session.send(*opening, *self.upload.first_frame(), self._question())
         except ValueError as error:
             self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
-        self.upload.pump()
+        self.upload.begin(self.graph)
         if self.work.words and (alike := forerunners.admit(self)):
             self._is_held = True
             session.spawn(self._start_after(alike))
         if self.detached:
             session.spawn(self._watch())
-        if isinstance(opening[0], Submit) and opening[0].needs:
+        if isinstance(opening[0], Submit) and (opening[0].needs or session.has_shared):
             session.spawn(self._watch_needs())
 
     def withdraw(self) -> bool:
@@ -244,14 +244,14 @@ class RemoteGraph:
         if self._is_disowned:
             self.cancel()
 
-    def retry(self, suspension: int, *, lacked_library: bool) -> None:
+    def retry(self, suspension: int, *, mix_libraries: bool) -> None:
         """A detached one has ended with its failure, so this is another that has just attached."""
         self._retried, self.ticks_failing = suspension, 0
         if self.is_kept:
             self.settled.clear()
             self.failure, self.is_kept = None, False
         if self.failure is None:
-            self.session.send(Retry(self.graph, suspension, lacked_library))
+            self.session.send(Retry(self.graph, suspension, mix_libraries))
 
     def disown(self) -> None:
         """Nobody is left who could retry it."""
@@ -407,9 +407,9 @@ class RemoteGraph:
                 self.session.send(Attach(self.graph))
 
     async def _watch_needs(self) -> None:
-        """Warn whenever tasks begin to wait for resources that no worker has."""
+        """Warn whenever tasks begin to wait for resources or folders that no worker has."""
         told: list[dict[str, float]] = []
-        view = None
+        view, has_lacked = None, False
         while self.session.graphs.get(self.graph) is self:
             idle = getattr(view, "state", "") == "done"  # persisted, so a loss may wake it
             await asyncio.sleep(_WATCH_SECONDS * (30 if idle else 1))
@@ -417,6 +417,10 @@ class RemoteGraph:
             unmet = view.unmet_needs if isinstance(view, GraphView) else []
             self.notices.extend(unmet_need(self.graph, self.id, x) for x in unmet if x not in told)
             told = unmet
+            lacking = view.lacking if isinstance(view, GraphView) else []
+            if not has_lacked:
+                self.notices.extend(lacking_folder(self.graph, self.id, x) for x in lacking)
+            has_lacked = bool(lacking)
 
     def _finish(self) -> None:
         known = self.session.graphs.pop(self.graph, None) is not None

@@ -46,6 +46,7 @@ class Session:
         self.client = welcome.id
         self.user = welcome.user
         self.lease = welcome.lease
+        self.has_shared = bool(welcome.shared)
         self.has_disk = bool(welcome.state_dir or welcome.checkpoint_dir)
         self.address = dialer.cluster.address
         self.gatherer = Gatherer(dialer.cluster, welcome.origin, self.send)
@@ -55,6 +56,7 @@ class Session:
         self.let_go: deque[int] = deque(maxlen=_MOST_LET_GO)  # unfinished, so runs may go on
         self.persists: deque[Any] = deque(maxlen=_MOST_PERSISTS)  # see ``forerunners``
         self.jobs = itertools.count(1)
+        self.storing = asyncio.Lock()  # so that graphs do not send one blob side by side
         self.beside_failure = 0  # graphs up to this one were open when a task's error was last met
         self.is_closing = False  # so its graphs are to stay paused
         self.worker_versions: deque[dict[str, str]] = deque()  # not yet compared with ours

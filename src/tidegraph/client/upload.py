@@ -9,9 +9,10 @@ import asyncio
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Final, NamedTuple
 
+from tidegraph.client import storing
 from tidegraph.client.session import Session
 from tidegraph.errors import GraphError
 from tidegraph.graph.compile.compiler import CompiledGraph, RecipeChunk
@@ -74,6 +75,7 @@ class Upload:
         self._sent = 0
         self._admitted = admitted
         self._stopped = False
+        self._stored: Mapping[bytes, bytes] = {}  # which must be there before any parcel goes
         self._pumping = False
 
     # For the caller's thread.
@@ -84,6 +86,10 @@ class Upload:
         self._added += parcel.size
         self._queue.append(parcel)
         return before // _FRAME_BYTES != self._added // _FRAME_BYTES
+
+    def rest_on(self, stored: Mapping[bytes, bytes]) -> None:
+        """Before it is opened. These are read later, so they must not change."""
+        self._stored = stored
 
     def give_way(self) -> None:
         """Leave the GIL to the loop until it has sent what is queued, but only for a moment.
@@ -107,14 +113,25 @@ class Upload:
 
     def first_frame(self) -> list[Record]:
         """What may go along with the ``Submit``, whether or not the stream has room."""
-        return self._take() if self._admitted else []
+        return self._take() if self._admitted and not self._stored else []
+
+    def begin(self, graph: int) -> None:
+        """Once the ``Submit`` has gone."""
+        if self._stored:
+            self._session.spawn(self._store(graph))
+        self.pump()
+
+    async def _store(self, graph: int) -> None:
+        await storing.store(self._session, graph, self._stored, lambda: not self._stopped)
+        self._stored = {}
+        self.pump()
 
     def admit(self) -> None:
         self._admitted = True
         self.pump()
 
     def pump(self) -> None:
-        if self._admitted and self.pending and not self._pumping:
+        if self._admitted and self.pending and not (self._pumping or self._stored):
             self._pumping = True
             self._session.spawn(self._send_all())
 

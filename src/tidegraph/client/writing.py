@@ -2,14 +2,11 @@
 
 import contextlib
 import copy
-import functools
-import os
-import shutil
 import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any, Final
+from typing import Any
 
 from tidegraph.client.connection import TICK
 from tidegraph.client.job import Job
@@ -19,8 +16,6 @@ from tidegraph.errors import CannotRetry, ClusterError, GraphLost, JobCancelled
 from tidegraph.graph.writes import interrupts, marks
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.jobs import Attach, Ending, GraphFailed, Marks
-
-_TIDYING_SECONDS: Final = 2.0
 
 
 class WritingJob(Job):
@@ -59,13 +54,12 @@ class WritingJob(Job):
         return again()
 
     @interrupts.guarded
-    def _go_on(self, failed: GraphFailed) -> None:
+    def _go_on(self, failed: GraphFailed, mix_libraries: bool) -> None:
         with self._turn_again(failed.marks) as files, files.beginning():
-            files.claims.conceal(list(files.claims.concealed))
             self._holds += filter(None, [hold() for hold in self._former_holds])
             interrupts.on_failure(self._done.set)
             self._done.clear()
-            super()._go_on(failed)
+            super()._go_on(failed, mix_libraries)
         if self._remote.detached:
             files.detach()
         else:
@@ -98,6 +92,8 @@ class WritingJob(Job):
         except FileNotFoundError:
             look()  # the marks show that too
             raise
+        if files.claims.fences != self._plan.claims.fences:
+            raise CannotRetry(f"{refusal}: its folders' rights have changed. Submit it again")
         self._suspension()  # which another's turn would have ended
         yield files
 
@@ -147,7 +143,6 @@ class WritingJob(Job):
                 # A detached graph runs on when this client loses sight of it.
                 if not (remote.detached and isinstance(remote.failure, ClusterError)):
                     self._end()
-                    self._have_leftovers_removed()
         except Exception as error:
             self._error = self._error or error
         finally:
@@ -169,14 +164,6 @@ class WritingJob(Job):
             own = marks.backdated(marks.of_now(claims), uses)
             left = Marks(remote.graph, failed.suspension, own)
             self._connection.post(remote.session.send, Attach(remote.graph), left)
-
-    def _have_leftovers_removed(self) -> None:
-        """A worker makes a concealed folder, and if it is another user, only it may empty that."""
-        discarded = (f"{folder}-discarded" for folder in self._files.claims.concealed)
-        left = [functools.partial(shutil.rmtree, x) for x in discarded if os.path.lexists(x)]
-        if tasks := {("tidy", number): (remove,) for number, remove in enumerate(left)}:
-            with contextlib.suppress(Exception):
-                self._client._start_unnoticed(tasks, list(tasks)).wait(_TIDYING_SECONDS)
 
     def _explain_cancellation(self) -> None:
         """The scheduler cancels a graph whose client loses its turn before it has sent it all."""

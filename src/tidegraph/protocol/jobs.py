@@ -133,7 +133,7 @@ class Retry(Record):
 
     graph: int
     suspension: int
-    lacked_library: bool = False  # so it may go on with workers that have more of them
+    mix_libraries: bool = False  # it may go on with workers that have gained some
 
 
 class Marks(Record):

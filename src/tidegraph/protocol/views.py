@@ -36,6 +36,7 @@ class GraphView(msgspec.Struct, tag=True):
     name: str = ""
     fraction: float | None = None  # of its slot time, once that can be estimated
     seconds_left: float | None = None
+    lacking: list[str] = []  # as in ``DriverView``, if its tasks may have no other workers
 
 
 class WorkerView(msgspec.Struct):

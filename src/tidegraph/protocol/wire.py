@@ -5,6 +5,7 @@ data. Whatever can be large travels in pieces, so that nothing waits long behind
 
 A client submits a graph as ``Submit``, ``Description``, ``Preamble``, ``Structure`` chunks and
 ``RecipeChunk``s. It sends every piece of a blob before the first recipe that needs the blob.
+That includes those of the stored blobs in its ``Description`` which ``AskStored`` finds lacking.
 """
 
 from typing import Annotated, Final, NamedTuple
@@ -31,6 +32,9 @@ DATASET_BLOB: Final = 3
 
 FINGERPRINTS_BLOB: Final = 4
 """The blob that the scheduler makes itself, of the fingerprints that it has for a graph."""
+
+MOST_STORED: Final = 4096
+"""Stored blobs that one graph may name."""
 
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
@@ -92,6 +96,7 @@ class Welcome(Record):
     storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
     former_storage: list[str] = []  # others that have jobs' results, and copies of the state
     client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
+    shared: list[str] = []  # folders without which a worker takes no task
 
 
 class Synced(Record):
@@ -128,12 +133,14 @@ class Writable(Record):
     account: int
     data: tuple[str, ...] | None  # None if they are not confined
     closed: tuple[str, ...] = ()
+    tops: tuple[str, ...] = ()  # out of which they cannot rename a file: see ``allowance.tops``
 
 
 class Mounts(Record):
     """A worker's have changed. Local storage is named by its kernel, a space, and more."""
 
     table: dict[str, str]  # the storage, by mount point
+    lacking: dict[str, str] = {}  # declared shared folders, each with why
 
 
 class Doubts(Record):
@@ -189,6 +196,7 @@ class Preamble(Record):
     retried: int = 0  # times. It is sent again after each, and executors then open it afresh
     prefix: str = ""  # of the analyst's own environment, if its tasks run in one
     is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
+    stored: dict[bytes, int] = {}  # for a worker: by digest, the "graph" whose blob 0 each is
 
 
 class RecipeChunk(Record):
@@ -222,6 +230,18 @@ class BlobPiece(Record):
     size: int
     data: bytes
     key_names: bool = False
+
+
+class StoredPiece(Record):
+    """Part of a blob that is kept once for all of a user's graphs, in order.
+
+    It is dropped unless one of those names it. Its digest is that of ``xxh3_128``.
+    """
+
+    digest: bytes
+    offset: int
+    size: int
+    data: bytes
 
 
 class PullBlob(Record):
@@ -315,6 +335,7 @@ class Description(Record):
     compile_seconds: float
     turn: str = ""  # if it writes: see ``AskTurn``
     targets: Targets | None = None  # of that turn, if a retry could have it again
+    stored: list[bytes] = []  # the digests of the stored blobs that its tasks may pull
 
 
 class SampledRun(NamedTuple):
@@ -425,6 +446,12 @@ class AskSaved(Query):
     graph: int
 
 
+class AskStored(Query):
+    """Answered at once with what is ``Lacking`` of the asker's own graph's stored blobs."""
+
+    graph: int
+
+
 class AskStatus(Query):
     """Answered with a ``StatusReport``, which lists only their own graphs to an analyst."""
 
@@ -519,6 +546,17 @@ class AskWriters(Query):
     folders: Annotated[list[str], msgspec.Meta(max_length=2)]
 
 
+class AskTops(Query):
+    """Out of which of these, or of those above, can some worker's tasks not rename a file?"""
+
+    folders: list[bytes]
+
+
+class Tops(msgspec.Struct, tag=True):
+    workers: int
+    tops: list[bytes] | None  # None if no worker has ever said
+
+
 class WritersView(msgspec.Struct, tag=True):
     """With no workers, all but the first field are of those that there last were."""
 
@@ -555,6 +593,10 @@ class KeyBlobs(msgspec.Struct, tag=True):
     blobs: list[int]
 
 
+class Lacking(msgspec.Struct, tag=True):
+    digests: list[bytes]
+
+
 class Datasets(msgspec.Struct, tag=True):
     """Those that the asker may open."""
 
@@ -586,9 +628,11 @@ class DriverView(msgspec.Struct):
     stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
     multiplexer_pid: int = 0  # if one is running
     unconfined: dict[str, list[int]] = {}  # workers, by what their tasks can do: see ``Unconfined``
+    lacking: list[str] = []  # a sentence on each shared folder for want of which workers are paused
     origin: int = 0  # the epoch in which its state began
     state_dir: str = ""
     state_error: str = ""  # why the state is not being kept as it should be
+    stored: int = 0  # bytes of the blobs that are kept by their digests
 
 
 class StatusReport(msgspec.Struct, tag=True):
@@ -603,10 +647,12 @@ class Answer(Record):
         | GraphView
         | TaskView
         | KeyBlobs
+        | Lacking
         | Datasets
         | Recipe
         | TurnView
         | WritersView
+        | Tops
         | JobReport
         | History
         | Explanation
@@ -663,7 +709,7 @@ SchedulerToWorker = (
     | RelayRefused
 )
 
-Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece
+Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece | StoredPiece
 """What a client sends that takes effect exactly once, even across a restart."""
 
 ClientToScheduler = (
@@ -675,6 +721,7 @@ ClientToScheduler = (
     | AskProgress
     | AskUnwinding
     | AskSaved
+    | AskStored
     | AskStatus
     | AskDatasets
     | AskWhy
@@ -689,6 +736,7 @@ ClientToScheduler = (
     | EndTurn
     | AskRelease
     | AskWriters
+    | AskTops
     | AskTurnHeld
 )
 

@@ -143,7 +143,7 @@ class MemorySampled(Record):
     overhead: int
     executors: list[int]
     generations: list[int]
-    stalled: bool = False  # new executors hang as they start
+    stalled: bool = False  # new executors hang as they start, or a shared folder is lacking
     disk: int = -1  # bytes that are free for spilling, or -1 if that is not known
     spares: int = 0  # of the overhead: freed segments, which new values will take
 

@@ -225,7 +225,7 @@ def _copy(
         positions = _ranges(starts, sizes)
         data[positions + (targets - starts).repeat(sizes)] = np.frombuffer(blob, "u1")[positions]
         return
-    if len(sizes) > _MANY_PIECES and sizes.min() == (size := sizes.max()) < _SMALL_PIECE:
+    if len(sizes) > _MANY_PIECES and sizes.min() == (size := int(sizes.max())) < _SMALL_PIECE:
         _windows(data, size)[targets] = _windows(blob, size)[starts]
         return
     source, room = memoryview(blob), data.data

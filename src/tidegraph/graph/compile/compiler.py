@@ -81,6 +81,8 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
         if (compiled := _compile_layers(dsk, keys, finalize_locally)) is not None:
             return compiled
         source = adapter.materialize(dsk, keys)
+        if source.is_expression and once.in_use():
+            source = _with_marked_steps_shared(source)
         if finalize_locally:
             source = adapter.with_finalizers_apart(source, keys)
         finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
@@ -198,6 +200,12 @@ def whole_priority(priority: Any) -> int:
 
 def _needs_a_look(name: Name) -> bool:
     return writes.is_writer(name) or file_calls.uses_target(name) or bool(shuffles.objection(name))
+
+
+def _with_marked_steps_shared(source: adapter.Source) -> adapter.Source:
+    from tidegraph.graph.dask.shared_marks import with_marked_steps_shared  # which imports Dask
+
+    return with_marked_steps_shared(source)
 
 
 def _with_chains_fused(source: adapter.Source, wanted: list[Hashable]) -> adapter.Source:

@@ -16,15 +16,17 @@ from dask._expr import Expr, FinalizeCompute
 from dask.core import flatten
 from dask.delayed import Delayed
 
-from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.values import arrow_tokens
 
 _unpack_as_found: Final[Callable[..., Any]] = dask.base.unpack_collections
 
 
-def unpack_by_kind(*arguments: Any, **options: Any) -> tuple[list[Any], Callable[..., Any]]:
+def _unpack_by_kind(
+    unpack: Any, /, *arguments: Any, **options: Any
+) -> tuple[list[Any], Callable[..., Any]]:
     """Like Dask's ``unpack_collections``, but with collections of one kind next to each other."""
-    found, repack = _unpack_as_found(*arguments, **options)
+    found, repack = unpack(*arguments, **options)
     kinds = [_optimizer(collection) for collection in found]
     order = sorted(range(len(found)), key=lambda index: kinds.index(kinds[index]))
     return [found[index] for index in order], partial(_repack_in_order, repack, order)
@@ -35,15 +37,18 @@ def _repack_in_order(repack: Callable[..., Any], order: list[int], results: Sequ
     return repack([by_place[place] for place in range(len(order))])
 
 
+_hooks: Final = Hooks({"dask.base": {"unpack_collections": _unpack_by_kind}}, everywhere=False)
+
+
 def keep_argument_order(wanted: bool) -> None:
-    dask.base.unpack_collections = unpack_by_kind if wanted else _unpack_as_found
+    _hooks.activate(wanted)
 
 
 class Arguments:
     """The collections found among some arguments, however deeply nested."""
 
     def __init__(self, arguments: Sequence[Any], optimize: bool) -> None:
-        self._collections, self._repack = unpack_by_kind(*arguments)
+        self._collections, self._repack = _unpack_by_kind(_unpack_as_found, *arguments)
         self._optimize = optimize
 
     def graph(self) -> tuple[Any, list[Any]]:
@@ -73,15 +78,17 @@ class Arguments:
             *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep_with_tokens
         )
         for place, optimized in frames.items():
-            from tidegraph.graph.dask.serial_names import note_persisted  # which needs pandas
+            from tidegraph.graph.dask import serial_names, unknown_divisions  # which need pandas
 
-            note_persisted(self._collections[place].expr, optimized, persisted[place].expr)
+            given, kept = self._collections[place].expr, persisted[place].expr
+            serial_names.note_persisted(given, optimized, kept)
+            unknown_divisions.note_persisted(given, kept)
         return self.restore(persisted)
 
     def _frames_optimized(self) -> dict[int, Any]:
         """Their expressions by place, as ``dask.persist`` would have them: together, not fused."""
         frames = {place: c for place, c in enumerate(self._collections) if is_frame(c)}
-        if not (frames and installed_is_known()):
+        if not frames:
             return {}
         together = dask.base.collections_to_expr(list(frames.values()), self._optimize)
         return dict(zip(frames, together.optimize().operands, strict=True))

@@ -1,7 +1,6 @@
 """What a script's code takes from its process: the command line, variables and the umask.
 
-Only the variables that the script has set or removed travel. Those that it inherited describe its
-own machine and hold its user's credentials, so they stay there.
+The variables that the script has set or removed travel, and some others: see ``inherited``.
 """
 
 import contextlib
@@ -12,6 +11,8 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any, Final
+
+from tidegraph.graph.recipes import inherited
 
 Variables = dict[str, str | None]
 
@@ -30,12 +31,14 @@ def read() -> dict[str, Any]:
     """In a client. ``os.umask`` could be asked only by changing it under other threads."""
     with open("/proc/self/status", "rb", buffering=0) as status:
         umask = int(status.read(256).partition(b"\nUmask:")[2].split()[0], 8)
-    return {"argv": list(map(str, sys.argv)), "variables": _variables(), "umask": umask}
+    variables, withheld = _variables()
+    argv = list(map(str, sys.argv))
+    return {"argv": argv, "variables": variables, "umask": umask, "withheld": withheld}
 
 
 def listed() -> tuple[bytes, ...]:
     """The variables, each as ``NAME=value``, or a bare name if it has been removed."""
-    entries = (name if x is None else f"{name}={x}" for name, x in _variables().items())
+    entries = (name if x is None else f"{name}={x}" for name, x in _variables()[0].items())
     return tuple(map(os.fsencode, entries))
 
 
@@ -44,31 +47,42 @@ def unlisted(entries: Iterable[bytes]) -> Variables:
     return {name: value if sign else None for name, sign, value in parts}
 
 
-def _variables() -> Variables:
+def _variables() -> tuple[Variables, dict[str, bytes]]:
+    """Those that travel, and a check for each that is withheld."""
     now = vars(os.environ)["_data"].copy()
-    return _set_among(tuple(now.items()), tuple(map(id, now.values())))
+    return _sorted_out(tuple(now.items()), tuple(map(id, now.values())), len(inherited.named()))
 
 
 @functools.lru_cache(maxsize=1)
-def _set_among(items: tuple[tuple[bytes, bytes], ...], _identities: object) -> Variables:
+def _sorted_out(
+    items: tuple[tuple[bytes, bytes], ...], _identities: object, _named: int
+) -> tuple[Variables, dict[str, bytes]]:
     """One that is set to the value that it had is at least another object."""
-    now, inherited = dict(items), _inherited()
+    now, first, named = dict(items), _at_start(), inherited.named()
     _ever_set.update(
         name
-        for name in {*now, *inherited, *_first_seen}
-        if now.get(name) != inherited.get(name) or now.get(name) is not _first_seen.get(name)
+        for name in {*now, *first, *_first_seen}
+        if now.get(name) != first.get(name) or now.get(name) is not _first_seen.get(name)
     )
-    found = {os.fsdecode(x): os.fsdecode(now[x]) if x in now else None for x in sorted(_ever_set)}
-    return {
-        name: value
-        for name, value in found.items()
-        if not (name.startswith(_WORKERS_PREFIX) or name.endswith(_WORKERS_ENDINGS))
-        and not (value or "").startswith(_INSTALLED)
-    }
+    sent, withheld = Variables(), dict[str, bytes]()
+    for key in sorted(_ever_set | now.keys()):
+        name, value = os.fsdecode(key), os.fsdecode(now[key]) if key in now else None
+        is_workers = name.startswith(_WORKERS_PREFIX) or name.endswith(_WORKERS_ENDINGS)
+        if is_workers or (value or "").startswith(_INSTALLED):
+            continue
+        if value is None or key in _ever_set:
+            sent[name] = value
+        elif inherited.is_machines(name):
+            continue
+        elif name in named:
+            sent[name] = value
+        else:
+            withheld[name] = inherited.check_of(name, value)
+    return sent, withheld
 
 
 @functools.cache
-def _inherited() -> dict[bytes, bytes]:
+def _at_start() -> dict[bytes, bytes]:
     """A process that has changed its user may not read them, and one with a new title has none."""
     entries = []
     with contextlib.suppress(PermissionError), open("/proc/self/environ", "rb") as file:
@@ -77,14 +91,17 @@ def _inherited() -> dict[bytes, bytes]:
 
 
 @contextlib.contextmanager
-def applied(argv: list[str], variables: Variables, umask: int) -> Iterator[None]:
+def applied(
+    argv: list[str], variables: Variables, umask: int, withheld: dict[str, bytes] | None = None
+) -> Iterator[None]:
     """In an executor. Afterwards, those that were applied before it are in force again."""
     _in_force.append(variables)
     before = {name: os.environ.get(name) for each in _in_force for name in each}
     argv_before, sys.argv, umask_before = sys.argv, list(argv), os.umask(umask)
     try:
         assign(variables)
-        yield
+        with inherited.guarded(withheld or {}):
+            yield
     finally:
         _in_force.remove(variables)
         assign(before)

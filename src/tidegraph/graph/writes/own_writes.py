@@ -15,6 +15,7 @@ from contextvars import ContextVar
 from typing import IO, Any, Final, NamedTuple
 
 from tidegraph.errors import GraphLost
+from tidegraph.graph import access
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import (
@@ -110,7 +111,7 @@ def _put(path: str, data: Any, like: str | None = None) -> None:
         if is_adding.get() or os.path.exists(path):
             staging.sync(made)
         if like is not None:
-            staging.copy_access(like, made)
+            access.copy(like, made)
         os.replace(made := into_fence(made, path), path)
     except BaseException:
         with contextlib.suppress(OSError):
@@ -249,7 +250,7 @@ def _of_store(kind: str) -> dict[str, Hook]:
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "zarr.storage": _of_store("LocalStore") | _of_store("FsspecStore") | _of_store("ObjectStore"),
-    "zarr.core.buffer.core": {"NDBuffer.all_equal": _is_fill},
+    **{f"zarr.core.buffer.{x}": {"NDBuffer.all_equal": _is_fill} for x in ("core", "cpu")},
     "fsspec.spec": {"AbstractFileSystem.rm": _checked},
     "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
     "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},

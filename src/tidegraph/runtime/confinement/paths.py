@@ -6,6 +6,7 @@ import functools
 import os
 import re
 import struct
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -100,9 +101,12 @@ def all_but(top: str, left_out: Iterable[str]) -> Iterator[str]:
     if not (inside := [path for path in left_out if is_within(path, [top])]):
         yield top
     elif top not in inside:
+        by_entry = defaultdict[str, list[str]](list)  # there may be thousands
+        for path in inside:
+            by_entry[str(_below(path, top)).partition("/")[0]].append(path)
         with contextlib.suppress(OSError):
             for name in os.listdir(top):
-                yield from all_but(os.path.join(top, name), inside)
+                yield from all_but(os.path.join(top, name), by_entry[name])
 
 
 def outermost(paths: Iterable[str]) -> list[str]:

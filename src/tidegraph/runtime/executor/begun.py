@@ -14,7 +14,6 @@ from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import (
     file_watch,
-    lost_drafts,
     open_files,
     remote_files,
     sightings,
@@ -94,17 +93,6 @@ class BegunFiles:
                 system_uses.mind_readers()
                 store_uses.mind_readers(self._wrote_chunk)
 
-    def require_current(self) -> None:
-        """Raise if the scheduler has cancelled or replaced this run."""
-        with self._lock:
-            if not self.is_in_batch:
-                raise InterruptedError("this run has ended, so may begin no file")
-            with self._at_work():
-                self._teller.ask(Event.ASKS)
-
-    def signature(self) -> str:
-        return lost_drafts.signature(self._running())
-
     def use(self, path: str, use: Use) -> Finish | None:
         """The task is about to. Gives what to call once the file is closed."""
         if (use in _CONCERN_ITS_OWN and not self.run) or (
@@ -124,7 +112,6 @@ class BegunFiles:
                     self._sightings.lists(*os.path.split(path))
                     return None
                 if use is Use.RUN:
-                    lost_drafts.remove(self._running().graph, self._teller.is_over)
                     return None
                 if self.left.watched and use not in (*_CONCERN_ITS_OWN, Use.ROOT):
                     self.left.use(path, use)

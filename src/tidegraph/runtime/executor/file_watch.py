@@ -61,7 +61,7 @@ Finish = Callable[[Closing], None]
 
 PASSIVE: Final = Use.READ, Use.LOOK, Use.LIST, Use.TOUCH
 _SCRATCH: Final = re.compile(
-    r"^/(proc|sys|dev(?!/shm/))/|\.tidegraph-|/__pycache__/|\.[0-9a-f]{32}\.partial$|\.lock$"
+    r"^/(proc|sys|dev(?!/shm/))/|\.tidegraph[-/]|/__pycache__/|\.[0-9a-f]{32}\.partial$|\.lock$"
 )
 # To change a store's attributes, or consolidate it, is not to write it again.
 _ZARR_METADATA: Final = re.compile(r"(^|/)(zarr|\.z[a-z]+)\.[0-9a-f]{32}\.partial$")

@@ -12,6 +12,7 @@ import re
 from collections.abc import Callable, Iterator
 from typing import Any, Final
 
+from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.graph.recipes.texts import Texts
 from tidegraph.runtime.confinement.paths import is_within, mount_table
 from tidegraph.runtime.executor.journal import clock
@@ -149,6 +150,6 @@ def _expanded(text: str) -> str:
 
 def names_in(folder: str) -> set[str]:
     try:
-        return set(os.listdir(folder))
+        return set(os.listdir(folder)) - {HOME}
     except FileNotFoundError:
         return set()

@@ -123,7 +123,7 @@ class Raised(Record):
 
 class WantBlob(Record):
     graph: int
-    blob: int
+    blob: int | bytes  # or the digest of a stored one
 
 
 class WantDraw(Record):

@@ -14,6 +14,7 @@ import traceback
 from collections.abc import Callable
 from typing import Final
 
+from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.wire import Look
@@ -41,7 +42,8 @@ def look(question: Look) -> bytes:
     if question.before is None:
         return b"/" * os.path.exists(question.path)
     with contextlib.suppress(OSError, ValueError), os.scandir(question.path) as entries:
-        return b"/".join(entry.name for entry in itertools.islice(entries, _MOST_LISTED))
+        names = (entry.name for entry in itertools.islice(entries, _MOST_LISTED))
+        return b"/".join(name for name in names if name != HOME.encode())
     return b""
 
 
@@ -107,6 +109,6 @@ def _lacking_path(raised: BaseException, lacking_cwd: str) -> str:
 def _is_bare(folder: str) -> bool:
     try:
         with os.scandir(folder) as entries:
-            return not any(entries)
+            return all(entry.name == HOME for entry in entries)
     except (OSError, ValueError) as trouble:
         return isinstance(trouble, OSError) and trouble.errno in (errno.ENOENT, *_UNMOUNTED)

@@ -2,6 +2,7 @@
 
 import contextvars
 import functools
+import json
 import os
 import posixpath
 from collections.abc import Callable
@@ -185,18 +186,32 @@ async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> No
 
 async def _save_metadata(original: Any, node: Any, *args: Any, **named: Any) -> None:
     """Zarr makes the parents of an array or a group only when it creates it."""
-    if named.get("ensure_parents") and (root := place_of(node.store)):
-        if hasattr(node, "shape"):
+    if named.get("ensure_parents"):
+        _report_new(node, is_array=hasattr(node, "shape"))
+    await original(node, *args, **named)
+
+
+async def _write_metadata(original: Any, place: Any, files: Any, *args: Any, **named: Any) -> None:
+    """Newer releases create one without that method. They come here once its name is free."""
+    if named.get("ensure_parents"):
+        described = json.loads(files["zarr.json"].to_bytes()) if "zarr.json" in files else {}
+        _report_new(place, is_array=".zarray" in files or "shape" in described)
+    await original(place, files, *args, **named)
+
+
+def _report_new(node: Any, *, is_array: bool) -> None:
+    if root := place_of(node.store):
+        if is_array:
             report(f"{root}/{node.path}", Use.FILL)
         else:
             report(posixpath.join(root, node.path), Use.SCRATCH)
-    await original(node, *args, **named)
 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "fsspec.spec": {"AbstractFileSystem.open": _opens},
     "fsspec.core": {"OpenFiles.__enter__": _opens_many},
     "zarr.storage": {"LocalStore._open": _open_store},
+    "zarr.core.metadata.io": {"_write_metadata": _write_metadata},
     "zarr": dict.fromkeys(
         ("AsyncArray._save_metadata", "AsyncGroup._save_metadata"), _save_metadata
     ),

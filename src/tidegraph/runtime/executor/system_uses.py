@@ -15,13 +15,12 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any, Final
 
-from tidegraph.graph.recipes import unlisted
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor import early_reads, fence_sights, file_watch, open_files, path_uses
+from tidegraph.runtime.executor import early_reads, file_watch, open_files, path_uses
 from tidegraph.runtime.executor.file_watch import Use, report, report_address
 
 _GO_BETWEENS: Final = frozenset({"genericpath", "posixpath", "pathlib", "glob", "fsspec", "upath"})
-_LISTERS: Final = "os", unlisted.__name__, path_uses.__name__
+_LISTERS: Final = "os", path_uses.__name__
 _WORD: Final = re.compile(r"""(>*)\s*(?:'([^']*)'|"([^"]*)"|([^\s'"<>|;&=()]+))""")
 _NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 _MOST_WORDS: Final = 16  # at each end of a command, that are taken for possible outputs
@@ -53,7 +52,8 @@ def install() -> None:
 def mind_readers() -> None:
     """These hooks are installed only once there is a half-written file to meet."""
     hooks = {module: dict.fromkeys(names, _reads) for module, names in early_reads.OPENERS.items()}
-    Hooks({**hooks, "os": {"listdir": _lists, "scandir": _lists}}).activate(True)
+    hooks |= {"os": {"listdir": _lists, "scandir": _lists}}
+    Hooks({**hooks, "glob": {"_StringGlobber.scandir": _lists}}).activate(True)
 
 
 def _replace(module: Any, name: str, hook: Hook) -> None:
@@ -238,7 +238,6 @@ def _run(command: Any, folder: Any) -> None:
         is_inner = _MOST_WORDS <= number < len(words) - _MOST_WORDS
         report(path, Use.LIST if "*" in path else Use.LOOK if is_inner else use)
     report_address("", Use.RUN)
-    fence_sights.refuse(command, folder)
 
 
 def _words(text: str, redirection: str = "") -> Iterator[tuple[str, Use]]:

@@ -63,6 +63,7 @@ from tidegraph.runtime.scheduler.sessions.outbox import Outbox
 from tidegraph.runtime.scheduler.sessions.postponing import Postponer
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
+from tidegraph.runtime.scheduler.sessions.stored import StoredBlobs
 from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
@@ -131,6 +132,7 @@ class Driver:
 
         self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
         self.graphs = Graphs(self.disk, self._do_without, folders)
+        self.stored = StoredBlobs(self.graphs, cluster.epoch, self.inbox.note, self._once_durable)
         self.state = NoState()
         if state_folder is not None:
             self.state = StateWriter(
@@ -187,6 +189,7 @@ class Driver:
             self.outbox,
             self.disk,
             self.graphs,
+            self.stored,
             self.jobs,
             self.relay,
             self._shelves,
@@ -255,21 +258,34 @@ class Driver:
         self._shelves.check_copies()
 
     async def _restore_graphs(self, recovered: Recovered) -> None:
-        entries = list(recovered.ledger.graphs.values())
+        entries = recovered.ledger.jobs()
         graphs = {g.id: self.graphs.create(g.id, g.tasks, g.owner, g.user) for g in entries}
+        stored = [entry for entry in recovered.ledger.graphs.values() if entry.digest]
+        # A client may have been told of one, and have yet to repeat the graph that names it.
+        graphs |= {x.id: self.stored.begin(x, self.config.client_wait) for x in stored}
         for message in recovered.user_data():
             graphs[message.graph].add(message)
             if isinstance(message, BlobPiece) and message.key_names:
                 self.logged.save_names(message.graph, message.blob, message.data)
+            elif isinstance(message, BlobPiece):
+                self.stored.added(message)
             await self.disk.keep_up()
         await self.disk.keep_up(fully=True)
+        for entry in stored:
+            if not entry.whole:
+                self.stored.spool_failed(entry.id, OSError("the state folder lacks its data"))
         for entry in entries:
+            self.stored.name(graphs[entry.id])
             if entry.whole:
                 self.jobs.resume(graphs[entry.id])
             elif stakes.has_kept_values(self.core, entry.id):
                 self._leave_bare(graphs[entry.id], stakes.unkept_calls(self.core, entry.id))
             else:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
+
+    def _once_durable(self, action: Callable[[], None]) -> None:
+        """Do this when all that is in the inbox is."""
+        self.inbox.post(lambda: self.state.once_synced(action))
 
     def _do_without(self, data: GraphData) -> None:
         """Its spool has failed."""
@@ -380,6 +396,7 @@ class Driver:
             uptime=time.monotonic() - self._started,
             memory=psutil.Process().memory_info().rss,
             spooled=sum(data.size for data in self.graphs),
+            stored=self.stored.size,
             longest_stall=self._stalls.longest,
             recent_stall=self._stalls.recent,
             steps=self._steps,
@@ -390,6 +407,7 @@ class Driver:
             worker_counters=dict(self._context.worker_counters),
             stranded=self.disk.stranded,
             unconfined=self.members.unconfined(),
+            lacking=self._context.mounts.sentences(),
             multiplexer_pid=self._multiplexer.pid,
             checkpoint_error=self._folders.problem if self._folders else self.checkpoint_error,
             dashboard=self.dashboard,
@@ -572,6 +590,8 @@ class Driver:
 
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
+        if data := self.graphs.get(graph):
+            self.stored.release(data)
         self.graphs.forget(graph)
         self._delete_files(graph)
         self.outbox.deliveries.pop(graph, None)
@@ -616,6 +636,7 @@ class Driver:
             self.relay.tick()
             self.turns.tick(seconds)
             self.files.survey()
+            self.stored.sweep(self.members.clients)
             self.state.tick()
             if self.disk.stranded or self.state.shortage():
                 self._context.free_disk()

@@ -406,6 +406,7 @@ class ExecutorPool:
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
         self.doubts: list[str] = []  # as in ``Doubts``
+        self.has_folders: Callable[[], bool] = lambda: True  # as in ``SharedFolders.check``
         self.is_roomy = False  # idle executors take well under what they may
         self.closed = False
         self.hopeless = False  # none will start, so the worker is leaving

@@ -53,6 +53,7 @@ from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
 from tidegraph.runtime.worker.profiler import profile
 from tidegraph.runtime.worker.remains import Remains
+from tidegraph.runtime.worker.shared_folders import SharedFolders
 from tidegraph.runtime.worker.slicing import Slicer, size_claimed
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
@@ -184,9 +185,12 @@ class Incarnation:
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
         self._busy_at = self._counted_at = self._mounts_at = clock()
-        self._mounts: dict[str, str] = {}  # as they were last sent
+        self._mounts = wire.Mounts({})  # as they were last sent
         self._counters: dict[str, int] = {}
         self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
+        self._shared = SharedFolders(self._folders_changed)
+        self._executors.has_folders = self._shared.check
+        self._shared.declare(welcome.shared)
         if remains:
             self.post(io.Offering(True))
 
@@ -198,6 +202,7 @@ class Incarnation:
             if pending is not None:
                 pending.cancel()
         self._fetches.clear()
+        self._shared.close()
         self._direct.close()
         self._hedged.close()
         self._bequeather.close()
@@ -241,10 +246,11 @@ class Incarnation:
         self._has_storage = bool(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
-        self._mounts = {}
+        self._mounts = wire.Mounts({})
         for _, upload in self._uploads:
             self._send(upload)
         self._stimuli.insert(0, io.Rejoined())
+        self._shared.declare(welcome.shared)
         self._step()
         self._blobs.ask_again()
         self._report_mounts(clock())
@@ -306,6 +312,7 @@ class Incarnation:
                 self._executors.meet(message)
                 known = self._graphs.setdefault(message.graph, Graph(message))
                 known.late |= message.late
+                self._blobs.name(message)
                 if message.retried > known.retried:  # its user may have mended what it reads
                     known.retried, known.preamble = message.retried, message.data
                     self._executors.drop_graph(message.graph)
@@ -696,9 +703,20 @@ class Incarnation:
 
     def _report_mounts(self, now: float) -> None:
         self._mounts_at = now
-        if (mounts := own_mounts.describe()) and mounts != self._mounts:
+        mounts = wire.Mounts(own_mounts.describe() or self._mounts.table, self._shared.lacking)
+        if mounts != self._mounts:
             self._mounts = mounts
-            self._send(wire.Mounts(mounts))
+            self._send(mounts)
+
+    def _folders_changed(self) -> None:
+        if not self._shared.are_there:
+            for slot in self._slots:
+                slot.void()
+        else:
+            self._executors.retire_all()  # a confined one keeps the mounts that it began with
+        self._sample_memory()
+        if self._dialer.connected:
+            self._report_mounts(clock())
 
     async def _profile(self, graph: int) -> None:
         async with self._profiling:
@@ -734,7 +752,7 @@ class Incarnation:
             overhead,
             executors,
             generations,
-            any(x.stalled for x in self._slots),
+            any(x.stalled for x in self._slots) or not self._shared.are_there,
             self._store.free_disk,
             spares,
         )

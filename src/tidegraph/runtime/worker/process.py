@@ -41,7 +41,7 @@ from tidegraph.protocol.wire import (
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.worker import descriptors, guarding, own_mounts
+from tidegraph.runtime.worker import allowance, descriptors, guarding, own_mounts
 from tidegraph.runtime.worker.bequeathing import Bequeather
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -366,7 +366,8 @@ class _Worker:
     def _report_gaps(self, gaps: list[str]) -> None:
         policy = self._policy
         data = policy.data if policy.protects_paths else None
-        self._dialer.send([Writable(os.geteuid(), data, policy.read_only + policy.withheld)])
+        closed = policy.read_only + policy.withheld
+        self._dialer.send([Writable(os.geteuid(), data, closed, allowance.tops(policy))])
         if gaps or self._gaps:
             self._dialer.send([Unconfined(gaps)])
             if self._config.confine and gaps and gaps != self._gaps:

@@ -159,6 +159,9 @@ class Slot:
         if execute.generation != self.generation or executor is None or executor.child.dying:
             return  # the core is about to hear that this generation is over
         assert self._out is None, "a slot runs one batch at a time"
+        if not self._pool.has_folders():
+            executor.child.kill()  # so the core takes the batch back
+            return
         graph, assignments, inputs = execute.graph, execute.assignments, execute.inputs
         client = client_of(graph)
         is_suited = executor.client == client and executor.variant == variant
@@ -207,6 +210,11 @@ class Slot:
     def kill(self, generation: int) -> None:
         if generation == self.generation and self._executor is not None:
             self._executor.child.kill()
+
+    def void(self) -> None:
+        """Its runs may have taken a missing folder for an empty one, so they count as lost."""
+        if self._out is not None:
+            self._reject(self._out)
 
     def interrupt(self, generation: int) -> None:
         """Have the run in progress unwind, and the executor then die. With none, it dies now."""
@@ -417,7 +425,8 @@ class Slot:
 
     def _report(self, out: _Out, finished: int, skipped: list[int], **more: Any) -> None:
         """Move the results that have not been reported into the store, and tell the core."""
-        if not out.reported <= finished <= min(out.allowed, MOST_RUNS):
+        is_possible = out.reported <= finished <= min(out.allowed, MOST_RUNS)
+        if not (is_possible and self._pool.has_folders()):
             self._reject(out)
             return
         done = out.assignments[out.reported : finished]

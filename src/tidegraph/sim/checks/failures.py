@@ -49,7 +49,7 @@ def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed)
     job.unseen_by_many.clear()
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
-    goes_on, job.lacks_room = plan.keep_going and not job.lacks_room, False
+    goes_on, job.lacks_room = plan.keep_going and not (job.lacks_room or job.closed), False
     for task, inputs in enumerate(plan.inputs) if goes_on else ():
         if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
             stopped.add(task)

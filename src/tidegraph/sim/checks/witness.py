@@ -477,8 +477,9 @@ class Witness:
             job, task = self.histories[graph].job, self.runs[name][1]
             if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
                 is_asked = job.closed or job.cancelled
-                is_asked |= job.leaving and not job.has_failed  # it has expired
-                is_asked |= _goes_with_a_reader(self.histories[graph])
+                is_dropped = job.retired and graph not in self.unattended
+                is_asked |= job.leaving and not (job.has_failed or is_dropped)  # it has expired
+                is_asked = is_asked or task in _going_with_a_reader(self.histories[graph])
                 check(is_asked, "a run that may have effects is stopped unasked:", name)
                 check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
 
@@ -888,14 +889,20 @@ class Witness:
                 check(excused, "the last copy of a value was released while it is needed:", name)
 
 
-def _goes_with_a_reader(history: History) -> bool:
-    """Whether it is dropped data, behind an unfinished reader that is being cancelled."""
-    return history.job.retired and any(
-        ((x.job.closed or x.job.cancelled) and x.job.leaving and not x.announced)
-        or _goes_with_a_reader(x)
-        for x in history.importers
-        if not x.job.removed
-    )
+def _going_with_a_reader(history: History) -> set[int]:
+    """The tasks of dropped data that lead to an unfinished reader which is being cancelled."""
+    plan, pending = history.job.plan, list[int]()
+    for reader in history.importers if history.job.retired else ():
+        if not (job := reader.job).removed:
+            is_cancelled = (job.closed or job.cancelled) and job.leaving and not reader.announced
+            going = set(job.plan.imports) if is_cancelled else _going_with_a_reader(reader)
+            read = (job.plan.imports[x] for x in going & job.plan.imports.keys())
+            pending += [output for source, output in read if source.name == plan.name]
+    found = set(pending)
+    while pending:
+        pending += (behind := set(plan.inputs[pending.pop()]) - found)
+        found |= behind
+    return found
 
 
 def _current_tasks(report: control.TaskReport, runs: dict[int, int]) -> Iterator[int]:

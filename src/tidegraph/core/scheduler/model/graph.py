@@ -148,7 +148,7 @@ class Setback:
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
     lacks_room: bool = False  # so it is to make way as it is suspended
-    lacked_library: bool = False  # so it may go on where one has been added
+    mix_libraries: bool = False  # its user lets it go on where some have been added
     is_halted: bool = False  # its workers have been told
     is_cancelled: bool = False  # so no run is left to finish
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told

@@ -47,6 +47,7 @@ class Worker:
     blind_to: int = 0  # the graph whose data it could not see
     doubted_ticks: int = 0  # likewise, but only by graphs that name what it seems to lack
     silent_ticks: int = 0
+    has_answered: bool = False  # a ping, and so has offered whatever it brought back
     is_accounted: bool = False  # it was silent before a restart, and has yet to return
     peers_known: int = 0  # it has been told of every live worker up to this one
     load: Load = field(default_factory=Load)
@@ -87,9 +88,10 @@ class Share:
     clock: float = 0.0  # slot time received, over weight
     front: float = 0.0  # where the clock of its last-served member stood
     served_at: float = 0.0
-    # The rest is only for users.
     starved: bool = False  # it has long had no slot, so it goes out of turn
     allowance: int = 0  # for this much slot time
+    unforeseen: float = 0.0  # of a graph: what it has used beyond its estimates
+    # The rest is only for users.
     relieved_at: float = 0.0  # when it last did
     had_slot_at: float = NEVER  # or wanted none
     had_share_at: float = NEVER  # to within a machine, or wanted no more

@@ -102,6 +102,17 @@ class Crew:
 
 
 @dataclass(eq=False)
+class Seat:
+    """A graph's place on a worker. See ``policy.seats``."""
+
+    slots: int
+    taken_at: float
+    micros: int  # of its runs there, then
+    is_wanted: bool = False  # it has kept somebody out
+    left_at: float = NEVER  # when its last run there ended, once somebody has wanted the slots
+
+
+@dataclass(eq=False)
 class Room:
     """What a graph needs of the workers' memory and disks. See ``policy.room``."""
 
@@ -204,6 +215,8 @@ class Pool:
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
     # By worker and user: the runs beside which they have extra slots. See ``policy.guests``.
     guests: dict[tuple[int, str], list[int]] = field(default_factory=dict)
+    seats: dict[int, dict[int, Seat]] = field(default_factory=dict)  # by worker and graph
+    has_seats: bool = True  # not while a log from before ``policy.seats`` is replayed
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
     overload: int | None = None  # bytes beyond half of all memory, when second copies were given up

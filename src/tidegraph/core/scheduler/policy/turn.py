@@ -28,6 +28,7 @@ from tidegraph.core.scheduler.policy import (
     reserving,
     retention,
     room,
+    seats,
     speeds,
     summaries,
     windows,
@@ -119,6 +120,7 @@ def _tick(s: Cluster) -> None:
         pinning.sort_doubted(s)
     lateness.reconsider(s)
     crews.tick(s)
+    seats.tick(s)
     fairness.bill_running(s)
     fairness.find_starved(s)
     fairness.count_newcomers(s)

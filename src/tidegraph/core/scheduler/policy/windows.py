@@ -65,6 +65,15 @@ def window(s: Cluster, w: Worker) -> int:
     return max(_plain_window(s, w), tuning.UNITS_PER_WINDOW * s.pool.unit_micros * w.slots)
 
 
+def left_for(s: Cluster, w: Worker, g: Graph, load: Load, window: int) -> int:
+    """What a load leaves of a window. Others' long runs take a slot's part each, but never all."""
+    own, part = g.loads.get(w.id) or Load(), window // w.slots
+    runs, micros = load.runs - own.runs, load.micros - own.micros
+    if 0 < runs * part < micros and s.pool.has_seats:
+        return window - own.micros - min(runs, w.slots - 1) * part
+    return window - load.micros
+
+
 def largest_block(s: Cluster, w: Worker, g: Graph) -> int:
     """Of the part of a window that is there for units, a graph has only its share at a time."""
     slots = min(w.slots, max(1.0, g.crew.share * s.slots)) * g.profile.bulky

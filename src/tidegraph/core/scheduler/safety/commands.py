@@ -46,7 +46,7 @@ from tidegraph.core.scheduler.safety.reports import on_too_big
 from tidegraph.core.scheduler.safety.rollback import begin_again, unrepeatable
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs, is_only_kept
-from tidegraph.core.scheduler.safety.suspending import free_room, suspended
+from tidegraph.core.scheduler.safety.suspending import free_room, refuse_retry, suspended
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
 from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 
@@ -75,6 +75,7 @@ __all__ = [
     "may_write_off",
     "on_too_big",
     "pin",
+    "refuse_retry",
     "short_of_room",
     "suspended",
     "unpin",

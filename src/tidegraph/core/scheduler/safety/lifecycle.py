@@ -301,7 +301,9 @@ def on_close(s: Cluster, g: Graph, request: Close) -> None:
 
 
 def close(s: Cluster, g: Graph) -> None:
-    if g.setback.failures or (g.lending.importers and not g.fully_arrived):
+    if g.setback.failures and g.lending.importers and g.fully_arrived:
+        g.setback.is_suspended = True
+    elif g.setback.failures or (g.lending.importers and not g.fully_arrived):
         s.fail(g, Ending.CANCELLED)
     elif not g.closed and g.failure is None:
         pruning.begin(s, g)

@@ -67,7 +67,7 @@ def _reassess(s: Cluster, w: Worker) -> None:
 
 
 def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
-    silence, w.silent_ticks = w.silent_ticks, 0
+    silence, w.silent_ticks, w.has_answered = w.silent_ticks, 0, True
     s.must_sync |= silence > SILENT_TICKS  # see ``restart``
     s.must_hold_all |= silence > SILENT_TICKS
     w.heard = max(w.heard, pong.sent)

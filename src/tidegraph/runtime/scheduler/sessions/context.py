@@ -16,6 +16,7 @@ from tidegraph.runtime.scheduler.sessions.mounts import MountTables
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
+from tidegraph.runtime.scheduler.sessions.stored import StoredBlobs
 from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.sessions.writable import WritableFolders
 from tidegraph.runtime.scheduler.state.writer import NoState
@@ -33,6 +34,7 @@ class Context:
     outbox: Outbox
     disk: Disk
     graphs: Graphs
+    stored: StoredBlobs
     jobs: Jobs
     relay: Relay
     shelves: Shelves
@@ -53,6 +55,7 @@ class Context:
 
     def free_disk(self) -> None:
         """End the graphs that are kept only for a retry. A detached one's data stays anyway."""
+        self.stored.free_disk()
         for g in self.core.graphs.values():
             if g.setback.report and not g.submit.keep_seconds:
                 self.inbox.post(CancelRequested(g.id))

@@ -19,7 +19,7 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
         return
     core = context.core
     others = [w for x, w in core.workers.items() if x != sender.id and x in context.workers]
-    others = [w for w in others if core.responsive[w.id]]
+    others = [w for w in others if core.responsive[w.id] and w.id not in context.mounts.lacking]
     others = [w for w in others if not w.is_blind] or others
     if look.before is not None:
         if look.before[1] != UNDER_WAY and not _could_move(context, sender.id, *look.before):

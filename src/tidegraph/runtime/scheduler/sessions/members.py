@@ -200,7 +200,8 @@ class Members:
             {*map(str, self._context.shelves.inherited), *self._config.copies} - {packs}
         )
         first = epoch, number, lease, logs, user, *private, packs, preloaded
-        return Welcome(*first, origin, state, heard, setting, former, self._config.client_wait)
+        wait, shared = self._config.client_wait, list(self._config.shared)
+        return Welcome(*first, origin, state, heard, setting, former, wait, shared)
 
     def _reread_users(self, restored: bool = False) -> None:
         cluster_file = self._config.cluster_file

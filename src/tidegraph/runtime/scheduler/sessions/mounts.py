@@ -1,4 +1,4 @@
-"""Compare workers' ``Mounts``, so that only one which differs need look before its tasks start."""
+"""Compare workers' ``Mounts``, and keep what they say of the declared shared folders."""
 
 from collections import Counter, defaultdict
 from typing import Final
@@ -10,17 +10,23 @@ _MOST_RARE: Final = 64
 
 class MountTables:
     def __init__(self) -> None:
+        self.lacking: dict[int, dict[str, str]] = {}  # by worker, as in ``Mounts``
         self._tables: dict[int, dict[str, str]] = {}  # by worker
         self._mounts = Counter[tuple[str, str]]()
-        self._points = Counter[str]()
+        self.points = Counter[str]()
         # By the bit length of their count, so that the many rare ones are never gone through.
         self._by_order = defaultdict[int, set[tuple[str, str]]](set)
         self._doubts: dict[int, list[str]] = {}  # until the next change
         self._suspects: dict[int, list[str]] = {}
         self._by_kernel = defaultdict[str, set[int]](set)
 
-    def note(self, worker: int, table: dict[str, str]) -> None:
+    def note(
+        self, worker: int, table: dict[str, str], lacking: dict[str, str] | None = None
+    ) -> None:
         """One that has left has an empty table."""
+        self.lacking.pop(worker, None)
+        if lacking:
+            self.lacking[worker] = lacking
         if table == self._tables.get(worker, {}):
             return
         old = self._tables.pop(worker, {})
@@ -36,13 +42,24 @@ class MountTables:
         self._doubts.clear()
         self._suspects.clear()
 
+    def sentences(self) -> list[str]:
+        by_reason = defaultdict[tuple[str, str], list[int]](list)
+        for worker, own in self.lacking.items():
+            for reason in own.items():
+                by_reason[reason].append(worker)
+        found = []
+        for (folder, why), (first, *rest) in by_reason.items():
+            who = f"worker {first} and {len(rest)} more lack" if rest else f"worker {first} lacks"
+            found.append(f"{who} the shared folder {folder}: {why}")
+        return found
+
     def _count(self, mount: tuple[str, str], change: int) -> None:
         self._by_order[self._mounts[mount].bit_length()].discard(mount)
         if count := self._mounts.pop(mount, 0) + change:
             self._mounts[mount] = count
             self._by_order[count.bit_length()].add(mount)
-        if count := self._points.pop(mount[0], 0) + change:
-            self._points[mount[0]] = count
+        if count := self.points.pop(mount[0], 0) + change:
+            self.points[mount[0]] = count
 
     def doubts(self, worker: int) -> list[str]:
         """Where most of the others share some storage, and this one has something local."""
@@ -59,7 +76,7 @@ class MountTables:
         """With the mounts that only a few have, for a task may need one that most have lost."""
         if worker not in self._suspects:
             kernel = _kernel_of(own := self._tables.get(worker, {}))
-            points = {x for x in self._points if (x, REMOTE) in self._mounts and x not in own}
+            points = {x for x in self.points if (x, REMOTE) in self._mounts and x not in own}
             for other in self._by_kernel[kernel] if kernel not in ("", REMOTE) else ():
                 points |= own.keys() ^ self._tables[other].keys()
             lacking = {x for x in points - {"/"} if _around(own, x)[1] != REMOTE}
@@ -83,7 +100,7 @@ class MountTables:
 
     def _covers(self, own: dict[str, str], point: str) -> bool:
         beneath = _around(own, point.rpartition("/")[0])
-        return self._are_most(self._mounts[beneath] - self._points[point])
+        return self._are_most(self._mounts[beneath] - self.points[point])
 
     def _are_most(self, others: int) -> bool:
         return 2 * others >= len(self._tables)

@@ -23,6 +23,7 @@ from tidegraph.protocol.wire import (
     AskSaved,
     AskStatus,
     AskStory,
+    AskTops,
     AskUnwinding,
     AskWhy,
     AskWriters,
@@ -31,6 +32,7 @@ from tidegraph.protocol.wire import (
     Query,
     Recipe,
     StatusReport,
+    Tops,
     WritersView,
 )
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
@@ -44,7 +46,9 @@ _STATUS_COST = 1000
 _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
 _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
 
-_Found = StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | bool
+_Found = (
+    StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | Tops | bool
+)
 
 
 class _Refused(Exception):
@@ -197,6 +201,8 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             return _obstacle_to_saving(context, client, graph)
         case AskWriters(folders=folders):
             return context.writable.view(folders, context.workers)
+        case AskTops(folders=names):
+            return context.writable.tops(names, len(context.workers), context.mounts.points)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):
@@ -207,15 +213,26 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             view = views.progress(core, _visible(context, client, graph).id)
             if view is not None:
                 context.jobs.fill_in(view)
+                view.lacking = _lacking(context) if view.ready and not view.assigned else []
             missing = f"graph {graph}"
         case AskWhy(graph=graph, task=task):
             view = views.explain(core, _visible(context, client, graph).id, task)
+            if view is not None and view.state in ("root", "ready"):
+                view.reason = ", and ".join([view.reason, *_lacking(context)])
             missing = f"task {task} in graph {graph}"
         case _:
             return None
     if view is None:
         raise _Refused(f"there is no {missing}")
     return view
+
+
+def _lacking(context: Context) -> list[str]:
+    """Why workers take no task, unless others like them do."""
+    core, mounts = context.core, context.mounts
+    kinds = {core.workers[x].environment for x in mounts.lacking if x in core.workers}
+    is_missed = kinds and kinds - {w.environment for w in core.accepting.values()}
+    return mounts.sentences() if is_missed else []
 
 
 def _recipe(context: Context, client: Party, graph: int, task: int) -> Recipe:

@@ -34,7 +34,7 @@ from tidegraph.protocol.control import (
     Unreachable,
     WorkerMessage,
 )
-from tidegraph.protocol.names import Record, client_of
+from tidegraph.protocol.names import FIRST_STORED, Record, client_of
 from tidegraph.protocol.resources import checked_resources
 from tidegraph.protocol.scheduler_io import (
     DrainOrdered,
@@ -45,7 +45,9 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import (
     FINGERPRINTS_BLOB,
+    MISSING,
     Activity,
+    BlobPiece,
     CacheWrites,
     ClientEnded,
     Doubts,
@@ -199,7 +201,7 @@ class WorkerSession(Party):
             case Writable():
                 self._context.writable.note(self.id, message, self._context.workers)
             case Mounts():
-                self._context.mounts.note(self.id, message.table)
+                self._context.mounts.note(self.id, message.table, message.lacking)
             case Preloaded():
                 self._context.preloaded = max(self._context.preloaded, message.libraries, key=len)
             case Activity() | Profiled():
@@ -227,7 +229,7 @@ class WorkerSession(Party):
             case PullBlob() if message.blob == FINGERPRINTS_BLOB:
                 self.send([fingerprints.piece(self._context.core, message)])
             case PullBlob() if (data := self._context.graphs.get(message.graph)) and data.is_bare:
-                self._context.inbox.post(partial(self._refuse_pull, message))
+                self._context.inbox.post(partial(self._refuse_pull, missing_piece(message)))
             case PullBlob():
                 self.pull(message)
             case RelayPull():
@@ -270,7 +272,14 @@ class WorkerSession(Party):
 
     def unreadable(self, pull: PullBlob, error: OSError) -> None:
         self._context.graphs.spool_failed(pull.graph, error)
-        self._context.inbox.post(partial(self._refuse_pull, pull))
+        self._context.stored.spool_failed(pull.graph, error)
+        self._context.inbox.post(partial(self._refuse_pull, missing_piece(pull)))
+
+    def answer(self, piece: BlobPiece) -> None:
+        if piece.size == MISSING and piece.graph >= FIRST_STORED:
+            self._refuse_pull(piece)
+        else:
+            self.send([piece])
 
     def link_changed(self, up: bool) -> None:
         self._context.inbox.post(LinkChanged(self.id, up))
@@ -310,7 +319,7 @@ class WorkerSession(Party):
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
                 assert data is not None, "the core used a graph after ForgetGraph"
-                if data.is_bare and type(message) is Assign:
+                if (data.is_bare or data.lacks_stored) and type(message) is Assign:
                     self._refuse(message)
                     continue
                 retried = views.times_retried(self._context.core, data.id)
@@ -324,7 +333,11 @@ class WorkerSession(Party):
                     borrows = views.borrows(self._context.core, data.id)
                     is_kept = views.is_kept(self._context.core, data.id)
                     preamble = msgspec.structs.replace(
-                        data.preamble, age=age, borrows=borrows, is_kept=is_kept
+                        data.preamble,
+                        age=age,
+                        borrows=borrows,
+                        is_kept=is_kept,
+                        stored=dict(data.stored),
                     )
                     outgoing.append(preamble)
                     data.warned.discard(self.id)
@@ -359,12 +372,16 @@ class WorkerSession(Party):
         self._context.inbox.post(FromWorker(self.id, [Returned(assign.graph, assign.tasks, names)]))
         self._context.inbox.post(SpoolFailed(assign.graph, assign.tasks))
 
-    def _refuse_pull(self, pull: PullBlob) -> None:
+    def _refuse_pull(self, missing: BlobPiece) -> None:
         """It does not say whose it is. The runs fail first, so that their error names the disk."""
         inbox = self._context.inbox
-        if tasks := stakes.runs_on(self._context.core, pull.graph, self.id):
-            inbox.post(SpoolFailed(pull.graph, tasks))
-        inbox.post(partial(self.send, [missing_piece(pull)]))
+        graphs = [missing.graph]
+        if missing.graph >= FIRST_STORED:
+            graphs = [data.id for data in self._context.graphs if data.lacks_stored]
+        for graph in graphs:
+            if tasks := stakes.runs_on(self._context.core, graph, self.id):
+                inbox.post(SpoolFailed(graph, tasks))
+        inbox.post(partial(self.send, [missing]))
 
     def client_ended(self, client: int) -> None:
         if client in self._served:

@@ -9,7 +9,7 @@ import msgspec
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
 from tidegraph.protocol.begun import FileEnded, FileEntry
-from tidegraph.protocol.names import client_of
+from tidegraph.protocol.names import FIRST_STORED, client_of
 from tidegraph.protocol.turns import (
     DoubtBegan,
     DoubtChanged,
@@ -51,6 +51,13 @@ class GraphEntry(_Entry):
     whole: bool = True  # unless some of its user data found no room, or could not be read back
     messages: int = 0  # of user data, up to the last step
     filed: dict[int, int] = {}  # how many of them each snapshot has put in a file
+    digest: bytes = b""  # if it is no graph, but a blob that is kept: see ``sessions.stored``
+
+
+class Discarded(_Entry):
+    """This stored blob."""
+
+    graph: int
 
 
 class Unsaved(_Entry):
@@ -86,6 +93,7 @@ Entry = (
     | ClientEntry
     | GraphEntry
     | Unsaved
+    | Discarded
     | Heard
     | TurnNote
     | Drew
@@ -115,6 +123,8 @@ class Ledger(msgspec.Struct):
                 self.clients[entry.client].heard = entry.count
             case Unsaved() if entry.graph in self.graphs:
                 self.graphs[entry.graph].whole = False
+            case Discarded() if entry.graph in self.graphs:
+                self.graphs[entry.graph].digest = b""  # so it goes at the next pruning
             case GraphEntry():
                 self.graphs[entry.id] = entry
             case TurnEntry():
@@ -146,11 +156,17 @@ class Ledger(msgspec.Struct):
                 self.clients[entry.id] = entry
                 self.last_client = entry.id
 
+    def jobs(self) -> list[GraphEntry]:
+        """Without the stored blobs."""
+        return [entry for entry in self.graphs.values() if entry.id < FIRST_STORED]
+
     def prune(self, core: SchedulerCore) -> None:
         """Forget whatever the core has."""
         self.workers = {n: entry for n, entry in self.workers.items() if n in core.workers}
         self.clients = {n: entry for n, entry in self.clients.items() if n in core.clients}
-        self.graphs = {n: g for n, g in self.graphs.items() if views.owner(core, n) is not None}
+        self.graphs = {
+            n: g for n, g in self.graphs.items() if g.digest or views.owner(core, n) is not None
+        }
         clients = {*self.clients, *map(client_of, self.graphs)}
         self.cached = {n: saved for n, saved in self.cached.items() if n in clients}
         self.draws = {

@@ -1,0 +1,195 @@
+"""The environment variables that a script has from its shell, of which many hold credentials.
+
+One travels if the analyst's own code has its name. The values of the rest stay in the client, and
+own code that asks a task for one of those raises unless the worker has the same. So a name that
+is missed here costs an error, and never an answer.
+"""
+
+import contextlib
+import fnmatch
+import functools
+import hashlib
+import os
+import re
+import sys
+import threading
+from collections.abc import Iterator
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, Final
+
+from tidegraph.errors import GraphError
+from tidegraph.graph.recipes.library_hooks import Hooks
+
+MACHINES_OWN: Final = (
+    "_ CONDA_* CPATH *_VISIBLE_DEVICES DBUS_* DISPLAY HOME HOST HOSTNAME KRB5* LD_* LOGNAME "
+    "LIBRARY_PATH OLDPWD PATH PBS_* PWD PYTHON* SHELL SHLVL SLURM* SSH_* TEMP TERM TMP TMPDIR USER "
+    "VIRTUAL_ENV* XAUTHORITY XDG_* *_PROXY *_proxy"
+)
+"""Tasks have the worker's, unless the script sets them. The manual lists them too."""
+
+PARAMETERS: Final = "SLURM_ARRAY_", "PBS_ARRAY"
+"""How those begin that look like a machine's, but tell a script which part of a job it is."""
+
+_IS_MACHINES: Final = re.compile("|".join(map(fnmatch.translate, MACHINES_OWN.split()))).match
+_WITHIN_TEXT: Final = re.compile(r"""(?:\$\{?|["'](?=\w+["']))(\w+)""")  # a command, or a cell
+_LONGEST_TEXT: Final = 100_000
+_GO_BETWEENS: Final = frozenset({"os", "collections.abc", "posixpath", "string", __name__})
+
+_texts: Final[set[str]] = set()  # that own code has had so far, and that could be names
+_searched: Final[dict[int, object]] = {}  # by id
+
+
+def _is_own(named: dict[str, Any]) -> bool:
+    from tidegraph.values import authors  # which ``import tidegraph`` is not to load
+
+    return authors.are_analysts(named)
+
+
+def is_machines(name: str) -> bool:
+    return bool(_IS_MACHINES(name)) and not name.startswith(PARAMETERS)
+
+
+def check_of(name: str, value: str) -> bytes:
+    """Enough to tell that a worker has another value, and too little to give a key away."""
+    return hashlib.blake2b(os.fsencode(f"{name}={value}"), digest_size=2).digest()
+
+
+def named() -> set[str]:
+    """In a client: the script, a notebook's cells, and the own modules that are imported."""
+    main = threading.main_thread().ident or 0
+    # To hold this function's own frame would keep its callers' variables alive.
+    other = None if main == threading.get_ident() else sys._current_frames().get(main)
+    for frame in (sys._getframe(1), other):
+        while frame is not None:
+            if id(frame.f_code) not in _searched and _is_own(frame.f_globals):
+                _search(frame.f_code)
+            frame = frame.f_back
+    script = vars(sys.modules["__main__"])
+    for value in list(script.values()):
+        for part in list(vars(value).values()) if type(value) is type else (value,):
+            if type(part) is FunctionType and part.__globals__ is script:
+                _search(part.__code__)
+    for cell in script.get("_ih", ()):  # IPython's history
+        _search(cell)
+    modules = list(sys.modules)
+    for module in _own_modules(len(modules), modules[-1]):
+        if id(spec := vars(module).get("__spec__")) not in _searched:
+            _searched[id(spec)] = spec
+            with contextlib.suppress(Exception):  # it has no source any longer
+                _add(spec.loader.get_code(spec.name))  # type: ignore[union-attr]
+    return _texts
+
+
+@functools.lru_cache(maxsize=1)
+def _own_modules(_count: int, _last: str) -> list[ModuleType]:
+    modules = (x for x in list(sys.modules.values()) if type(x) is ModuleType)
+    return [x for x in modules if vars(x).get("__file__") and _is_own(vars(x))]
+
+
+def _search(part: object) -> None:
+    if id(part) not in _searched:
+        _searched[id(part)] = part
+        _add(part)
+
+
+def _add(whole: object) -> None:
+    parts: list[Any] = [whole]
+    for part in parts:  # which grows
+        if type(part) is CodeType:
+            parts += part.co_consts
+        elif type(part) in (tuple, frozenset):
+            parts += part
+        elif type(part) is bytes and len(part) < _LONGEST_TEXT:
+            parts.append(os.fsdecode(part))
+        elif type(part) is str and len(part) < _LONGEST_TEXT:
+            _texts.update(_WITHIN_TEXT.findall(part), [part] * (" " not in part))
+
+
+@contextlib.contextmanager
+def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
+    """In an executor. ``withheld`` has a check for each variable that stayed in the client."""
+    kind: Any = type(os.environ)
+    before = _Guarded.doubtful
+    found = {name: os.environ.get(name) for name in withheld}
+    _Guarded.doubtful = {
+        os.fsencode(name): None if value is None else os.fsencode(value)
+        for name, value in found.items()
+        if value is None or check_of(name, value) != withheld[name]
+    }
+    if _Guarded.doubtful:
+        os.environ.__class__ = os.environb.__class__ = _Guarded
+        _programs.activate(True)
+    try:
+        yield
+    finally:
+        os.environ.__class__ = os.environb.__class__ = kind
+        _Guarded.doubtful = before
+
+
+class _Guarded(os._Environ):  # type: ignore[type-arg]
+    """Own code that lists the variables finds the withheld ones too, with stand-ins for values."""
+
+    doubtful: dict[bytes, bytes | None] = {}  # with the worker's values
+    _data: dict[bytes, bytes]
+    _listed: Final[dict[Any, Any]] = {}  # the very names that listing gives
+
+    def __getitem__(self, name: Any) -> Any:
+        if not (self._is_doubtful(key := self.encodekey(name)) and _is_asked_by_own_code()):
+            return super().__getitem__(name)
+        text, state = os.fsdecode(key), "has another value" if key in self._data else "lacks it"
+        reason = (
+            f"your script has the environment variable {text}, and this worker {state}. It was "
+            f'not sent, since your code does not spell out its name. Put "{text}" in your script'
+        )
+        if self._listed.get(name) is not name:
+            raise GraphError(reason)
+        from tidegraph.values.unsent import Refusing  # which ``import tidegraph`` is not to load
+
+        stand_in = Refusing(reason)
+        stand_in.workers = self.decodevalue(self._data[key]) if key in self._data else None  # type: ignore[attr-defined]
+        return stand_in
+
+    def __iter__(self) -> Iterator[Any]:
+        lacking = filter(self._is_doubtful, self.doubtful) if _is_asked_by_own_code() else ()
+        names = map(self.decodekey, dict.fromkeys([*self._data, *lacking]))
+        return iter([self._listed.setdefault(x, x) for x in names])
+
+    def __setitem__(self, name: Any, value: Any) -> None:
+        if (value := _for_others(value)) is not None:
+            super().__setitem__(name, value)
+
+    def __delitem__(self, name: Any) -> None:
+        if (key := self.encodekey(name)) in self._data or not self._is_doubtful(key):
+            super().__delitem__(name)
+
+    def clear(self) -> None:
+        for key in list(self._data):
+            del self[self.decodekey(key)]
+
+    def _is_doubtful(self, key: bytes) -> bool:
+        """Not once a task has set it."""
+        return key in self.doubtful and self._data.get(key) == self.doubtful[key]
+
+
+def _for_others(value: Any) -> Any:
+    return vars(value).get("workers", value) if type(value).__name__ == "Refusing" else value
+
+
+def _start(original: Any, *arguments: Any, **named: Any) -> Any:
+    """A program that is given a copy of the variables has the worker's, as it would without."""
+    if isinstance(given := named.get("env"), dict):
+        values = ((name, x, _for_others(x)) for name, x in given.items())
+        named["env"] = {name: y for name, x, y in values if y is not None or x is None}
+    return original(*arguments, **named)
+
+
+_programs: Final = Hooks({"subprocess": {"Popen.__init__": _start}}, everywhere=False)
+
+
+def _is_asked_by_own_code() -> bool:
+    """Or by code that was handed ``os.getenv``. A library rightly takes the worker's variables."""
+    frame, called = sys._getframe(1), ""
+    while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
+        frame, called = frame.f_back, frame.f_code.co_name
+    is_handed = called == "getenv" and not any(called in x for x in frame.f_code.co_names)
+    return is_handed or _is_own(frame.f_globals)
