@@ -36,6 +36,7 @@ _MODULES = {
     "storage_night": ["storage-night"],
     "spreading": ["spread"],
     "futures": ["futures"],
+    "own_files": ["own-files"],
 }
 _HOMES = {command: module for module, commands in _MODULES.items() for command in commands}
 

@@ -4,6 +4,7 @@ All plain graphs use the same few key names, so clients' keys collide all the ti
 values differ.
 """
 
+import contextlib
 import copy
 import logging
 import time
@@ -20,7 +21,7 @@ from dask.delayed import delayed
 
 from chaos import lending, shapes, tasks
 from chaos.shapes import Shape
-from tidegraph import CannotRetry, Client, GraphLost, TaskError, at_most_once
+from tidegraph import CannotRetry, Client, GraphLost, StillRunning, TaskError, at_most_once
 
 Graph = dict[Any, tuple[Any, ...]]  # inputs come before their readers
 Accept = Callable[[str], None]
@@ -95,6 +96,12 @@ def _sized(fewest: int, most: int, sizes: list[int], work: float) -> Callable[..
     return make
 
 
+def cancel(client: Client, handles: Any) -> None:
+    """They are cancelled even if a fault keeps their workers from being heard."""
+    with contextlib.suppress(StillRunning):
+        client.cancel(handles)
+
+
 def _cancelled(rng: Random, effects: Effects) -> Workload:
     graph, keys, claims = _mixed(rng, rng.randint(20, 1000), rng.choice([16, 20_000]), 4)
     patience = rng.choice([0, 0.01, 0.2, 1]) * rng.random()
@@ -103,7 +110,7 @@ def _cancelled(rng: Random, effects: Effects) -> Workload:
         job = client.submit(graph, keys)
         accept(job.id)
         time.sleep(patience)
-        job.cancel()
+        cancel(client, job)
         return job.result()
 
     return Workload(run, _checked(graph, keys, **claims).claims | {"cancels": True})

@@ -4,7 +4,16 @@ import re
 from pathlib import Path
 
 _DOCS = Path(__file__).resolve().parent
-_FIRST = ["index", "tutorial", "from-dask", "guarantees", "known-issues", "deploying", "operating"]
+_FIRST = [
+    "index",
+    "tutorial",
+    "from-dask",
+    "files",
+    "guarantees",
+    "known-issues",
+    "deploying",
+    "operating",
+]
 _LAST = ["architecture", "api", "contributing", "changelog"]
 _LINK_OUT = re.compile(r"(?<!!)\[([^\]]+)\]\((\.\./[^)#]*)[^)]*\)")
 

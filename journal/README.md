@@ -18,6 +18,8 @@ N for needless failures, and K for what had been written down as a limit.
 - [One lasting folder for fences](one-lasting-folder.md)
 - [Declared shared folders](declared-folders.md)
 - [A cached copy is compared, not dated](comparing-cached-copies.md)
+- [Let the kernel say what a run wrote](kernel-records-what-a-run-wrote.md)
+- [Unfinished work](unfinished.md)
 
 ## Versions of libraries
 
@@ -31,6 +33,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 ## The design
 
+- [An analyst's modules as an image](modules-as-an-image.md)
 - [Splitting state from I/O: what others do, and what we took](state-and-io.md)
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It has it too.
 
-**Fix.** It is open.
+**Fix.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.
 
 **Test.** `tests/bugs/analyst/temporary_default_outlasts_the_scripts_folder.py`.

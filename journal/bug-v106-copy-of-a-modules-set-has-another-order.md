@@ -23,3 +23,5 @@ Three more faults of the same rule were found and fixed with it. A set in a clas
 **Test.** `tests/bugs/analyst/copy_of_a_modules_set_has_another_order.py`, `test_a_set_that_a_task_makes_again_pairs_with_the_modules_list` and `test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it`. `test_a_set_that_the_scripts_function_makes_pairs_with_a_modules_list` is expected to fail.
 
 **Cost.** Such a copy is sorted as it is made. Up to 64 members it gets a table of its own, since `pprint` and `joblib.hash` could tell the subclass that larger ones have. Modules that name such a global are compiled again in each executor.
+
+**Since.** Narrowed with [the image](modules-as-an-image.md), which says what remains and what was tried.

@@ -7,3 +7,5 @@
 **Cause.** A variable that was not sent raises `GraphError` in the task's own code. Nothing records that, so a run that catches it succeeds.
 
 **Test.** `tests/bugs/test_hidden_causes.py`.
+
+**Fix.** The executor notes each such refusal, and fails the run though the task has caught it. So it does for a module's value that cannot be sent.

@@ -15,3 +15,5 @@ Something changeable or a sentinel within such a global goes by the script's ide
 **Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for such a tuple.
 
 **Cost.** A few look-ups for each global at each submission.
+
+**Since.** Narrowed with [the image](modules-as-an-image.md), which says what remains and what was tried.

@@ -17,3 +17,5 @@ Each graph now also carries up to 500 names from the folders that its modules we
 **Test.** `tests/bugs/analyst/shipped_package_finds_no_files_beside_it.py`, `test_a_shipped_module_finds_a_file_beside_it_or_raises` and `test_a_shipped_module_is_refused_only_what_lies_beside_its_original`. `test_a_shipped_module_finds_a_file_above_it_or_raises` is expected to fail.
 
 **Cost.** One more mount for each confined executor, and the unpacked size of what is shipped. Each submission with `modules=` lists those folders, and its tasks' looks at files are watched.
+
+**Since.** Narrowed with [the image](modules-as-an-image.md), which says what remains and what was tried.

@@ -1756,6 +1756,77 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A copy of a folder has a permit that is not live | It has no fence | Stricter |
 | A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
 
+## Undoing lost runs
+
+A lost run is now undone whole, so what used to be an error is a right answer, and a task's own marks are undone with it. See [the kernel's record](kernel-records-what-a-run-wrote.md).
+
+| Old demand | New demand | Why |
+|---|---|---|
+| A rerun that skips a half-written Zarr store, `memmap`, appended file, folder, or a file of a program or C code fails and names it (`test_begun_files.py`, `test_left_files.py`) | It gives the serial run's files. The same tasks, made impossible to undo by an update in place (`in_place`), must still fail and name it | It is undone. The error may now name more files, so `is_named` allows others after the wanted one |
+| A rerun fails if it goes by, or builds on, an old file that it had emptied | It is right for a small file, and fails as before for one of 6 MiB | Small files are put back |
+| Files that a lost run had finished stay, and so does its empty mark | They stay with `keep_files`, and are written again without | Undoing is whole |
+| After a cancellation the next graph finds the half file gone, and after a timeout it is `.NAME.incomplete` | It stays, the timeout's error names it, a finished one can be read, and a task that meets the half one fails and names it | Only a run that runs again is undone |
+| A retry fails over what a failed program left | The program runs again, and its own error is raised | Its file is undone |
+| The note says "had not finished writing" | "may not have finished writing" | The kernel cannot tell which files an exception closed, so it names them all |
+| Three expected failures of T116 and T165, and the script with `--header` | Ordinary tests of the right answer | Fixed |
+| A task raises if an unwatched write of its own changes its scratch file, which stood for another machine; with no patience, the first of two tasks raises; a file that was read first or under a lock takes no turn (`test_module_values.py`, V86) | Two workers' tasks get their own contents, for four kinds of writer, and if they read first. `test_undoing.py` has deadlocks, updates under both kinds of lock, and an update whose file changes as it waits | Turns are the scheduler's, and no write is unwatched |
+| `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
+| Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |
+
+## Cancelling
+
+No run is interrupted any more: one that has acted finishes, and any other is killed. See [the rule](cancelling-does-not-interrupt.md).
+
+| Old demand | New demand | Why |
+|---|---|---|
+| When `cancel`, `shutdown`, `map` or `close` returns, a task that slept for 600 s has run its `finally` and removed its half file (`test_stopping.py`, the scripts of T121, T126, T130, T135 and T151) | The task takes a few seconds. When the call returns it has finished, its file is whole, and nothing follows | It is left to finish |
+| A cancelled upload leaves the old object, and its program unwinds only if it writes locally (`test_remote_half_files.py`, the scripts of T148 and T173) | Each way twice: the upload is whole when `cancel` returns, or with `force` the old object stays | There is no unwinding to be spared from |
+| A child's archive can be read some seconds after the cancellation (T154, T157) | It can be read as `cancel` returns. The tests also want all its members, and the whole upload | The children finish |
+| A program with a socket or a loop unwinds if it has local work to save | Removed. `test_only_a_run_that_has_acted_is_left_to_finish` and the tests after it cover 24 kinds of run | That guess has gone |
+| Four expected failures of T147, T148 and T151, and the script of T157's pool | Ordinary tests. Closing and exiting in a long outage must raise or fail, and name the job | Fixed |
+| A timed-out task cleans up, and gives no result | It gives no result, its error names its open file, a task that reads that raises, and its finished file can be read | A timeout kills |
+| Closing with no error unwinds a writer | It lets it finish and says so, for four ways of closing | The rule |
+| Only a repeat of the same function waits for dropped data, and nothing that shares mere words (`test_functions.py`, two tests in `test_stopping.py`) | Dropping itself waits. Meanwhile any graph of that client with effects waits, and arithmetic and other clients do not. The scripts drop in another thread, or mark their start unrecorded | Names are not compared |
+| Tests that make a half-written file, or end a blocked task that has made a mark, call `cancel()` | They call `cancel(force=True)`, with the same assertions | Only that kills a writer |
+| Cancelling a reader of dropped data interrupts only the writer that it reads, and the simulator catches a core that stops the other | Both writers have finished when `cancel` returns. The simulator catches a core that stops dropped data while it has a reader | Neither is cut short |
+| No run starts between an interruption and its kill (`test_executors.py`) | A run that has no leave makes no folder before its kill | Leave closes that race |
+| `cancel` returns though the run's worker is frozen (`test_two_writers.py`) | It raises `StillRunning`, and the rest is as it was | The rule |
+| In chaos, the outside checker and T104's script, `cancel` raises nothing under faults | It may raise `StillRunning`, and the job must be cancelled all the same | **Weaker:** nothing there checks that a worker was really silent |
+| Blocked tasks mark their start with a file (`waits_for`, the test of Ctrl-C) | The same, unrecorded | They stand for tasks that have changed nothing |
+| `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
+| The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |
+| A frozen executor has the state "stopped"; three workers have nine processes; a task can reach none of its worker's other children | It is stopped by SIGSTOP, traced or not; twelve; none but its own recorder | Each executor has a recorder, which has the task's own rights |
+| Of two programs in a module's temporary folder, the first task reads once the second has written or has called `_await_turn` | It reads a second after the second's shell has begun, as in the test of scratch files | The wait is now in the kernel, where no profile function sees it |
+
+## Own modules as an image
+
+Tasks now get a copy of a module and no executor imports it, so an edit waits for a reload and a random name is the script's. Unless another file is named, these are in `tests/client/test_module_values.py`. Most were also renamed.
+
+| Old demand | New demand | Why |
+|---|---|---|
+| An edit reaches tasks with no reload, merged with the script's changes: six tests of values, caches, entries, models, arrays and what was only read | The serial answer before a reload, and the serial answer, which must differ, after it | No serial run sees an edit without a reload |
+| V90's two scripts reload only on the serial side | Both sides print before and after a reload | The same |
+| `test_own_code.py`: an imported module's edit is seen after a `chdir` | The script's value until the reload | The same |
+| An edit imports no other module again: a counter on `sys` | An edit and a reload do not: a file that the import adds to has one mark | Stricter: no executor imports it at all |
+| A changed array of 80 MB, a lock, a dataset that was opened from another file or changed, and a remade template, registry or console raise | Each has the serial value. A generator raises, with the remedy | They travel now |
+| A temporary folder, a scratch file's random name, a cached `mkdtemp` and names from `getpid` differ in tasks | Each is the script's | That is the serial answer. Tasks take turns at such files |
+| A getter, a flag or a function's own flag sets a library up again in each executor (`mimetypes`, `csv`, `sys`) | The module's `__tidegraph_setup__` does, and follows the script's changes. Without one, `test_set_ups.py` demands a refusal | A flag now arrives as the script has it |
+| A cached getter runs again in the task | It does not, and has the script's entries | Serially it runs once |
+| An equal boto3 client or `ctypes` library that was made anew works | It raises with the remedy, and with the hook has the serial value, also once it differs | Newly refused, and in the changelog |
+| SQLite's `create_function` at a module's top works | It does in the hook | The same |
+| V120's `--status` gives the serial answer | It raises for its `ctypes` library, and a new `--hook` case must give the serial answer | The same |
+| A module's cursor gives its query's rows again | It raises, and the script still has its rows | The same |
+| A task may `deepcopy` a dictionary that holds a lock | It may take the lock and `copy` the dictionary, as the script can | The old demand raises serially |
+| A sparse matrix that was only read is not sent apart | Dropped: the test still compares with the serial run. `test_module_images.py` bounds what a change sends | Nothing is compared with an import now |
+| A large model is not encoded again: `Parts._encode` is removed | The same, with `ImagePickler` removed | As strict |
+| A write three folders above a shipped package raises `PermissionError` | Or `GraphError` | The look before it is now refused first |
+| `test_late_units.py`: an own module that holds the registry is imported late, and a failure to import it fails tasks | The same for a library, and the first also for an own module | An own module is not imported |
+| `test_reflection.py`: an unsent `LIMIT = 5` raises; `heirs(Model)` names `Land` | `LIMIT = 500` raises; it names `Ocean` | Small integers are now sent (V83). `Land` comes with the module's class that it is registered with |
+| N86: a module that registers an Arrow type at its top is not imported again | It registers in the hook, and its import fails if it is repeated | Newly refused without the hook. Stricter, since even a first import in an executor fails |
+| The planted bug `settings-only-on-opening` patches the line that calls the replay | The same bug, in the line that calls the images | As strict |
+| Chaos's attacks hold the C library in a global | In a cached function | A `ctypes` library no longer travels. The attacks are the same |
+| Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |
+
 ## Review of the entries from "Sharing and retries in 0.4.0" on
 
 An independent reviewer, a model that wrote none of these changes, read them against the diff of the tests and the simulator's checks from 2a9f8886 to e308bdbd. Chaos and the scenarios had no changed file.
@@ -1768,3 +1839,15 @@ An independent reviewer, a model that wrote none of these changes, read them aga
 
 Another independent reviewer, a model that wrote none of these changes, read the five rows that were added or changed after fa6f65e7 against their tests' diffs, and accepts them all. Each old demand was outdated. The clock test, T164's script and the footprint demand the rest as before, and the three files whose rows were withdrawn are those of 2cd11efb, byte for byte.
 N96's script wants the same answer but, now as before, does not count runs, so it does not show "the same finished work".
+
+## Review of "Own modules as an image"
+
+An independent reviewer, a model that wrote none of these changes, read the entries against the diff of the tests and of chaos.
+
+- **The entries about edits, values that now travel, cached getters, `deepcopy`, reflection, the planted bug and the expected failures are accepted.** Each old demand was outdated, and the new one compares with the serial run.
+- **The new refusals are accepted as the design's cost, but they are weaker demands.** A boto3 client, a `ctypes` library, a cursor's rows and a set-up behind a flag gave the serial answer, and now raise until the module is changed. The changelog has each.
+- **The entry on temporary folders and names from `getpid` is not accepted.** The old demand kept tasks out of each other's scratch files, and 0.3.0's manual promised it. The new one only compares names. "Tasks take turns" is untrue of a database, or of a file that they read first, which is V164. V86 has been widened to all these names.
+- **The entry on `create_function` was not as strict.** The test moved the line into the hook, and nothing demanded a refusal without one, so a function in place of SQLite's own was silently lost. A new test demands an error, but not its remedy, which is N183.
+- The wider error for a write near a shipped package applies at all three heights, and not only to the third. The test still demands an error and an untouched draft.
+- **No test was deleted or skipped.** Two changes have no entry, and ease nothing: `test_texts.py` builds `Images` in place of `Replay`, and a test of sets closes its database after the task and not before.
+- The guarantees are unchanged. The manual no longer says that temporary folders are each process's own.

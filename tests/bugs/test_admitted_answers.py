@@ -28,6 +28,7 @@ from tidegraph import ClusterError, GraphError, TaskError, wait
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.protocol.write_log import MOST_WRITES
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -51,7 +52,8 @@ def crashing_once(marker):
 
     def crash():
         if not marker.exists():
-            marker.touch()
+            with unrecorded():
+                marker.touch()
             os._exit(1)
 
     return crash

@@ -14,7 +14,6 @@ from tests.support.tasks import waits_for
 pytestmark = pytest.mark.slow
 
 
-@open_bug("V144: a task's own handler catches the refusal")
 def test_a_broad_handler_does_not_turn_an_unsent_variable_into_a_default(rig):
     source = """
         import os, sys, tidegraph

@@ -22,6 +22,7 @@ from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.graph.recipes import anchors
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -65,7 +66,7 @@ def test_another_clusters_later_write_prevails(client, tmp_path, make, held, lat
 
 def test_a_program_that_runs_again_after_a_lost_write_sees_no_fence(client, tmp_path):
     def count_hidden(block):
-        with suppress(FileExistsError):
+        with suppress(FileExistsError), unrecorded():
             (tmp_path / "crashed").mkdir()
             os.replace = lambda *names, **places: (
                 os.kill(os.getpid(), signal.SIGKILL)
@@ -87,11 +88,12 @@ def recount(rig, kind, harm, *, is_chained=False, spared=0):
             path = os.readlink(f"/proc/self/fd/{descriptor}")
             is_draft = ".tidegraph-" in path and os.path.isfile(path) and "claim" not in path
             if is_draft and next(drafts) >= spared:
-                (signs / "stalled").mkdir(exist_ok=True)
+                with unrecorded():
+                    (signs / "stalled").mkdir(exist_ok=True)
                 time.sleep(PATIENCE)
             sync(descriptor)
 
-        with suppress(FileExistsError):
+        with suppress(FileExistsError), unrecorded():
             (signs / "counted").mkdir()
             os.fsync, drafts = stall, itertools.count()
             return 7

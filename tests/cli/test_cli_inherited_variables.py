@@ -71,6 +71,8 @@ def run(lab, folder, source, *arguments, **more):
         ("task = lambda: shutil.get_terminal_size().columns != 17", "True"),
         # Nothing here asks for a variable that is withheld.
         ("task = lambda: subprocess.call('true', env={**os.environ, 'A': ''})", "0"),
+        ("task = lambda: os.spawnve(os.P_WAIT, '/bin/true', ['x'], dict(os.environ))", "0"),
+        ("task = lambda: os.waitpid(os.posix_spawn('/bin/true', ['x'], os.environ), 0)[1]", "0"),
         ("task = lambda: len(os.environ.copy()) == len(dict(os.environ.items()))", "True"),
         ("task = lambda: os.getenv('both'.upper())", "same"),
         ("task = lambda: [x for x in os.environ if x.lower().startswith('lab')]", "['LAB_YEAR']"),

@@ -26,6 +26,7 @@ from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, GraphError, TaskError, at_most_once, wait
 from tidegraph.graph.writes import marks
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -58,7 +59,7 @@ def source(tmp_path):
                     time.sleep(0.01)
                 time.sleep(0.3 * (self.runs() > 9))  # for their results to be reported
                 raise OSError(f"bad file {number}")
-            with open(self.folder / "runs", "a") as runs:
+            with unrecorded(), open(self.folder / "runs", "a") as runs:
                 runs.write(f"{number}\n")
             return np.full(1000, number + 1.0)
 

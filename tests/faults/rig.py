@@ -17,7 +17,7 @@ from tests.faults.proxy import Proxy
 from tests.faults.tasks import Diary, blend, cell
 from tests.support import forks
 from tests.support.waiting import eventually, holds_nothing
-from tidegraph import Client, SchedulerUnavailable, at_most_once
+from tidegraph import Client, SchedulerUnavailable, StillRunning, at_most_once
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay, check
 from tidegraph.net.auth.clusterfile import ClusterFile
@@ -81,6 +81,12 @@ class Node:
         self.signal(signal.SIGCONT)
 
 
+def close_for_good(client: Client) -> None:
+    """For a test that is done with its tasks, whether or not they can be heard."""
+    with contextlib.suppress(StillRunning):
+        client.close(force=True)
+
+
 class Rig(contextlib.ExitStack):
     def __init__(self, folder: Path) -> None:
         super().__init__()
@@ -125,7 +131,7 @@ class Rig(contextlib.ExitStack):
 
     def connect(self, cluster_file: Path | None = None, **options) -> Client:
         client = Client(cluster_file or self.cluster_file, progress=False, **options)
-        self.callback(client.close)
+        self.callback(close_for_good, client)
         return client
 
     def proxied_file(self) -> tuple[Proxy, Path]:
@@ -204,7 +210,7 @@ class Rig(contextlib.ExitStack):
 
     def audit(self) -> None:
         """What must hold after any fault: nothing is left over, and no process met a bug."""
-        self.client.close()
+        self.client.close(force=True)
         self.client = self.connect()
         eventually(lambda: holds_nothing(self.client))
 
@@ -217,7 +223,8 @@ class Rig(contextlib.ExitStack):
         assert self.count("bytes_shared") == 0
         assert "Traceback" not in self.messages()
         self.close()
-        assert not [error for log in find_logs(self.folder) if (error := check(log).error)]
+        logs = find_logs(self.folder, of_files_too=True)
+        assert not [error for log in logs if (error := check(log).error)]
 
     def messages(self) -> str:
         return (self.folder / "messages").read_text()

@@ -29,6 +29,7 @@ from tidegraph import Client, LocalCluster, TargetInDoubt
 from tidegraph.graph.writes import s3_objects, uploads
 from tidegraph.protocol.turns import Caution, Writer
 from tidegraph.protocol.wire import AskRelease
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:Consolidated")]
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
@@ -160,7 +161,8 @@ def test_a_cancelled_graphs_request_cannot_make_a_chunk_that_is_now_fill(front, 
 def stop_once(marker):
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     return stop

@@ -30,6 +30,7 @@ from tests.faults.test_writers import PARTS, ROWS, SCHEMA, Sources, _count_down,
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -268,7 +269,8 @@ def test_a_request_that_was_under_way_cannot_replace_a_newer_graphs(rig, bucket,
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     rig.start(2, BRIEF)
@@ -287,7 +289,8 @@ def test_a_request_that_was_under_way_cannot_replace_an_object_written_as_it_was
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     rig.start(2, BRIEF)

@@ -21,6 +21,7 @@ from tidegraph.client.connection import Patience
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Attach, Retry
 from tidegraph.protocol.wire import AskRecipe
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -32,7 +33,7 @@ def chunks(folder, count, length=1000, seconds=0.0):
         if number == count - 1 and not (folder / "mended").exists():
             raise OSError("bad file")
         time.sleep(seconds)
-        with open(folder / "loads", "a") as runs:
+        with unrecorded(), open(folder / "loads", "a") as runs:
             runs.write(".")
         return np.full(length, number + 1.0)
 

@@ -22,8 +22,9 @@ from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
 from tests.support import folders
 from tests.support.tasks import waits_for
-from tests.support.waiting import eventually
-from tidegraph import Client, TaskError
+from tests.support.waiting import eventually, is_stopped
+from tidegraph import Client, StillRunning, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 SIZE = 8
 
@@ -165,7 +166,8 @@ def stopping_once(marker: Path, renames_in: Path | None):
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             os.kill(os.getpid(), signal.SIGSTOP)
 
     def hook(event, arguments):
@@ -179,7 +181,7 @@ def paused(marker: Path) -> psutil.Process:
     """The executor that stopped itself, with its worker stopped too."""
     eventually(lambda: marker.exists() and marker.read_text(), PATIENCE)
     executor = psutil.Process(int(marker.read_text()))
-    eventually(lambda: executor.status() == "stopped")
+    eventually(lambda: is_stopped(executor))
     executor.parent().suspend()
     return executor
 
@@ -202,7 +204,8 @@ def test_a_run_that_outlives_its_graph_changes_nothing(rig, out, name, ending, s
     job = rig.client.submit(write(out, 2 - second, stop))
     executor = paused(rig.folder / "marker")
     if ending == "cancelled":
-        job.cancel()
+        with pytest.raises(StillRunning, match="its worker cannot be heard"):
+            job.cancel()
         eventually(
             lambda: (
                 any(w.state == "silent" for w in rig.client.status().cluster.workers)

@@ -28,8 +28,9 @@ from dask._task_spec import List, Task, convert_legacy_graph
 
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
-from tests.support.waiting import eventually
+from tests.support.waiting import eventually, is_stopped
 from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 ROWS, PARTS = 2000, 4
 SCHEMA = {"name": "n", "doc": "", "type": "record", "fields": [{"name": "n", "type": "int"}]}
@@ -66,11 +67,12 @@ def _is_write(arguments):
 
 def _count_down(folder):
     try:  # a trap that another worker has just sprung must not be armed again
-        with open(os.open(f"{folder}.armed", os.O_WRONLY | os.O_APPEND), "w") as file:
+        with unrecorded(), open(os.open(f"{folder}.armed", os.O_WRONLY | os.O_APPEND), "w") as file:
             file.write(".")
         if os.path.getsize(f"{folder}.armed") < 2:
             return
-        os.rename(f"{folder}.armed", f"{folder}.sprung")
+        with unrecorded():
+            os.rename(f"{folder}.armed", f"{folder}.sprung")
     except FileNotFoundError:
         return
     die()
@@ -444,11 +446,11 @@ def test_a_writer_that_wakes_after_its_replacement_changes_nothing(rig, options)
     job = rig.client.submit(dask.delayed(lazy))
     eventually(lambda: marker.exists() and marker.read_text(), PATIENCE)
     executor = psutil.Process(int(marker.read_text()))
-    eventually(lambda: executor.status() == "stopped")
+    eventually(lambda: is_stopped(executor))
     executor.parent().suspend()
     job.result(PATIENCE)
     before = files(out)
-    assert executor.status() == "stopped" and rig.deaths()
+    assert is_stopped(executor) and rig.deaths()
     executor.resume()
     eventually(lambda: executor.status() == "sleeping" and not writes_in(executor, out))
     executor.parent().resume()

@@ -16,8 +16,9 @@ import pandas as pd
 import pytest
 
 from tidegraph.graph.recipes import instructions as op
+from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.texts import Texts
-from tidegraph.runtime.executor.module_replay import Replay
+from tidegraph.runtime.executor.module_images import Images
 from tidegraph.values.codec import SuppliedPickler, encode
 
 
@@ -69,7 +70,7 @@ def test_an_import_that_raised_in_the_search_is_not_run_again(tmp_path, monkeypa
     (tmp_path / "raises.py").write_text("print('run')\nraise OSError('no such mask')")
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setattr(sys, "meta_path", sys.meta_path.copy())
-    Replay(bytes, {}).switch((), Texts, 0)
+    Images(bytes, {}).switch(Environment(), Texts, 0)
     Texts(bytes).of(b"", [pickle.dumps(pickle.encode_long, 5).replace(b"pickle", b"raises")])
     assert capsys.readouterr().out == "run\n"
     with pytest.raises(OSError, match="no such mask"):

@@ -360,6 +360,13 @@ def collect(op, post=None):
 # Cancels, errors and retries
 
 
+def _cancel(job):
+    try:
+        return job.cancel()
+    except tidegraph.StillRunning:  # a fault keeps its worker from being heard
+        return job.cancelled()
+
+
 @workload(1)
 def cancel(op):
     step, how = Step(op.name, f"beat-{op.name}", "beat", 8), op.random.randrange(3)
@@ -372,7 +379,7 @@ def cancel(op):
     else:
         job = op.client.submit(tasks.beat, step)
     op.rest(1.5)
-    if op.insist(job.cancel):
+    if op.insist(lambda: _cancel(job)):
         op.note("cancelled", is_detached=how == 2)
         try:
             got = job.result()
@@ -529,7 +536,7 @@ def skip_existing(op):
         job = submit()
         op.rest(1)
         op.note("cancels")
-        job.cancel()
+        _cancel(job)
     if how == "futures":
         written = op.client.map(tasks.write_unless_there, steps, paths)
         got = op.client.gather(op.client.map(tasks.read_numbers, written))

@@ -45,12 +45,18 @@ def test_a_harmless_graph_fails_at_once():
 
 
 @pytest.mark.parametrize("retry_seconds", [0.0, 100.0])
-def test_a_failing_graph_can_still_be_cancelled(retry_seconds):
+@pytest.mark.parametrize("force", [False, True])
+def test_a_failing_graph_can_still_be_cancelled(retry_seconds, force):
+    acts = dict.fromkeys(range(6), 0.0 if force else 1.0)
     world = cluster(1, slots=2)
-    job = world.add_client().submit(one_bad_input(1e6, retry_seconds=retry_seconds))
+    job = world.add_client().submit(one_bad_input(1e6, retry_seconds=retry_seconds, acts=acts))
     world.run_for(5.0)
     world.scheduler.post(io.CancelRequested(job.graph))
-    world.run_for(7.0)
+    world.run_for(1.0)
+    if force:
+        assert running(world)
+        world.scheduler.post(io.KillRequested(job.graph))
+    world.run_for(6.0)
     assert job.failure.ending is jobs.Ending.RAISED and not running(world)
 
 
@@ -107,3 +113,90 @@ def test_other_roots_go_on_beside_a_forgotten_one():
     assert all(job.starts) and job.starts[9] == 1
     world.run_for(400.0)
     assert job.outcome == "answered" and not +job.interrupted
+
+
+def writer(acts, seconds=50.0, **options):
+    return Plan("writer", [[]], [seconds], [8], [0], harmless=False, acts={0: acts}, **options)
+
+
+def end(world, client, job, how):
+    if how == "cancel":
+        world.scheduler.post(io.CancelRequested(job.graph))
+    else:
+        client.leave() if how == "leave" else getattr(client, how)(job)
+
+
+@pytest.mark.parametrize("how", ["cancel", "close", "retire", "leave"])
+@pytest.mark.parametrize("restart_at", [None, "before", "after"])
+@pytest.mark.parametrize("acts", [0.0, 0.9])
+def test_a_cancelled_run_finishes_only_if_it_has_acted(how, restart_at, acts):
+    world = cluster(1, durable=True)
+    job = (client := world.add_client()).submit(writer(acts, persist=True))
+    world.run_for(5.0)
+    if restart_at == "before":
+        world.scheduler.restart()
+    end(world, client, job, how)
+    if restart_at == "after":
+        world.run_for(1.0)
+        world.scheduler.restart()
+    world.scheduler.thaw()
+    world.run_for(10.0)
+    assert bool(running(world)) == (job.graph in world.scheduler.core.graphs) == (acts == 0)
+    world.run_for(50.0)
+    assert not world.scheduler.core.graphs and sum(job.interrupted.values()) == (acts != 0)
+
+
+@pytest.mark.parametrize("micros", range(-3000, 3001, 250))
+def test_a_run_that_acts_as_it_is_cancelled_is_killed_first_or_not_at_all(micros):
+    world = cluster(1)
+    job = (client := world.add_client()).submit(writer(0.5, 10.0))
+    while not running(world):
+        world.run_for(0.0001)
+    batch = world.scheduler.members()[0].executors[0].batch
+    world.run_for(5.0 + micros / 1e6)
+    client.close(job)
+    world.run_for(20.0)
+    assert not running(world) and batch.has_leave != bool(+job.interrupted)
+
+
+def test_force_kills_a_run_that_has_acted_though_a_restart_loses_the_order():
+    world = cluster(1, durable=True)
+    job = (client := world.add_client()).submit(writer(0.0))
+    world.run_for(5.0)
+    client.close(job)
+    world.run_for(5.0)
+    world.scheduler.restart()
+    world.scheduler.post(io.KillRequested(job.graph))
+    world.scheduler.thaw()
+    world.run_for(10.0)
+    assert +job.interrupted and not world.scheduler.core.graphs
+
+
+def test_cancelling_waits_for_a_worker_that_may_have_a_run_which_a_restart_has_forgotten():
+    world = cluster(1, durable=True)
+    world.scheduler.stop_syncing()
+    shape = [[], [0]], [1.0, 50.0], [LARGE] * 2, [0, 1]
+    plan = Plan("night", *shape, writes={0}, harmless=False, acts={1: 0.0})
+    job = (client := world.add_client()).submit(plan)
+    world.run_for(2.0)
+    world.scheduler.restart()
+    client.close(job)
+    world.scheduler.thaw()
+    world.run_for(20.0)
+    assert running(world) and job.graph in world.scheduler.core.graphs
+    world.run_for(50.0)
+    assert not (+job.interrupted or world.scheduler.core.graphs)
+
+
+def test_a_later_graph_with_effects_comes_after_a_cancelled_writer():
+    world = cluster(2)
+    job = (client := world.add_client()).submit(writer(0.0))
+    world.run_for(5.0)
+    client.close(job)
+    world.run_for(1.0)
+    later = client.submit(Plan("later", [[]], [1.0], [8], [0], harmless=False))
+    pure = client.submit(Plan("pure", [[]], [1.0], [8], [0]))
+    world.run_for(30.0)
+    assert pure.outcome == "answered" and not any(later.starts)
+    world.run_for(30.0)
+    assert later.outcome == "answered"

@@ -21,14 +21,15 @@ import os, pint
 os.mkdir(os.path.join(os.path.dirname(__file__), "..", "importers", str(os.getpid())))
 registry = pint.UnitRegistry(system="cgs")
 """
+LIBRARY = "__tidegraph_library__ = True"  # or else it is never imported again
 
 
 @pytest.fixture
-def importers(tmp_path, monkeypatch):
+def importers(request, tmp_path, monkeypatch):
     """A folder with an entry for each other process that has imported the application registry."""
     (importers := tmp_path / "importers").mkdir()
     (code := tmp_path / "code").mkdir()
-    (code / "home_of_units.py").write_text(HOME)
+    (code / "home_of_units.py").write_text(HOME + getattr(request, "param", LIBRARY))
     (code / "a_length.py").write_text(
         "import pint\nMETRE = pint.Quantity(1, 'm')\ndef get(): return METRE.to_base_units().m"
     )
@@ -51,6 +52,7 @@ def preloaded():
         yield cluster
 
 
+@pytest.mark.parametrize("importers", [LIBRARY, ""], ids=["library", "own"], indirect=True)
 @pytest.mark.parametrize("way", ["closure", "module", "data"])
 def test_the_registry_comes_before_anything_that_could_use_it(preloaded, importers, way):
     task = {

@@ -29,6 +29,7 @@ from tidegraph.version import VERSION
         operate.dashboard,
         operate.cancel,
         operate.retry,
+        operate.aside,
         operate.drain,
         operate.release,
         give_up.give_up,

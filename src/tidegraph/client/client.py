@@ -1,5 +1,6 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
+import contextlib
 import dataclasses
 import functools
 import logging
@@ -25,6 +26,7 @@ from tidegraph.client import (
     retrying,
     submission,
 )
+from tidegraph.client.aside import SettingAside
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
@@ -68,7 +70,7 @@ _PLAIN: Final = (list, tuple, set, frozenset)
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
-class Client(Publishing):
+class Client(Publishing, SettingAside):
     """Runs Dask graphs and collections on a cluster. Any number of threads may share one.
 
     ``cluster`` is a ``LocalCluster`` or the path of a cluster file. By default it is the file named
@@ -156,7 +158,7 @@ class Client(Publishing):
         self._writing: set[WritingJob] = set()
         self._dispatcher = Dispatcher(self._connection)
         parts = self._connection, own, self._writing, self._dispatcher
-        self._close = weakref.finalize(self, _close, *parts)
+        self._close = weakref.finalize(self, _close_unasked, *parts)
         chores.call_as_a_child_exits(self._close)
         finishing.connections.add(self._connection)
         current.enter(self._connection, self)
@@ -184,18 +186,19 @@ class Client(Publishing):
         def __getattr__(self, name: str) -> Any:
             raise unsupported.missing(self, name)
 
-    def close(self) -> None:
+    def close(self, timeout: float | None = None, *, force: bool = False) -> None:
         """Cancel unfinished jobs, except detached ones, and free what was persisted.
 
-        It first waits for whatever was given to ``fire_and_forget``, and after a task's error for
-        the tasks that have started.
+        It first waits for whatever was given to ``fire_and_forget``. Then it waits for tasks that
+        may be writing, unless ``force`` or Ctrl-C kills them. It raises ``StillRunning`` after
+        ``timeout`` seconds of that, or if they cannot be heard. The client is closed all the same.
         """
         try:
             if self._close.alive:
                 self._dispatcher.chores.warn_of_unfinished()
         finally:
             if parts := self._close.detach():
-                _close(*parts[2], script_goes_on=True)
+                _close(*parts[2], force=force, timeout=math.inf if timeout is None else timeout)
 
     def get(
         self,
@@ -346,11 +349,14 @@ class Client(Publishing):
         return waiting.gather(futures, errors)
 
     def cancel(self, futures: Any, force: bool = False) -> None:
-        """Cancel each of these futures and jobs. See ``Future.cancel``."""
+        """Cancel each of these futures and jobs. See ``Job.cancel``."""
         handles = list(waiting.handles_in(futures))
-        with cancelling.together():
+        jobs = [item for item in handles if isinstance(item, Job)]
+        for job in jobs:
+            job._begin_to_cancel()
+        with cancelling.together(force):
             for item in handles:
-                item.cancel()
+                item.cancel(force)
 
     def retry(self, failed: Any, *, mix_libraries: bool = False) -> Any:
         """Run again only what is missing of these futures, jobs or persisted collections.
@@ -689,19 +695,28 @@ def _close(
     writing: set[WritingJob],
     dispatcher: Dispatcher,
     *,
-    script_goes_on: bool = False,
+    force: bool,
+    timeout: float,
 ) -> None:
-    try:
+    with contextlib.ExitStack() as last:  # each step is taken, whatever the earlier ones raise
+        if own is not None:
+            last.callback(own.close, timeout, force=force)
+        last.callback(connection.editions.close)
+        last.callback(_join, writing)
+        last.callback(dispatcher.close)
+        last.callback(connection.close)
+        last.callback(finishing.before_closing, connection, force=force, timeout=timeout)
+        last.callback(dask_defaults.withdraw, connection)
+        last.callback(current.leave, connection)
         dispatcher.finish_awaited()
-        finishing.before_closing(connection)
-    finally:
-        current.leave(connection)
-        dask_defaults.withdraw(connection)
-        is_patient = script_goes_on and not connection.is_cluster_closed
-        connection.close(lambda session: finishing.abandon(session, is_patient))
-        dispatcher.close()
+
+
+def _join(writing: set[WritingJob]) -> None:
     for job in list(writing):
         job.join()
-    connection.editions.close()
-    if own is not None:
-        own.close()
+
+
+def _close_unasked(*parts: Any) -> None:
+    """It has been collected, or the process is exiting."""
+    with finishing.unasked() as timeout:
+        _close(*parts, force=False, timeout=timeout)

@@ -50,7 +50,6 @@ _PULL_PATIENCE: Final = 60.0
 _REPORT_PATIENCE: Final = 15.0
 
 _T = TypeVar("_T")
-_Work = Callable[[Session], Coroutine[Any, Any, None]]
 
 
 class Patience:
@@ -93,8 +92,7 @@ class Connection:
         self.editions = Editions(None)
         self._token = secrets.token_hex(8)
         self.forwarded: dict[str, int] = {}  # as in ``Logs``; replaced, and never changed
-        self.has_persisted = False  # so later graphs may have ``forerunners``
-        self.is_cluster_closed = False  # by this process, which lets its tasks unwind
+        self.is_cluster_closed = False  # by this process, so none of its tasks is left
         self.last_job = ""  # the id of the latest
         self._user = user or _login_name()
         self._pid = os.getpid()
@@ -102,7 +100,6 @@ class Connection:
         self._linked = threading.Event()
         self._trouble: OSError | None = None  # why the latest attempt to connect failed
         self._closed = False
-        self._last: _Work | None = None
         self._loop = uvloop.new_event_loop()
         self._stop = asyncio.Event()
         self._thread = threading.Thread(target=self._run, name="tidegraph-client", daemon=True)
@@ -134,15 +131,23 @@ class Connection:
 
     def can_wait(self) -> bool:
         """Whether this thread could wait for the loop. A finalizer may be running on that."""
-        return not (self._closed or self.is_forked or threading.current_thread() is self._thread)
+        is_over = self._closed or self.is_forked or self.is_cluster_closed
+        return not (is_over or threading.current_thread() is self._thread)
 
-    def has_work_beside_a_failure(self) -> bool:
-        """And this thread could wait for it. See ``finishing``."""
-        if not self.can_wait():
-            return False
-        if (session := self._session) is None:
-            return False
-        return any(x <= session.beside_failure for x in [*session.graphs, *session.let_go])
+    def is_responsive(self) -> bool:
+        """Not if a finalizer has cut in where this thread has a lock that the loop waits for."""
+        patience = Patience()
+        self.post((reached := threading.Event()).set)
+        while not reached.is_set() and patience.wait(reached):
+            pass
+        return reached.is_set()
+
+    @property
+    def is_alive(self) -> bool:
+        return self._thread.is_alive()
+
+    def linked_session(self) -> Session | None:
+        return self._session if self._linked.is_set() else None
 
     def refuse_forks(self) -> None:
         """A forked process has no background thread, so it would wait for ever."""
@@ -208,10 +213,13 @@ class Connection:
 
         return self.call(from_its_session, Patience(_PULL_PATIENCE))
 
-    def close(self, last: _Work | None = None) -> None:
-        """``last`` is run on the loop, once nothing more can be submitted."""
+    def stop_submitting(self) -> Session | None:
+        self._closed = True
+        return self._session
+
+    def close(self) -> None:
         if os.getpid() == self._pid:
-            self._closed, self._last = True, last
+            self._closed = True
             self.post(self._stop.set)
             if threading.current_thread() is not self._thread:  # as it can be in a finalizer
                 self._thread.join()
@@ -225,8 +233,6 @@ class Connection:
     async def _serve(self) -> None:
         self._dialer = client_dialer(self.cluster_file, self, self._limit)
         await self._stop.wait()
-        if self._last and self._session:
-            await self._last(self._session)
         for remote in list(self._session.graphs.values()) if self._session else []:
             remote.abandon()
         if self._session is not None:

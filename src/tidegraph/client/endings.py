@@ -1,5 +1,6 @@
 """Put the ways in which a graph can fail into words."""
 
+import os
 import signal
 from collections.abc import Hashable, Sequence
 
@@ -20,6 +21,7 @@ from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
 
 _MOST_LINES, _LONGEST_LINE = 100, 300
+_MOST_FILES = 20
 
 
 def explain(
@@ -117,6 +119,16 @@ def explain(
             return KeyError("another dataset has taken that name meanwhile")
         case Ending.UNKNOWN:
             return GraphLost(f"there is no job {job}")
+
+
+def with_files(error: Exception, failed: GraphFailed, paths: list[bytes]) -> Exception:
+    """A task that has raised has named them itself."""
+    if not (paths and isinstance(error, TaskError)) or failed.ending is Ending.RAISED:
+        return error
+    names = ", ".join(map(os.fsdecode, paths[:_MOST_FILES])) + " and others" * bool(
+        paths[_MOST_FILES:]
+    )
+    return TaskError(error.key, f"{error.reason}. Its files are as it left them: {names}")
 
 
 def together(errors: list[Exception]) -> Exception:

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import itertools
 import os
 import threading
@@ -13,7 +14,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, together
+from tidegraph.client.endings import explain, together, with_files
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -42,6 +43,7 @@ from tidegraph.values import computed_text, decode
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 _QUIET_TICKS: Final = 2  # of the scheduler, for which a failure is held back without a word
 _COPY_SECONDS: Final = 10.0
+_AWAITS_TASKS: Final = "Waiting for the tasks that have started to finish. Ctrl-C cancels them."
 _NOT_KEPT: Final = (
     "its work is not kept. That is so if no task's own error ended it, if an at_most_once task had "
     "begun and not finished, if its target has been written since, if a call that waits had yet to "
@@ -142,8 +144,11 @@ class Job:
             return failure.ending is Ending.CANCELLED
         return isinstance(failure, JobCancelled)
 
-    def cancel(self) -> bool:
+    def cancel(self, force: bool = False) -> bool:
         """Stop its tasks and free its values. Returns False if it had already ended.
+
+        It waits for a task that may be writing, unless ``force`` or Ctrl-C kills that. It raises
+        ``StillRunning`` if the task's worker cannot be heard.
 
         A detached job can then no longer be collected, however it ended. For one of those, this
         raises ``SchedulerUnavailable`` unless the scheduler has taken note.
@@ -161,9 +166,14 @@ class Job:
             except ClusterError as error:
                 fate = "be kept" if remote.failure is None else "run"
                 raise SchedulerUnavailable(f"job {self.id} may still {fate}: {error}") from None
-        if was_running:
-            finishing.await_unwinding(self._connection, remote)
+        if was_running or self.cancelled():
+            finishing.after_cancelling(self._connection, remote, force=force)
         return self.cancelled()
+
+    def _begin_to_cancel(self) -> None:
+        if not self._remote.detached:
+            self._connection.refuse_forks()
+            self._connection.post(self._remote.cancel)
 
     def retry(self, *, mix_libraries: bool = False) -> Self:
         """After a failure, run only what is missing, as it was submitted. Returns this job.
@@ -297,7 +307,7 @@ class Job:
         except KeyboardInterrupt:
             if not remote.detached:
                 self._connection.post(remote.cancel)
-                finishing.await_unwinding(self._connection, remote)
+                finishing.after_cancelling(self._connection, remote)
             raise
         if not ended:
             seen = f"; when last asked, {self._latest()}" if remote.view else ""
@@ -346,7 +356,8 @@ class Job:
                 if ended or left <= 0:
                     return ended
                 if remote.failing and remote.ticks_failing > _QUIET_TICKS and not has_said_why:
-                    finishing.say_why(f"Job {self.id} is failing: {self._explain(remote.failing)}")
+                    finishing.say(f"Job {self.id} is failing: {self._explain(remote.failing)}")
+                    finishing.say(_AWAITS_TASKS)
                     has_said_why = True
                 if bar_due and waited >= _BAR_DELAY:
                     bar, bar_due = open_bar(self._client.progress), False
@@ -375,7 +386,6 @@ class Job:
             return failure
         with self._lock:
             if self._error is None:
-                self._remote.session.note_failure()
                 self._error = together(list(map(self._explain, [failure, *failure.others])))
             return self._error
 
@@ -404,7 +414,8 @@ class Job:
         blob = self._remote.blobs.get(failed.assignment)
         exception = None if blob is None else bytes(blob)
         once = failed.task in self._plan.at_most_once
-        return explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
+        error = explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
+        return with_files(error, failed, self._remote.session.files_left(failed))
 
     def _source(self, graph: int) -> "Job | None":
         """This job, or one that it reads from at any remove."""
@@ -483,8 +494,9 @@ class PersistedOutputs:
         self._hold = _Hold()
         job._keep_while_writing(self._hold)
         # At exit the client closes, which frees everything at once.
-        weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
-        weakref.finalize(job, job._connection.post, job._remote.let_go).atexit = False
+        drop = functools.partial(finishing.drop, job._connection, job._remote)
+        weakref.finalize(self._hold, drop, job._remote.retire).atexit = False
+        weakref.finalize(job, drop, job._remote.let_go).atexit = False
 
     @property
     def cluster(self) -> tuple[str, int]:

@@ -1,6 +1,7 @@
 """A cluster on this machine, for a script, a notebook or a test."""
 
 import contextlib
+import math
 import os
 import shutil
 import socket
@@ -91,13 +92,13 @@ class LocalCluster:
         workers, slots = shape.local_cluster(workers, slots, bool(limit or resources))
         self._share_libraries = share_libraries
         self._supervisor = _Supervisor()
-        self._close = weakref.finalize(self, self._supervisor.stop)
+        self._close = weakref.finalize(self, _close_unasked, self._supervisor)
         try:
             logs = None if log_dir is None else Path(log_dir).expanduser().absolute()
             packs = None if checkpoint_dir is None else Path(checkpoint_dir).expanduser().absolute()
             settings = workers, slots, limit, lease, logs, share_memory, packs, keep_state
             paths = self._supervisor.ask("set_up", *settings)
-            self._supervisor.folder = paths[0].parent
+            self._supervisor.folder, self._supervisor.cluster_file = paths[0].parent, paths[0]
             self.cluster_file: Path = paths[0]
             self.log_dir: Path = paths[1]
             self.restart_scheduler()
@@ -156,12 +157,10 @@ class LocalCluster:
         http = _free_address(self._dashboard_address)
         self.scheduler_pid: int = self._supervisor.ask("start_scheduler", http)
 
-    def close(self) -> None:
-        try:
-            if self._close.alive and self._supervisor.folder is not None:
-                finishing.before_closing_cluster(self.cluster_file)
-        finally:
-            self._close()
+    def close(self, timeout: float | None = None, *, force: bool = False) -> None:
+        """First cancel the jobs of this process's clients, and wait as ``Client.close`` does."""
+        if self._close.detach():
+            _close(self._supervisor, force, math.inf if timeout is None else timeout)
 
     def _await_joining(self, pids: list[int]) -> None:
         deadline, waiting = time.monotonic() + _START_SECONDS, set(pids)
@@ -179,6 +178,19 @@ class LocalCluster:
             pass  # they will join when it is back
         finally:
             connection.close()
+
+
+def _close(supervisor: "_Supervisor", force: bool, timeout: float) -> None:
+    try:
+        if supervisor.cluster_file is not None:
+            finishing.before_closing_cluster(supervisor.cluster_file, force=force, timeout=timeout)
+    finally:
+        supervisor.stop()
+
+
+def _close_unasked(supervisor: "_Supervisor") -> None:
+    with finishing.unasked() as timeout:
+        _close(supervisor, False, timeout)
 
 
 def _either(ours: int | None, dasks: int | None, names: str) -> int | None:
@@ -204,6 +216,7 @@ class _Supervisor:
 
     def __init__(self) -> None:
         self.folder: Path | None = None
+        self.cluster_file: Path | None = None
         self._pid = os.getpid()
         self._lock = threading.Lock()
         self._asked = 0

@@ -36,7 +36,9 @@ def structure_parcels(graph: int, compiled: CompiledGraph) -> Iterator[Parcel]:
         yield Parcel(part, 2 * len(part.input_counts) + len(part.inputs))
 
 
-def preamble_parcel(graph: int, environment: Environment, first: RecipeChunk) -> Parcel:
+def preamble_parcel(
+    graph: int, environment: Environment, first: RecipeChunk, may_be_known: bool = False
+) -> Parcel:
     assert first.preamble is not None
     data = pack_preamble(first.preamble, environment)
     if len(data) > wire.ITEM_BYTES:  # for which the scheduler would end the session
@@ -45,7 +47,7 @@ def preamble_parcel(graph: int, environment: Environment, first: RecipeChunk) ->
             "many: pass large values as arguments, and not in Dask's configuration"
         )
     prefix = environment.own.prefix if environment.own else ""
-    return Parcel(wire.Preamble(graph, data, prefix=prefix), len(data))
+    return Parcel(wire.Preamble(graph, data, prefix=prefix, is_known=may_be_known), len(data))
 
 
 def blob_parcels(graph: int, blob: int, data: bytes) -> Iterator[Parcel]:

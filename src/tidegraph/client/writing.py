@@ -97,10 +97,10 @@ class WritingJob(Job):
         self._suspension()  # which another's turn would have ended
         yield files
 
-    def cancel(self) -> bool:
+    def cancel(self, force: bool = False) -> bool:
         self._files.stopping.set()
         try:
-            super().cancel()
+            super().cancel(force)
         finally:
             self.join()
         return self.cancelled()

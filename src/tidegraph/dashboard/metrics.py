@@ -28,7 +28,15 @@ _WORKER_STATES: Final = (
     "draining",
     "silent",
 )
-_GRAPH_STATES: Final = ("queued", "arriving", "running", "rolling back", "failing", "done")
+_GRAPH_STATES: Final = (
+    "queued",
+    "arriving",
+    "running",
+    "rolling back",
+    "failing",
+    "stopping",
+    "done",
+)
 
 
 def render(report: StatusReport, dashboard_seconds: float) -> bytes:

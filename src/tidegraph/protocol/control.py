@@ -152,11 +152,14 @@ class Release(Record):
     assignments: list[int]
 
 
+EVERY_TASK: Final = -1
+
+
 class Manner(enum.IntEnum):
     """What becomes of a cancelled run that is executing."""
 
     KILL = 0
-    UNWIND = 1  # it is interrupted first, as is any that its graph had left to finish
+    STOP = 1  # killed unless it has had leave to act, as is any that its graph had left to finish
     FINISH = 2
 
 
@@ -167,6 +170,7 @@ class Cancel(Record):
     ticket: int
     assignments: list[int]
     manner: Manner = Manner.KILL
+    forced: list[int] = []  # tasks whose cancelled runs are killed all the same, or ``EVERY_TASK``
 
 
 class Halt(Record):
@@ -333,7 +337,7 @@ class Retracted(Record):
 class Stopped(Record):
     graph: int
     ticket: int
-    # With any, it is an interim answer to ``Manner.FINISH``: only these tasks' runs may go on.
+    # With any, it is an interim answer, unless to ``KILL``: only these tasks' runs may go on.
     but: list[int] = []
 
 

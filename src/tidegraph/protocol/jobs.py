@@ -123,7 +123,7 @@ class Close(Record):
 
 
 class Pause(Record):
-    """Start no more of its runs while this client stays. It is about to close."""
+    """Start no more of its runs until its client rejoins. They are about to be cancelled."""
 
     graph: int
 
@@ -222,6 +222,13 @@ class Failing(Record):
     failure: GraphFailed
 
 
+class Behind(Record):
+    """At each tick, while a graph is held back until an earlier one's cancelled runs have ended."""
+
+    graph: int
+    earlier: int
+
+
 class CallFailed(Record):
     """A call has failed, or a persisted output cannot be made again. The others go on."""
 
@@ -315,4 +322,6 @@ ClientMessage = (
     | Retry
     | Marks
 )
-JobMessage = Admitted | Outputs | GraphFailed | Failing | Made | CallFailed | Found | MakeRoom
+JobMessage = (
+    Admitted | Outputs | GraphFailed | Failing | Behind | Made | CallFailed | Found | MakeRoom
+)

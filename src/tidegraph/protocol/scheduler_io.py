@@ -138,6 +138,13 @@ class CancelRequested(Record):
     forget: bool = False  # nobody will ever ask how it ended
 
 
+class KillRequested(Record):
+    """These tasks' cancelled runs, or with none all the graph's, are not to be left to finish."""
+
+    graph: int
+    tasks: list[int] = []
+
+
 class DrainOrdered(Record):
     worker: int
     grace: float
@@ -179,6 +186,7 @@ SchedulerStimulus = (
     | Shelved
     | ShelfDamaged
     | CancelRequested
+    | KillRequested
     | DrainOrdered
     | UserChanged
     | Restarted

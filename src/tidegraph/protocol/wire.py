@@ -12,14 +12,22 @@ from typing import Annotated, Final, NamedTuple
 
 import msgspec
 
-from tidegraph.protocol.begun import FileNews, FileNewsHeard, Heirs, SetAside
+from tidegraph.protocol.begun import (
+    Aside,
+    FileNews,
+    FileNewsHeard,
+    FilesLeft,
+    Heirs,
+    SetAside,
+    Unwatched,
+)
 from tidegraph.protocol.control import Failed, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, TaskView
+from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, Stops, TaskView
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
@@ -197,6 +205,7 @@ class Preamble(Record):
     prefix: str = ""  # of the analyst's own environment, if its tasks run in one
     is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
     stored: dict[bytes, int] = {}  # for a worker: by digest, the "graph" whose blob 0 each is
+    is_known: bool = False  # as in ``known_code``. It is sent again once a recipe shows otherwise
 
 
 class RecipeChunk(Record):
@@ -424,10 +433,11 @@ class Query(Record):
     request: int
 
 
-class AskUnwinding(Query):
-    """Answered with whether some cancelled run of this graph has yet to unwind."""
+class AskStopping(Query):
+    """Answered with ``Stops``, for these graphs or else for all of this client's."""
 
-    graph: int
+    graphs: list[int]
+    workers: list[int] = []  # that had such runs when it last asked
 
 
 class AskProgress(Query):
@@ -460,6 +470,16 @@ class AskDatasets(Query):
     """Answered with ``Datasets``, or refused if one of these is no user's name."""
 
     users: list[str]
+
+
+class AskAside(Query):
+    """Answered with all that has been set aside of the asker's own, once it has forgotten these."""
+
+    forget: list[int] = []
+
+
+class AsideList(msgspec.Struct, tag=True):
+    entries: list[Aside]
 
 
 class AskWhy(Query):
@@ -503,6 +523,13 @@ class AskStory(Query):
 
 class AskCancel(Query):
     graph: int
+
+
+class AskKill(Query):
+    """As in ``KillRequested``."""
+
+    graph: int
+    tasks: list[int] = []
 
 
 class AskDrain(Query):
@@ -628,6 +655,7 @@ class DriverView(msgspec.Struct):
     stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
     multiplexer_pid: int = 0  # if one is running
     unconfined: dict[str, list[int]] = {}  # workers, by what their tasks can do: see ``Unconfined``
+    unwatched: dict[str, list[int]] = {}  # workers, by the reason: see ``Unwatched``
     lacking: list[str] = []  # a sentence on each shared folder for want of which workers are paused
     origin: int = 0  # the epoch in which its state began
     state_dir: str = ""
@@ -653,10 +681,11 @@ class Answer(Record):
         | TurnView
         | WritersView
         | Tops
+        | AsideList
+        | Stops
         | JobReport
         | History
         | Explanation
-        | bool
         | None
     ) = None
     error: str = ""  # one line, if the query was refused
@@ -677,6 +706,7 @@ WorkerToScheduler = (
     | IfKilled
     | Profiled
     | FileNews
+    | Unwatched
     | SetAside
     | Look
     | Draw
@@ -719,7 +749,7 @@ ClientToScheduler = (
     | PullBlob
     | RelayPull
     | AskProgress
-    | AskUnwinding
+    | AskStopping
     | AskSaved
     | AskStored
     | AskStatus
@@ -731,17 +761,20 @@ ClientToScheduler = (
     | AskHistory
     | AskStory
     | AskCancel
+    | AskKill
     | AskDrain
     | AskTurn
     | EndTurn
     | AskRelease
     | AskWriters
     | AskTops
+    | AskAside
     | AskTurnHeld
 )
 
 SchedulerToClient = (
     JobMessage
+    | FilesLeft
     | Synced
     | WorkerVersions
     | Uploaded

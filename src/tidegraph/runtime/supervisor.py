@@ -1,9 +1,8 @@
 """The parent of a ``LocalCluster``'s processes, which outlives its owner just to clean up.
 
 It imports the worker once and forks it, so that hundreds start in seconds. The owner calls the
-methods of :class:`Supervisor` by name over a pipe. On SIGTERM, or when the owner is gone, running
-tasks get a moment to unwind. Then every descendant is killed, which works on a frozen one too, and
-the cluster's folder is removed.
+methods of :class:`Supervisor` by name over a pipe. On SIGTERM, or when the owner is gone, every
+descendant is killed, which works on a frozen one too, and the cluster's folder is removed.
 """
 
 import asyncio
@@ -24,17 +23,16 @@ from typing import Any, Final
 import psutil
 
 from tidegraph.eventlog import LogSettings
+from tidegraph.protocol.begun import SetAside, Start
 from tidegraph.protocol.scheduler_io import SchedulerSettings
-from tidegraph.protocol.worker_io import UNWIND_SECONDS
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import libraries
+from tidegraph.runtime.executor import holding, libraries
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 from tidegraph.runtime.scheduler.driver import Driver
 from tidegraph.runtime.worker import launcher
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.executors import PRELOAD_FROM
-from tidegraph.runtime.worker.process import UNWIND_SIGNAL
 
 _STOP_SIGNALS: Final = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _POLL_SECONDS: Final = 0.03
@@ -141,20 +139,11 @@ class Supervisor:
         """Kill the workers, and let the scheduler set aside the files that they had begun."""
         if scheduler := self._scheduler:
             os.kill(scheduler, signal.SIGSTOP)
-            self._let_runs_unwind()
             _kill_descendants(sparing=scheduler)
             with contextlib.suppress(OSError, psutil.Error):
                 os.kill(scheduler, signal.SIGUSR1)
                 os.kill(scheduler, signal.SIGCONT)
                 psutil.Process(scheduler).wait(_SETTING_ASIDE_SECONDS)
-
-    def _let_runs_unwind(self) -> None:
-        for worker in self._workers:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(worker, UNWIND_SIGNAL)
-        deadline = time.monotonic() + UNWIND_SECONDS
-        while any(map(_is_awake, self._workers)) and time.monotonic() < deadline:
-            time.sleep(0.002)
 
     def _file_content(self) -> bytes:
         return self._cluster_file.read_bytes() if self._cluster_file.exists() else b""
@@ -193,12 +182,6 @@ def _serve(supervisor: Supervisor, pipe: Connection, owner: int) -> None:
             pipe.send((number, result))
 
 
-def _is_awake(pid: int) -> bool:
-    with contextlib.suppress(psutil.Error):
-        return psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
-    return False
-
-
 def _told_to_stop() -> bool:
     return not _STOP_SIGNALS.isdisjoint(signal.sigpending())
 
@@ -218,9 +201,13 @@ async def _setting_aside_at_the_end(driver: Driver) -> AsyncIterator[None]:
     """A local cluster's tasks have all its scheduler's rights, so no executor is needed."""
 
     def end() -> None:
-        for file in filter(None, map(half_files.settle, driver.files.left_by_all())):
+        report = half_files.visit(SetAside(0, [*driver.files.left_by_all()]))
+        for file in filter(None, [*report.files, *(file for _, file in report.within)]):
             path = os.fsdecode(file.path)
+            if file.start is Start.MADE and half_files.set_aside(file):
+                path += ", which is now hidden beside it as .NAME.incomplete,"
             logging.getLogger(__name__).error("a stopped task may have left %s half written", path)
+        holding.discard(driver.files.kept_by_all())
         os._exit(0)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, end)

@@ -19,6 +19,7 @@ from typing import Any, Final, NoReturn
 
 from cloudpickle import cloudpickle
 
+from tidegraph.errors import GraphError
 from tidegraph.values import authors, makers
 
 _KEY: Final = "globals"
@@ -38,6 +39,16 @@ _last_to_fork: Final[list[object]] = []  # a run
 
 aliases: Callable[[], dict[str, Any]] = dict
 """Set by an executor. Gives the running script's other names for those."""
+
+
+refusals: Final[list[str]] = []
+"""Of the run under way, which fails even if it has caught them."""
+
+
+def refuse_run(reason: str) -> NoReturn:
+    """A handler of the task's would go on with a default, which the serial run never takes."""
+    refusals[:] = refusals or [reason]
+    raise GraphError(reason)
 
 
 class Refusing:

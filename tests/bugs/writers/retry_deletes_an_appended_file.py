@@ -11,7 +11,7 @@ import h5py
 from kit import CONTROL, main
 from kit.core import Cluster
 
-from tidegraph import Client
+from tidegraph import Client, keep_files
 
 
 def archive(folder):
@@ -19,6 +19,7 @@ def archive(folder):
         for path in sorted(folder.glob("day*")):
             if path.name == "day4" and (folder / "trouble").is_dir():
                 (folder / "trouble").rmdir()
+                keep_files(folder / "trouble")
                 raise OSError("a passing error")
             file[path.name] = int(path.read_text())
             file.flush()

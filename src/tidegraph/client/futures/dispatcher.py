@@ -59,7 +59,6 @@ logger = logging.getLogger(__name__)
 # Graphs with work left cost the scheduler time at every step. So the more of them a client has,
 # the longer it lets calls gather.
 _PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
-_PAUSE_PER_BYTE: Final = 2e-8  # of the modules' values, which each graph uploads again
 _MOST_NOTICES: Final = 10_000
 _MOST_ERRORS: Final = 100  # of fired calls, that are kept to be told of
 _POLL_SECONDS: Final = 0.02  # for the end of a write
@@ -401,10 +400,6 @@ class Dispatcher:
             except Exception as error:
                 self._silences += isinstance(error, SchedulerUnavailable)
                 self._fail(items, error)
-        if ready and not self._news.empty():  # a loop of calls
-            carried = sum(len(x.apart) for x in ready[-1].terms.environment.states)
-            if carried >> 20:
-                time.sleep(_PAUSE_PER_BYTE * carried)
 
     def _fail(self, items: list[Unsent], error: Exception) -> None:
         cancelled = FutureCancelled("its client was closed")

@@ -149,13 +149,13 @@ class Future(TaskRef):
         error = self.exception(timeout)
         return None if error is None else (error.__cause__ or error).__traceback__
 
-    def cancel(self) -> bool:
+    def cancel(self, force: bool = False) -> bool:
         """Stop the call or free its value, and cancel the calls that are waiting for it.
 
-        Returns whether it was still pending, once a running call has unwound. ``Client.cancel``
-        lets many unwind together.
+        Returns whether it was still pending, once it has ended, as ``Job.cancel`` does.
+        ``Client.cancel`` stops many before it waits for any.
         """
-        return cancelling.cancel(self.key.call)
+        return cancelling.cancel(self.key.call, force)
 
     def retry(self) -> None:
         """If the call has failed, run it again, with the failed calls before and after it.

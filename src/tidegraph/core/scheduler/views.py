@@ -14,7 +14,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
 from tidegraph.core.scheduler.policy import cuts, resources, stretches
-from tidegraph.core.scheduler.safety import keeping, publishing, stopping
+from tidegraph.core.scheduler.safety import keeping, membership, publishing, stopping
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, client_of
@@ -25,6 +25,8 @@ from tidegraph.protocol.views import (
     GraphView,
     InputView,
     RunView,
+    Stops,
+    StopView,
     TaskView,
     UserView,
     WorkerView,
@@ -233,10 +235,22 @@ def _input_view(s: Cluster, g: Graph, task: int, reader: int) -> InputView:
     return InputView(g.id, task, bundles=bundles)
 
 
-def is_unwinding(s: Cluster, client: int, graph: int) -> bool:
-    """Only of its own user's graphs is a client told."""
-    runs = s.clients[client].user.unwinding.values() if client in s.clients else ()
-    return any(x.graph == graph for x in runs)
+def stops(s: Cluster, graphs: list[int], workers: list[int]) -> Stops:
+    own = [g for g in map(s.graphs.get, graphs) if g is not None]
+    unheard = [x for x in workers if x in s.deaths and s.deaths[x].reason == membership.UNHEARD]
+    going_on = [stop for g in own for stop in _stops_of(s, g)]
+    return Stops(going_on, [g.id for g in own if g.has_work], unheard)
+
+
+def _stops_of(s: Cluster, g: Graph) -> list[StopView]:
+    is_kept_for_readers = g.closed and g.is_failing and g.failure is None  # and only halted
+    is_ending = (g.repairs.pruning or is_kept_for_readers) and stopping.has_effects_under_way(g)
+    has_strays = (g.is_unwanted or g.submit.separate) and stopping.may_have_strays(g)
+    known = [(worker, stop.tasks) for worker, stop in g.repairs.stops.items()]
+    if g.submit.separate:  # a call may be cancelled while an earlier run of it is finishing
+        known += [(x, g.repairs.finishing.get(n, set())) for n, x in g.repairs.stopping.items()]
+    views = [StopView(g.id, x, s.workers[x].peer.address, sorted(tasks)) for x, tasks in known]
+    return views + [StopView(g.id)] * (is_ending or has_strays)
 
 
 class GraphWatch:
@@ -326,7 +340,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
     elif g.setback.report is not None:
         state = "failed"
     elif g.is_failing:
-        state = "failing"
+        state = "stopping" if g.is_unwanted else "failing"
     elif g.deferred:
         state = "queued"
     elif g.repairs.fenced:
@@ -364,7 +378,6 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         failed_tasks=len(g.setback.failures),
         retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
         holds_irreplaceable=keeping.holds_irreplaceable(g),
-        has_effects_under_way=g.unattended and stopping.has_effects_under_way(g),
         calls_under_way=stopping.calls_under_way(g),
     )
 

@@ -35,9 +35,7 @@ from tidegraph.core.worker.state import (
 from tidegraph.protocol.control import Dropped, Status, StatusChanged
 from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR, client_of
 from tidegraph.protocol.worker_io import (
-    UNWIND_SECONDS,
     Evict,
-    InterruptExecutor,
     KillExecutor,
     Load,
     Loaded,
@@ -350,11 +348,7 @@ def on_memory_sampled(w: WorkerState, sample: MemorySampled) -> None:
 def _police_executors(w: WorkerState) -> None:
     if w.memory_in_use() <= w.settings.memory_limit:
         return
-    if dying := [slot for slot in w.slots if slot.dying]:
-        for slot in () if w.spills else dying:  # there is no time for unwinding
-            kill(w, slot)
-        return
-    if w.spills:
+    if w.spills or any(slot.dying for slot in w.slots):
         return  # relief is on its way
     largest = max(w.slots, key=lambda slot: slot.memory)
     small = (1 - THROTTLED_ABOVE) * w.settings.memory_limit / len(w.slots)
@@ -413,16 +407,6 @@ def _swollen(w: WorkerState, slot: Slot) -> bool:
 
 def kill(w: WorkerState, slot: Slot) -> None:
     slot.kill_at = slot.inspect_at = NEVER
-    if slot.unwinds or not slot.dying:
-        slot.dying, slot.unwinds = True, False
+    if not slot.dying:
+        slot.dying = True
         w.instructions.append(KillExecutor(slot.index, slot.generation))
-
-
-def interrupt(w: WorkerState, slot: Slot) -> None:
-    """Kill it once its run has unwound. With no lease, that could undo a replacement's work."""
-    if slot.dying or w.now >= w.lease_until:
-        kill(w, slot)
-    else:
-        slot.dying = slot.unwinds = True
-        slot.kill_at = w.now + UNWIND_SECONDS
-        w.instructions.append(InterruptExecutor(slot.index, slot.generation))

@@ -16,7 +16,7 @@ const TROUBLE = {
   paused: "short of memory",
   draining: "handing over its data",
 };
-const GRAPH_ORDER = ["failing", "rolling back", "running", "arriving", "queued", "failed", "done"];
+const GRAPH_ORDER = ["failing", "stopping", "rolling back", "running", "arriving", "queued", "failed", "done"];
 
 const slotTime = (seconds) => `${duration(seconds)} of slot time`;
 

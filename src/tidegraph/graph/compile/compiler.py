@@ -23,7 +23,6 @@ from tidegraph.graph import once, writes
 from tidegraph.graph.answer import Answer, plan_answer
 from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.compile.exchanges import find_exchanges, find_parties
-from tidegraph.graph.compile.functions import functions_of
 from tidegraph.graph.compile.groups import group_chains, group_tasks
 from tidegraph.graph.compile.packed_keys import PackedKeys
 from tidegraph.graph.compile.recipe_writer import RecipeChunk, RecipeWriter, write_recipes
@@ -310,10 +309,6 @@ class CompiledGraph:
             in_order=self.in_order,
             **options,
         )
-
-    def functions(self) -> frozenset[str]:
-        assert self._scan is not None, "it is freed as the recipes are written"
-        return functions_of(self._scan)
 
     def group_sizes(self) -> list[int]:
         sizes: list[int] = np.bincount(self._groups, minlength=len(self.group_names)).tolist()

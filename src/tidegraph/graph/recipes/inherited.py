@@ -17,8 +17,10 @@ from collections.abc import Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final
 
-from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import imports
 from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.values import authors
+from tidegraph.values.unsent import Refusing, refuse_run
 
 MACHINES_OWN: Final = (
     "_ CONDA_* CPATH *_VISIBLE_DEVICES DBUS_* DISPLAY HOME HOST HOSTNAME KRB5* LD_* LOGNAME "
@@ -36,13 +38,10 @@ _LONGEST_TEXT: Final = 100_000
 _GO_BETWEENS: Final = frozenset({"os", "collections.abc", "posixpath", "string", __name__})
 
 _texts: Final[set[str]] = set()  # that own code has had so far, and that could be names
+in_the_script: Final[set[str]] = set()
+"""The functions, attributes and the like that it has used, as of the last call of ``named``."""
+
 _searched: Final[dict[int, object]] = {}  # by id
-
-
-def _is_own(named: dict[str, Any]) -> bool:
-    from tidegraph.values import authors  # which ``import tidegraph`` is not to load
-
-    return authors.are_analysts(named)
 
 
 def is_machines(name: str) -> bool:
@@ -61,10 +60,10 @@ def named() -> set[str]:
     other = None if main == threading.get_ident() else sys._current_frames().get(main)
     for frame in (sys._getframe(1), other):
         while frame is not None:
-            if id(frame.f_code) not in _searched and _is_own(frame.f_globals):
+            if id(frame.f_code) not in _searched and authors.are_analysts(frame.f_globals):
                 _search(frame.f_code)
             frame = frame.f_back
-    script = vars(sys.modules["__main__"])
+    script = authors.script_globals()
     for value in list(script.values()):
         for part in list(vars(value).values()) if type(value) is type else (value,):
             if type(part) is FunctionType and part.__globals__ is script:
@@ -75,24 +74,27 @@ def named() -> set[str]:
     for module in _own_modules(len(modules), modules[-1]):
         if id(spec := vars(module).get("__spec__")) not in _searched:
             _searched[id(spec)] = spec
-            with contextlib.suppress(Exception):  # it has no source any longer
-                _add(spec.loader.get_code(spec.name))  # type: ignore[union-attr]
+            with contextlib.suppress(Exception):  # its loader gives no code
+                _add(imports.code_of(module))
     return _texts
 
 
 @functools.lru_cache(maxsize=1)
 def _own_modules(_count: int, _last: str) -> list[ModuleType]:
     modules = (x for x in list(sys.modules.values()) if type(x) is ModuleType)
-    return [x for x in modules if vars(x).get("__file__") and _is_own(vars(x))]
+    return [x for x in modules if vars(x).get("__file__") and authors.are_analysts(vars(x))]
 
 
 def _search(part: object) -> None:
     if id(part) not in _searched:
         _searched[id(part)] = part
-        _add(part)
+        for each in _add(part):
+            in_the_script.update(each.co_names if type(each) is CodeType else ())
+        in_the_script.update(re.findall(r"\w+", part) if type(part) is str else ())
 
 
-def _add(whole: object) -> None:
+def _add(whole: object) -> list[Any]:
+    """Gives its parts."""
     parts: list[Any] = [whole]
     for part in parts:  # which grows
         if type(part) is CodeType:
@@ -103,6 +105,7 @@ def _add(whole: object) -> None:
             parts.append(os.fsdecode(part))
         elif type(part) is str and len(part) < _LONGEST_TEXT:
             _texts.update(_WITHIN_TEXT.findall(part), [part] * (" " not in part))
+    return parts
 
 
 @contextlib.contextmanager
@@ -142,9 +145,7 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
             f'not sent, since your code does not spell out its name. Put "{text}" in your script'
         )
         if self._listed.get(name) is not name:
-            raise GraphError(reason)
-        from tidegraph.values.unsent import Refusing  # which ``import tidegraph`` is not to load
-
+            refuse_run(reason)
         stand_in = Refusing(reason)
         stand_in.workers = self.decodevalue(self._data[key]) if key in self._data else None  # type: ignore[attr-defined]
         return stand_in
@@ -172,18 +173,32 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
 
 
 def _for_others(value: Any) -> Any:
-    return vars(value).get("workers", value) if type(value).__name__ == "Refusing" else value
+    return vars(value).get("workers", value) if type(value) is Refusing else value
 
 
 def _start(original: Any, *arguments: Any, **named: Any) -> Any:
     """A program that is given a copy of the variables has the worker's, as it would without."""
     if isinstance(given := named.get("env"), dict):
-        values = ((name, x, _for_others(x)) for name, x in given.items())
-        named["env"] = {name: y for name, x, y in values if y is not None or x is None}
+        named["env"] = _for_a_program(given)
     return original(*arguments, **named)
 
 
-_programs: Final = Hooks({"subprocess": {"Popen.__init__": _start}}, everywhere=False)
+def _spawn(original: Any, path: Any, argv: Any, env: Any, **named: Any) -> Any:
+    return original(path, argv, env and _for_a_program(env), **named)
+
+
+def _for_a_program(given: Any) -> dict[Any, Any]:
+    values = ((name, x, _for_others(x)) for name, x in given.items())
+    return {name: y for name, x, y in values if y is not None or x is None}
+
+
+_programs: Final = Hooks(
+    {
+        "subprocess": {"Popen.__init__": _start},
+        "os": dict.fromkeys(("posix_spawn", "posix_spawnp", "execve"), _spawn),
+    },
+    everywhere=False,
+)
 
 
 def _is_asked_by_own_code() -> bool:
@@ -192,4 +207,4 @@ def _is_asked_by_own_code() -> bool:
     while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
         frame, called = frame.f_back, frame.f_code.co_name
     is_handed = called == "getenv" and not any(called in x for x in frame.f_code.co_names)
-    return is_handed or _is_own(frame.f_globals)
+    return is_handed or authors.are_analysts(frame.f_globals)

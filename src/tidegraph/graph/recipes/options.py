@@ -13,7 +13,7 @@ from types import FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.errors import GraphError
-from tidegraph.values import authors
+from tidegraph.graph.recipes import imports
 
 Values = dict[str, Any]
 
@@ -83,11 +83,13 @@ def loaded() -> dict[str, Options]:
 def _among(_count: int, _last: str) -> tuple[dict[str, Options], bool]:
     found, is_final, every = dict[int, tuple[str, Options]](), True, sys.modules.copy()
     names = (x for x in every if type(x) is str and ("." not in x or x.split(".")[-1] in _HOMES))
-    for name in sorted(names, key=len):
+    for name in sorted(
+        set(names) - imports.own_modules().keys() - {"__main__"}, key=lambda x: (len(x), x)
+    ):
         if not issubclass(type(module := every[name]), ModuleType):
             continue
         named = _namespace(module)
-        if named.get("__name__") != name or authors.are_analysts(named):
+        if named.get("__name__") != name:
             continue
         if getattr(named.get("__spec__"), "_initializing", False):
             is_final = False

@@ -315,7 +315,7 @@ PUBLIC: Final = (
     *(f"zarr.{x}Array.get_{kind}_selection" for x in ("", "Async") for kind in _SELECTIONS),
     *_each("fsspec.AbstractFileSystem.", "open exists isfile isdir info size ls find glob"),
     *_each("fsspec.AbstractFileSystem.", "cat cat_file get get_file pipe pipe_file rm rm_file"),
-    *_each("fsspec.", "AbstractFileSystem.__reduce__ AbstractBufferedFile.__init__"),
+    *_each("fsspec.", "AbstractFileSystem.__reduce__"),
     *_each("fsspec.", "AsyncFileSystem._rm LocalFileSystem.rm ArrowFSWrapper.rm"),
     *_each("fsspec.", "sync OpenFiles.__enter__"),
     *_each("fsspec.CachingFileSystem.", "clear_cache clear_expired_cache pop_from_cache"),
@@ -325,18 +325,14 @@ PUBLIC: Final = (
     *_each("os.", "listdir scandir system"),
     *_each("", "genericpath.exists genericpath.isfile pathlib.Path.exists pathlib.Path.is_file"),
     *_each("", "subprocess.Popen.__init__ sqlite3.connect"),
+    *_each("", "os.posix_spawn os.posix_spawnp os.execve"),
     # What a task's own writes pass through.
-    *_each("h5py.", "File.close HLObject.__init__"),
-    *_each("pyarrow.", "OSFile ParquetWriter.__init__ ParquetWriter.close write_to_dataset"),
-    *_each("", "netCDF4.Dataset tables.File.__init__ tables.File.close zarr.save zarr.save_array"),
-    *(
-        f"xarray.{x}.to_{y}"
-        for x in ("DataArray", "Dataset", "DataTree")
-        for y in ("netcdf", "zarr")
-    ),
-    *_each("", "tempfile.mkdtemp yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
-    # These two are private, and have no drill. Only CI's tests show them to be reached.
-    *_each("", "tempfile._mkstemp_inner subprocess.Popen._handle_exitstatus"),
+    *_each("pyarrow.", "OSFile write_to_dataset"),
+    *_each("", "netCDF4.Dataset tables.File.__init__ zarr.save zarr.save_array"),
+    *(f"xarray.{x}.to_zarr" for x in ("DataArray", "Dataset", "DataTree")),
+    *_each("logging.", "FileHandler._open RotatingFileHandler.doRollover"),
+    "logging.TimedRotatingFileHandler.doRollover",
+    *_each("", "yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
 )
 
 SPEEDUPS: Final = (

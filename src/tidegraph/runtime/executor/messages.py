@@ -51,6 +51,7 @@ class Start(Record):
     variant: Variant = USUAL
     installed: Installed = msgspec.field(default_factory=installed)  # as the worker reported it
     shipped: str = ""  # a folder that it may make if it is not confined, and the worker removes
+    ready: "Ready | None" = None  # which it fills in
 
 
 class Descriptors(NamedTuple):
@@ -59,6 +60,7 @@ class Descriptors(NamedTuple):
     lifeline: int
     stdout: int
     stderr: int
+    recorder: int  # a second socket, over which that sends ``FileNews``
 
 
 class Attached(Record):
@@ -95,6 +97,7 @@ class Batch(Record):
     retried: bool = False  # as in ``Assign``
     doubts: list[str] = []  # as in ``Doubts``
     edition: int = 0  # as in ``Heirs``
+    is_known: bool = False  # as in ``Preamble``
 
 
 class Blob(Record):
@@ -113,12 +116,16 @@ class Rest(Record):
 class Ready(Record):
     """The executor has started, and is about to read. No user code has run yet."""
 
+    recorder: int = 0  # its pid
+    unwatched: str = ""  # or else why it has none
+
 
 class Raised(Record):
     """The batch has ended, because the run after the last finished one raised this."""
 
     failure: bytes  # or what it lists, after a ``Look``, or the answer to ``SetAside``
     unseen: int = 0  # see ``mounts``
+    has_written: bool = False  # so a retry may undo files that this process counts on
 
 
 class WantBlob(Record):

@@ -178,7 +178,13 @@ class Driver:
             self.graphs,
         )
         self.files = BegunFiles(
-            self.core, self.inbox, self.state, workers, lambda n: self.members.clients.get(n)
+            self.core,
+            self.inbox,
+            self.state,
+            workers,
+            lambda n: self.members.clients.get(n),
+            cluster.epoch,
+            config.log,
         )
         self._context = Context(
             cluster,
@@ -380,6 +386,7 @@ class Driver:
                 self._folders.remove(data.id)
         self.outbox.deliveries.clear()
         self.logged.close()
+        self.files.close()
         self.disk.close()
 
     def weigh(self) -> int:
@@ -407,6 +414,7 @@ class Driver:
             worker_counters=dict(self._context.worker_counters),
             stranded=self.disk.stranded,
             unconfined=self.members.unconfined(),
+            unwatched=self.members.unwatched(),
             lacking=self._context.mounts.sentences(),
             multiplexer_pid=self._multiplexer.pid,
             checkpoint_error=self._folders.problem if self._folders else self.checkpoint_error,

@@ -15,7 +15,7 @@ import msgspec
 from tidegraph.errors import PythonMismatch
 from tidegraph.graph.recipes import surroundings
 from tidegraph.graph.recipes.environment import unpack_preamble
-from tidegraph.protocol.begun import FileNews
+from tidegraph.protocol.begun import FileNews, Unwatched
 from tidegraph.protocol.names import FIRST_STORED
 from tidegraph.protocol.wire import (
     MISSING,
@@ -65,6 +65,7 @@ class Graph:
         self.prefix, self.is_kept = preamble.prefix, preamble.is_kept
         self.is_bare = not self.prefix and _configures_imports(preamble)  # as in ``Variant``
         self.submitted = clock() - preamble.age
+        self.is_known = preamble.is_known
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``
         self.replicas: set[int] = set()
         self._bounds = array("q")  # the start and end of each run of assignments, ascending
@@ -118,7 +119,7 @@ class Blobs:
 
     def __init__(
         self,
-        send: Callable[[PullBlob | Draw | CacheWrites | FileNews | Look], None],
+        send: Callable[[PullBlob | Draw | CacheWrites | FileNews | Unwatched | Look], None],
         pool: SegmentPool,
         limit: int,
     ) -> None:

@@ -62,7 +62,7 @@ from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 _FRESH_LEASE: Final = 0.7  # the least that is left of one that is being renewed
 LAST_SAVE_SECONDS: Final = 3.0  # after the grace
 _TICK_SECONDS: Final = 0.2
-_UNWOUND_SECONDS: Final = 0.01  # between looks at whether runs have
+
 _COUNTERS_SECONDS: Final = 1.0
 _COUNTERS_A_SECOND: Final = 300  # from all the workers together
 _MOUNTS_SECONDS: Final = 0.9
@@ -215,15 +215,6 @@ class Incarnation:
         self._core.close()
         return ended
 
-    async def unwind(self) -> None:
-        """Start nothing more, and wait for every run to unwind. The worker is about to die."""
-        self._closed = True
-        for slot in self._slots:
-            if slot.has_batch:
-                slot.interrupt(slot.generation)
-        while any(slot.has_batch for slot in self._slots):
-            await asyncio.sleep(_UNWOUND_SECONDS)
-
     @property
     def gave_up(self) -> bool:
         """Whether it is leaving because it can run nothing."""
@@ -312,6 +303,7 @@ class Incarnation:
                 self._executors.meet(message)
                 known = self._graphs.setdefault(message.graph, Graph(message))
                 known.late |= message.late
+                known.is_known &= message.is_known
                 self._blobs.name(message)
                 if message.retried > known.retried:  # its user may have mended what it reads
                     known.retried, known.preamble = message.retried, message.data
@@ -406,7 +398,7 @@ class Incarnation:
         self._batches[execute.slot] = execute
         before, variant = slot.serving, Variant(graph.prefix, execute.cores, graph.is_bare)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
-        slot.execute(execute, self._recipes, *about, graph.owner)
+        slot.execute(execute, self._recipes, *about, graph.owner, graph.is_known)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.serving != before and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory
@@ -421,8 +413,8 @@ class Incarnation:
     def _kill(self, kill: io.KillExecutor) -> None:
         self._slots[kill.slot].kill(kill.generation)
 
-    def _interrupt(self, order: io.InterruptExecutor) -> None:
-        self._slots[order.slot].interrupt(order.generation)
+    def _give_leave(self, leave: io.GiveLeave) -> None:
+        self._slots[leave.slot].give_leave(leave.generation)
 
     def _extend_lease(self, lease: io.ExtendLease) -> None:
         for slot in self._slots:
@@ -816,7 +808,7 @@ _PERFORM: Final[dict[type, Callable[[Incarnation, Any], None]]] = {
     io.Execute: Incarnation._execute,
     io.AddSlot: Incarnation._add_slot,
     io.KillExecutor: Incarnation._kill,
-    io.InterruptExecutor: Incarnation._interrupt,
+    io.GiveLeave: Incarnation._give_leave,
     io.ExtendLease: Incarnation._extend_lease,
     io.Fetch: Incarnation._fetch,
     io.Knock: Incarnation._knock,

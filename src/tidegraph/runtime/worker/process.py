@@ -56,8 +56,6 @@ logger = logging.getLogger(__name__)
 
 STOP_SIGNALS: Final = frozenset({signal.SIGTERM, signal.SIGINT})
 
-UNWIND_SIGNAL: Final = signal.SIGRTMIN + 6
-"""From a local cluster that is closing: die as soon as the runs have unwound."""
 
 GAVE_UP: Final = os.EX_TEMPFAIL
 """The exit status of a worker that has left because no executor would start."""
@@ -104,7 +102,6 @@ class _Worker:
         self._status: asyncio.Future[int] = loop.create_future()
         loop.add_signal_handler(signal.SIGTERM, self._drain)
         loop.add_signal_handler(signal.SIGINT, self._stop)
-        loop.add_signal_handler(UNWIND_SIGNAL, lambda: self._guard(self._unwind_and_die()))
         loop.set_exception_handler(self._callback_failed)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
         try:
@@ -246,11 +243,6 @@ class _Worker:
                 self._stop()
                 return
             await asyncio.sleep(_LEAVING_SECONDS)
-
-    async def _unwind_and_die(self) -> None:
-        if self.holdings is not None:
-            await self.holdings.unwind()
-        os.kill(os.getpid(), signal.SIGKILL)
 
     def _drained(self) -> None:
         self._stop(GAVE_UP if self.holdings is not None and self.holdings.gave_up else 0)

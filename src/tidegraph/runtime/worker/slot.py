@@ -21,15 +21,17 @@ from tidegraph.protocol.worker_io import (
     Executed,
     ExecutorDied,
     Overran,
+    WantsLeave,
     WorkerStimulus,
 )
-from tidegraph.runtime.executor import unwinding
 from tidegraph.runtime.executor.journal import (
     DATA_AT,
     MAPPED,
     MOST_RUNS,
     PASSED_ON,
     ROW_WORDS,
+    RUNNING,
+    STOPPING,
     clock,
 )
 from tidegraph.runtime.executor.messages import USUAL, Batch, Raised, Variant
@@ -71,7 +73,6 @@ class _Out:
         "forged",
         "hung",
         "inner",
-        "interrupted",
         "lapsed",
         "progress",
         "reported",
@@ -96,7 +97,7 @@ class _Out:
         self.allowed = len(assignments)
         self.end = DATA_AT
         self.forged = False  # a task has written nonsense in the journal
-        self.hung = self.interrupted = False
+        self.hung = False
         self.lapsed = False  # the lease has run out meanwhile
         self.progress = (
             -1,
@@ -154,6 +155,7 @@ class Slot:
         borrows: bool = False,
         variant: Variant = USUAL,
         owner: str = "",
+        is_known: bool = False,
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
@@ -190,6 +192,7 @@ class Slot:
             late,
             submitted=submitted,
             retried=execute.retried,
+            is_known=is_known,
             doubts=self._pool.doubts,
         )
         self._out = _Out(execute, spares)
@@ -208,32 +211,23 @@ class Slot:
             self._harvest = self._loop.call_later(wait, self._harvest_early)
 
     def kill(self, generation: int) -> None:
-        if generation == self.generation and self._executor is not None:
-            self._executor.child.kill()
+        if generation == self.generation and (executor := self._executor) is not None:
+            executor.journal.run[STOPPING] = executor.journal.run[RUNNING]
+            executor.child.kill()
 
     def void(self) -> None:
         """Its runs may have taken a missing folder for an empty one, so they count as lost."""
         if self._out is not None:
             self._reject(self._out)
 
-    def interrupt(self, generation: int) -> None:
-        """Have the run in progress unwind, and the executor then die. With none, it dies now."""
-        executor, out = self._executor, self._out
-        if generation != self.generation or executor is None or (out and out.interrupted):
-            return
-        journal, child = executor.journal, executor.child
-        journal.revoke(keep=0)  # or the first could start between this look and the kill
-        if not out or child.dying or journal.started() <= journal.finished():
-            child.kill()
-        elif child.pid:
-            out.interrupted = True
-            unwinding.request(child.pid)
-        else:  # it has sent that, and we have yet to read it
-            self._loop.call_later(0.01, self.interrupt, generation)
-
-    @property
-    def has_batch(self) -> bool:
+    def wants_leave(self, assignment: int) -> bool:
+        if self._out is not None:
+            self._post(WantsLeave(self._index, self.generation, assignment))
         return self._out is not None
+
+    def give_leave(self, generation: int) -> None:
+        if generation == self.generation and self._executor is not None:
+            self._executor.give_leave()
 
     def extend_lease(self, until: float) -> None:
         before, self._lease = self._lease, until
@@ -263,7 +257,7 @@ class Slot:
             return
         self._time_start(executor, elapsed)
         if self._out is not None and self._out.timeouts:
-            held_up = executor.awaits_blob or now > self._lease
+            held_up = executor.is_held_up or now > self._lease
             self._time_run(self._out, 0.0 if held_up else elapsed)
         if self._out is not None:
             self._time_silence(self._out, elapsed)

@@ -132,9 +132,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             full = full or (world.disk_filled and _suits_only_full_workers(scheduler, history))
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
-        case Ending.CANCELLED if job.retired and not any(x.needs_source for x in history.importers):
-            return True
         case Ending.CANCELLED:
+            if (job.retired or job.closed) and not any(x.needs_source for x in history.importers):
+                return True
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
             )

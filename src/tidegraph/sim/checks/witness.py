@@ -23,6 +23,7 @@ from tidegraph.protocol.names import (
     REMAINS,
     SENIOR,
     SHELF,
+    client_of,
     split_graph_id,
 )
 from tidegraph.sim.checks.history import History
@@ -89,6 +90,7 @@ class Witness:
         self._oracle = oracle
         self._tickets: dict[int, int] = {}  # of the runs that were cancelled
         self._stops: dict[int, tuple[int, control.Manner, int]] = {}  # by ticket
+        self._orphans: set[int] = set()  # graphs that were stopped once their clients had gone
         self._dropped: set[int] = set()
         self._released: dict[int, set[int]] = {}  # confirmed copies, in this step
 
@@ -428,6 +430,10 @@ class Witness:
         elif type(order) is control.Cancel:
             known = self._scheduler.ledgers[worker].runs.keys() & order.assignments
             self._stops[order.ticket] = order.graph, order.manner, len(self.histories)
+            if client_of(order.graph) not in self._scheduler.sessions:
+                self._orphans.add(order.graph)
+            is_forced = self.histories[order.graph].job.forced
+            check(is_forced or not order.forced, "runs are killed unasked:", order)
             if worker in self._returned and not known:
                 is_spared = order.manner or self.histories[order.graph].job.plan.harmless
                 check(is_spared, "a stray run that may have effects is killed:", order)
@@ -467,7 +473,7 @@ class Witness:
                 history.granted.add(task)
 
     def _judge_stopping(self, graph: int, runs: Iterable[int], manner: control.Manner) -> None:
-        """A run that may have effects is stopped only on request, and unknown code may unwind."""
+        """A run that may have effects is stopped only on request, and is never simply killed."""
         if manner == control.Manner.FINISH:
             plan = self.histories[graph].job.plan
             has_effects = not plan.harmless or plan.writes or plan.at_most_once
@@ -477,11 +483,11 @@ class Witness:
             job, task = self.histories[graph].job, self.runs[name][1]
             if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
                 is_asked = job.closed or job.cancelled
-                is_dropped = job.retired and graph not in self.unattended
-                is_asked |= job.leaving and not (job.has_failed or is_dropped)  # it has expired
-                is_asked = is_asked or task in _going_with_a_reader(self.histories[graph])
+                readers = (x.job for x in self.histories[graph].importers)
+                is_asked |= job.retired and all(x.removed or x.leaving for x in readers)
+                is_asked |= job.leaving and not job.has_failed  # it has expired
                 check(is_asked, "a run that may have effects is stopped unasked:", name)
-                check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
+                check(manner, "a run that may have acted is killed:", name)
 
     def _unanswered_stops(self, manner: control.Manner) -> list[tuple[int, int]]:
         """Their graphs, each with how many graphs had been submitted by then."""
@@ -499,12 +505,17 @@ class Witness:
         is_early = job.graph in finishing and not (job.closed or job.cancelled)
         check(not is_early, "a failure is reported while its effects go on:", job.plan)
 
-    def follows_unwinding(self, history: History) -> bool:
-        """Whether it came while a run of its user's was unwinding, and that still is."""
+    def follows_a_stop(self, history: History) -> bool:
+        """Whether it came while a cancelled run of its user's went on, and that still does.
+
+        That run's client waits for it, so only that client's graphs do, until it has gone.
+        """
         return any(
             history.job.graph in list(self.histories)[count:]
             and self.user(self.histories[graph]) == self.user(history)
-            for graph, count in self._unanswered_stops(control.Manner.UNWIND)
+            and (client_of(graph) == client_of(history.job.graph) or graph in self._orphans)
+            and not self.histories[graph].job.plan.keep_seconds
+            for graph, count in self._unanswered_stops(control.Manner.STOP)
         )
 
     def judge_resumption(self, graph: int) -> None:
@@ -580,8 +591,8 @@ class Witness:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
             check(wanted, "a closed graph starts what no importer needs:", assign)
         has_effects = plan.writes or plan.at_most_once or not plan.harmless
-        is_early = has_effects and self.follows_unwinding(history)
-        check(not is_early, "an effect may meet a run's clean-up:", plan)
+        is_early = has_effects and self.follows_a_stop(history)
+        check(not is_early, "an effect may meet a cancelled run's:", plan)
         self._judge_choice_of_worker(worker, history)
         self._allotted[self.user(history), worker] = assign.slots
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)
@@ -887,22 +898,6 @@ class Witness:
                 suspect |= self.has_unread_packs(history.job)  # a trial's values go with it
                 excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)
-
-
-def _going_with_a_reader(history: History) -> set[int]:
-    """The tasks of dropped data that lead to an unfinished reader which is being cancelled."""
-    plan, pending = history.job.plan, list[int]()
-    for reader in history.importers if history.job.retired else ():
-        if not (job := reader.job).removed:
-            is_cancelled = (job.closed or job.cancelled) and job.leaving and not reader.announced
-            going = set(job.plan.imports) if is_cancelled else _going_with_a_reader(reader)
-            read = (job.plan.imports[x] for x in going & job.plan.imports.keys())
-            pending += [output for source, output in read if source.name == plan.name]
-    found = set(pending)
-    while pending:
-        pending += (behind := set(plan.inputs[pending.pop()]) - found)
-        found |= behind
-    return found
 
 
 def _current_tasks(report: control.TaskReport, runs: dict[int, int]) -> Iterator[int]:

@@ -266,7 +266,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     job = world.scheduler.jobs[g.id]
     if not g.running or job.tentative or job.is_suspended:
         return []
-    if g.is_failing or g.follows_unwinding():  # ``deadlines`` sees that neither lasts needlessly
+    if g.is_failing or g.behind():  # ``deadlines`` sees that neither lasts needlessly
         return []
     finishing = {task for w in _working(world) for task in w.conduct.tasks_finishing(g.id)}
     for task in reversed(range(max(finishing, default=-1) + 1)):

@@ -305,7 +305,6 @@ _PERFORM: Final[dict[str, Callable[[Worker, Any], None]]] = {
     "AddSlot": Worker._add_slot,
     "Execute": Worker._execute,
     "KillExecutor": Worker._kill_executor,
-    "InterruptExecutor": Worker._kill_executor,
     "ExtendLease": Worker._extend_lease,
     "Fetch": Worker._fetch,
     "Knock": Worker._knock,

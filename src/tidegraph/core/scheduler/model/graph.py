@@ -76,6 +76,14 @@ class Copies:
     """By pack: the worker that is writing it, its tasks and their assignments."""
 
 
+@dataclass
+class Stop:
+    """The runs that one worker has been told to stop, and has yet to say have ended."""
+
+    ticket: int = 0  # of the latest order, whose answer covers the earlier ones
+    tasks: set[int] = field(default_factory=set)
+
+
 @dataclass(eq=False)
 class Repairs:
     """What is left to mend. See ``safety.repair``."""
@@ -92,6 +100,8 @@ class Repairs:
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
     finishing: dict[int, set[int]] = field(default_factory=dict)  # by ticket: all that it awaits
     going_on: dict[int, list[int]] = field(default_factory=dict)  # as heard, until a rollback ends
+    stops: dict[int, Stop] = field(default_factory=dict)  # by worker
+    forced: set[int] = field(default_factory=set)  # as in ``Cancel``
 
     @property
     def pending(self) -> bool:
@@ -150,7 +160,8 @@ class Setback:
     lacks_room: bool = False  # so it is to make way as it is suspended
     mix_libraries: bool = False  # its user lets it go on where some have been added
     is_halted: bool = False  # its workers have been told
-    is_cancelled: bool = False  # so no run is left to finish
+    is_cancelled: bool = False  # by request
+    is_stopping: bool = False  # it is unwanted, and its workers have been told
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
     count: int = 0  # of its suspensions
     expires: float = 0.0
@@ -278,7 +289,7 @@ class Graph:
         self.client = client  # 0 once it has gone
         self.installed: dict[str, str] = {}  # the versions that its client has
         self.footprint = submit.tasks * BYTES_PER_TASK + submit.edges * BYTES_PER_EDGE
-        self.submitted_at = 0.0
+        self.submitted_at = self.started_at = 0.0
         self.heard_at = 0.0  # when it was admitted, or more of it last arrived
         self.admitted = False
         self.running = False  # the structure is whole and checked
@@ -380,19 +391,25 @@ class Graph:
         return self.setback.report is None and bool(self.setback.is_suspended or self.failure)
 
     @property
-    def is_let_go(self) -> bool:
-        """Its client has dropped it, but has neither cancelled it nor left."""
-        return self.lending.retired and bool(self.client) and not self.setback.is_cancelled
+    def is_unwanted(self) -> bool:
+        """Nobody waits for its results or its failure, unless it has importers."""
+        is_dropped = self.lending.retired and not self.lending.importers
+        return self.closed or self.setback.is_cancelled or is_dropped
 
     @property
     def manner_of_undoing(self) -> Manner:
         """For runs that are to be repeated."""
         return Manner.FINISH if self.has_effects else Manner.KILL
 
-    def follows_unwinding(self) -> bool:
-        """Whether its effects could meet the clean-up of a run cancelled before it came."""
-        earlier = (x.since <= self.submitted_at for x in self.user.unwinding.values())
-        return self.has_effects and any(earlier)
+    def behind(self) -> int:
+        """A graph whose cancelled runs this one's effects could meet, or 0.
+
+        A client that waits for such runs holds up none of its user's others.
+        """
+        for graph, x in self.user.stopping.items() if self.has_effects else ():
+            if x.since <= self.started_at and x.client in (0, self.client) and graph != self.id:
+                return graph
+        return 0
 
     @property
     def pruning(self) -> bool:
@@ -511,5 +528,5 @@ class Graph:
             or self.repairs.fenced
             or self.pruning
             or bool(self.failure or self.trial.failure)
-            or bool(self.user.unwinding and self.follows_unwinding())
+            or bool(self.user.stopping and self.behind())
         )

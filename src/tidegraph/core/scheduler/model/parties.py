@@ -105,11 +105,10 @@ class Share:
 
 
 @dataclass
-class Unwinding:
-    """Cancelled runs that may still be cleaning up. See ``safety.stopping``."""
+class Stopping:
+    """A graph whose cancelled runs may be going on. See ``safety.stopping``."""
 
-    worker: int
-    graph: int
+    client: int  # which is waiting for those, unless it has gone
     since: float
 
 
@@ -126,7 +125,7 @@ class User:
     slots: int = 0  # that those could fill
     progress_at: float = 0.0  # when one of them last finished
     busy_micros: int = 0
-    unwinding: dict[int, Unwinding] = field(default_factory=dict)  # by ticket
+    stopping: dict[int, Stopping] = field(default_factory=dict)  # by graph
 
     def slots_on(self, w: Worker) -> int:
         return min(self.runs.get(w.id, 0), self.allotted.get(w.id, w.slots))

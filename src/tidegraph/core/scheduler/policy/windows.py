@@ -87,15 +87,13 @@ def _plain_window(s: Cluster, w: Worker) -> int:
 def observe(s: Cluster, w: Worker) -> None:
     """At each pong. A unit that has come to a long task takes one slot, whatever led to that.
 
-    So does a cancelled run that is left to finish or is unwinding, though it is in no load.
+    So does a cancelled run that is left to finish, though it is in no load.
     """
     count = 0
-    stops = (x for user in s.users.values() for x in user.unwinding.values())
-    unwinding = {x.graph for x in stops if x.worker == w.id}
     for run in w.running:
         if (g := s.graphs.get(run.graph)) and w.id in g.repairs.stopping.values():
             count -= g.has_effects and not g.is_running(run, w.id)
-        elif run.graph in unwinding or (g is None and w.load.runs and is_stalled(s, w)):
+        elif w.id in g.repairs.stops if g else w.load.runs and is_stalled(s, w):
             count -= not (g and g.is_running(run, w.id))
         if run.batch and g and g.running:
             states = [g.state[task] for task in run.batch if 0 <= task < len(g.state)]

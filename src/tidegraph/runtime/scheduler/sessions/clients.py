@@ -14,6 +14,7 @@ from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
 from tidegraph.protocol.jobs import (
     Attach,
+    CallFailed,
     ClientMessage,
     Close,
     Ending,
@@ -345,6 +346,10 @@ class ClientSession(Party):
         if synced := self.news_of(self._context.state.mark):
             self.send(synced)
         for message in messages:
+            if isinstance(message, GraphFailed | CallFailed):
+                failed = message if isinstance(message, GraphFailed) else message.failure
+                if left := self._context.files.left_by(failed, self.user):
+                    self.send(left)
             by_graph.setdefault(message.graph, []).append(message)
         for graph, news in by_graph.items():
             data = self._context.graphs.get(graph)

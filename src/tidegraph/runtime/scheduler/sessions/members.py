@@ -102,6 +102,13 @@ class Members:
                 by_gap.setdefault(gap, []).append(worker.id)
         return by_gap
 
+    def unwatched(self) -> dict[str, list[int]]:
+        by_reason: dict[str, list[int]] = {}
+        for worker in self.workers.values():
+            if worker.unwatched:
+                by_reason.setdefault(worker.unwatched, []).append(worker.id)
+        return by_reason
+
     def tick(self, seconds: float) -> None:
         """Time passes only in ticks, so a stall of the scheduler's counts against nobody."""
         self._reread_users()

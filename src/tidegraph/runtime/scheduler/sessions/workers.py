@@ -17,7 +17,7 @@ from tidegraph.net.failures import ProtocolError, Rejected
 from tidegraph.net.sockets import split_address
 from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
-from tidegraph.protocol.begun import FileNews, SetAside
+from tidegraph.protocol.begun import FileNews, SetAside, Unwatched
 from tidegraph.protocol.control import (
     Assign,
     Cancel,
@@ -124,6 +124,7 @@ class WorkerSession(Party):
         self._context = context
         self._remove = remove
         self.hello = hello
+        self.unwatched = ""  # as in ``Unwatched``
         self.gaps: list[str] = []  # in its tasks' confinement
         self.counters: dict[str, int] = {}
         self._dismissed = self._is_leaving = self._has_drained = False
@@ -222,6 +223,8 @@ class WorkerSession(Party):
                 self._note_caching(message)
             case FileNews():
                 self._context.files.heard(self, message)
+            case Unwatched():
+                self.unwatched = message.reason
             case SetAside():
                 self._context.files.were_set_aside(message)
             case Look():
@@ -325,6 +328,10 @@ class WorkerSession(Party):
                 retried = views.times_retried(self._context.core, data.id)
                 if retried > data.preamble.retried:
                     data.preamble = msgspec.structs.replace(data.preamble, retried=retried)
+                    data.briefed.clear()
+                g = self._context.core.graphs.get(data.id)
+                if data.preamble.is_known and not (g and g.harmless):
+                    data.preamble = msgspec.structs.replace(data.preamble, is_known=False)
                     data.briefed.clear()
                 if self.id not in data.briefed:
                     data.briefed.add(self.id)

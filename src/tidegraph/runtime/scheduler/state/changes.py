@@ -23,6 +23,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
     "Cuts.tripled": lambda _: set(),
+    "Graph.started_at": lambda old: old.submitted_at,
     "Graph.trial": lambda _: Trial(),
     "Lending.changed": lambda _: [],
     "Lending.remade": lambda _: [],
@@ -33,12 +34,14 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),
     "Queues.versions_for": lambda _: {},
     "Repairs.finishing": lambda _: {},
+    "Repairs.forced": lambda _: set(),
     "Repairs.going_on": lambda _: {},
-    "User.unwinding": lambda _: {},
+    "Repairs.stops": lambda _: {},
+    "User.stopping": lambda _: {},
 }
 """The core's new fields, unless their classes have defaults. Each is given the old attributes."""
 
-DROPPED: Final[set[str]] = {"Setback.lacked_library"}
+DROPPED: Final[set[str]] = {"Setback.lacked_library", "Unwinding", "User.unwinding"}
 """The core's fields that are gone, as ``Class.field``, and its classes, as ``Class``."""
 
 RECORDS: Final[dict[str, Callable[..., object]]] = {}

@@ -8,7 +8,18 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
-from tidegraph.protocol.begun import FileEnded, FileEntry
+from tidegraph.protocol.begun import (
+    Aside,
+    Change,
+    Changed,
+    ChangeLog,
+    FileEnded,
+    FileEntry,
+    FileNote,
+    How,
+    LogEnded,
+    Stage,
+)
 from tidegraph.protocol.names import FIRST_STORED, client_of
 from tidegraph.protocol.turns import (
     DoubtBegan,
@@ -98,8 +109,7 @@ Entry = (
     | TurnNote
     | Drew
     | Cached
-    | FileEntry
-    | FileEnded
+    | FileNote
 )
 Note = Entry | UserData
 
@@ -116,6 +126,9 @@ class Ledger(msgspec.Struct):
     draws: dict[str, dict[int, Draw]] = {}  # by user, and then by name
     files: dict[bytes, FileEntry] = {}
     cached: dict[int, Cached] = {}  # by client
+    logs: dict[int, ChangeLog] = {}
+    changes: dict[int, dict[int, Change]] = {}  # by log, and then by number
+    aside: dict[int, Aside] = {}
 
     def enter(self, entry: Entry) -> None:
         match entry:
@@ -150,6 +163,23 @@ class Ledger(msgspec.Struct):
                 self.files[entry.key] = entry
             case FileEnded():
                 self.files.pop(entry.key, None)
+            case ChangeLog():
+                self.logs[entry.id] = entry
+                if entry.stage is Stage.SETTLED:
+                    self.changes.pop(entry.id, None)
+            case Changed():
+                changes = self.changes.setdefault(entry.log, {})
+                for change in entry.changes:
+                    changes[change.number] = change
+                    if change.how is How.VOID:
+                        del changes[change.number]
+            case LogEnded():
+                self.logs.pop(entry.log, None)
+                self.changes.pop(entry.log, None)
+            case Aside():
+                self.aside[entry.id] = entry
+                if not entry.folders:
+                    del self.aside[entry.id]
             case WorkerEntry():
                 self.workers[entry.id] = entry
             case ClientEntry():

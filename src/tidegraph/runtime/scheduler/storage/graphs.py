@@ -98,7 +98,13 @@ class GraphData:
         elif len(message.prefix) > LONGEST_PREFIX:
             raise ProtocolError("an environment's path is too long")
         else:
-            self.preamble = Preamble(self.id, message.data, self.owner.id, prefix=message.prefix)
+            self.preamble = Preamble(
+                self.id,
+                message.data,
+                self.owner.id,
+                prefix=message.prefix,
+                is_known=message.is_known,
+            )
             read = functools.partial(replace, self.preamble)
         self._readers.append(read)
 

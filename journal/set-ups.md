@@ -1,0 +1,51 @@
+# What a module does to a library
+
+## The problem
+
+An own module travels as an image, and is not run again. So whatever its import did to a *library* stays in the script's process: a registered codec, a patched function, a switch in C.
+A flag or a cache makes it worse, since it travels and tells the task that the set-up is done. Importing the module again had got these right, so the image made right programs wrong.
+
+The first image read the source and warned. Of sixty programs chosen to hurt it, five were wrong with a warning and one silently.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Watch the import as it runs | Most scripts import their modules before Tidegraph |
+| Run the set-up's statements again in executors | Source would choose what tasks see, and a statement may also write a file |
+| Send every difference in libraries' state | A cache and a setting look alike, and a library's own `initialised = True` would travel without its C state: the same bug again |
+| Refuse on every such difference | Every library fills tables on first use |
+| Refuse every call whose result is dropped | It refuses `joblib.dump` and `iris.save`, and cannot tell whether a guarded line has run |
+| Let source say where to look, and compare that state with a new process's | Chosen |
+
+No single rule knows. State alone cannot tell a cache from a setting, or see C. Source alone cannot tell what has run, or what a call does. Together they do most of it:
+
+1. `own_source` finds what tasks will not repeat: a module's top, and statements behind a flag or a cache. It follows own functions, aliases and arguments to a place in a library.
+2. The flag's present value says whether tasks would skip the statement. A blank one means that they run it themselves, as before.
+3. `library_state` lists the variables behind that place. A new process imports the library and describes the same ones. A difference is a refusal.
+4. Where the state is in C, or a setter shows no variable, nothing can acquit it, so it is refused.
+
+Names remain in two roles. Lists of libraries whose effects travel save the new process for ordinary modules. Patterns such as `set_` and `register` say where to look harder.
+One pattern says to look less: a function named for writing, such as `save`, is judged only by the variables that it names itself. Without that, `iris.save` was refused for the table of savers that it fills on first use.
+
+What is common and has a getter is carried in the settings: options by convention, Python's own limits, and logging's levels and clock.
+
+## What failed
+
+- The first version passed nearly all of the first 85 programs, which shared its author's blind spots. A second batch used a library whose names say nothing, and flags of more shapes: 24 of 68 were missed. They led to `assigned_by`, which asks where a function stores its *arguments*, and to treating any conditional statement in a function with a memory as a suspect.
+- Asking only whether a function binds a global refused `sympy.lambdify` for its counter.
+- A closure that a module makes travels by value, so its task never imported the module and was not refused. Only the test on a real cluster showed that.
+- Taking twelve installed packages for own modules found two endless searches, and refusals of `socket.inet_aton(x)` and the like. Compiled code that is given a local variable is now taken to work on that.
+- To stop a refusal of `result[...] = x` after `numpy_groupies.aggregate`, we passed over callable variables. pint's registry is callable, and its contexts were silently lost again. A function that demands more than a key is now taken to make its result.
+- The project's own helper modules were refused for an `ExitStack` in a function, for methods that were taken for flags, and for a function that nothing had called. A function that is meant for the script now counts only if the script names it.
+- Parsing every module cost 55 µs a line. Functions' bodies are now parsed only on demand, and a module that uses only listed libraries not at all.
+
+## Cost
+
+Processor time of `refusals` in one run on a busy machine. Fifty modules of seventy lines that use only NumPy and logging took 16 ms at first, and 0.04 ms after that.
+Library-heavy code is slower: xclim's 39,000 lines, taken for own modules, took 2.3 s at first and 35 ms after. The new process costs the library's import, once: 0.1 s for the standard library, and 2.5 s for Iris.
+
+## What it misses
+
+A set-up in the script itself, or in `exec`. One that is a side effect of a call whose result is used, unless the function plainly stores its argument. Those two were right before, and are V150. One whose line is edited out of the file between the import and the first submission.
+A few right programs are refused, such as a compiled setter in a branch at the module's top that was not taken. The comment `# tidegraph: script only` is for those.

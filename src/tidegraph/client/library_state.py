@@ -1,0 +1,260 @@
+"""Tell whether the state behind a library's function is still as its import left it.
+
+A new process imports the library, and describes the same variables. No own module runs there.
+"""
+
+import contextlib
+import contextvars
+import dis
+import functools
+import importlib
+import inspect
+import itertools
+import json
+import os
+import subprocess
+import sys
+import weakref
+from collections import deque
+from collections.abc import Collection, Iterable, Iterator
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
+from typing import Any, Final
+
+from xxhash import xxh3_64_hexdigest
+
+Path = tuple[str, ...]
+"""A module's name, and then attributes. A number is a cell of a closure."""
+
+MISSING: Final = object()
+
+ATOMS: Final = str, bytes, int, float, complex, type(None)
+_DEFINITIONS: Final = type, FunctionType, BuiltinFunctionType, MethodType
+_WEAK: Final = weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet
+_ALWAYS_CALLED: Final = "__new__", "__init__", "__call__", "__setitem__", "__wrapped__"
+_STORES: Final = "STORE_GLOBAL", "STORE_SUBSCR", "STORE_ATTR"
+_FILLERS: Final = "add", "append", "extend", "insert", "set", "setdefault", "update"
+_LONGEST, _DEEPEST, _MOST_PARTS, _PATIENCE = 4, 6, 50_000, 120.0
+_PROBE: Final = f"import sys; sys.path[:] = sys.argv[1:]; import {__name__} as m; m.describe_new()"
+
+_as_imported: Final[dict[Path, str]] = {}
+
+
+def at(path: Path) -> Any:
+    """Without running a property."""
+    found: Any = sys.modules.get(path[0], MISSING)
+    for name in path[1:]:
+        try:
+            if name.isdigit():
+                found = found.__closure__[int(name)].cell_contents
+            elif name in ("__self__", "__func__"):
+                found = getattr(found, name)
+            elif found is MISSING:
+                break
+            elif type(found) is ModuleType:
+                found = vars(found)[name] if name in vars(found) else _lazy(found, name)
+            else:
+                found = inspect.getattr_static(found, name)
+        except (AttributeError, ValueError, TypeError):
+            return MISSING
+        found = found.__func__ if type(found) in (classmethod, staticmethod) else found
+    return found
+
+
+def _lazy(module: ModuleType, name: str) -> Any:
+    """What a package gives on demand, if one of its modules that are imported has it."""
+    if "__getattr__" in vars(module):
+        for inner in (x for x in list(sys.modules) if x.startswith(f"{module.__name__}.")):
+            if name in (named := getattr(sys.modules[inner], "__dict__", {})):
+                return named[name]
+    return MISSING
+
+
+@functools.cache
+def assigned_by(function: Path) -> list[Path]:
+    """The variables that it stores an argument in, as against those that it fills by itself."""
+    is_class = isinstance(found := at(function), type)
+    if type(found := at((*function, "__init__")) if is_class else found) is not FunctionType:
+        return []
+    code, names = found.__code__, set[str]()
+    is_open = bool(code.co_flags & inspect.CO_VARKEYWORDS)
+    given = set(code.co_varnames[is_class : code.co_argcount + code.co_kwonlyargcount + is_open])
+    if not any(map(_is_variable, (at((found.__module__, x)) for x in code.co_names))):
+        return []
+    for _, line in itertools.groupby(
+        dis.get_instructions(code), lambda x: x.positions and x.positions.lineno
+    ):
+        steps = [
+            (x.opname, y)
+            for x in line
+            for y in (x.argval if type(x.argval) is tuple else [x.argval])
+        ]
+        stores = any(step in _STORES or (type(x) is str and x in _FILLERS) for step, x in steps)
+        if stores and any("LOAD_FAST" in step and x in given for step, x in steps):
+            names.update(x for _, x in steps if type(x) is str)
+    return [x for x in behind(function, 0)[0] if x[-1] in names] if names else []
+
+
+def _is_variable(value: Any) -> bool:
+    return value is not MISSING and not (inspect.isroutine(value) or inspect.ismodule(value))
+
+
+def is_compiled(function: Any) -> bool:
+    if type(function) is MethodType:
+        return is_compiled(function.__func__)
+    if issubclass(type(function), type):
+        makers = (inspect.getattr_static(function, x) for x in ("__new__", "__init__"))
+        return all(map(is_compiled, makers))
+    if type(function) is staticmethod:
+        return is_compiled(function.__func__)
+    call = inspect.getattr_static(type(function), "__call__", None)
+    return FunctionType not in (type(function), type(call))
+
+
+@functools.cache
+def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
+    """The variables that a function names within so many calls in its own package.
+
+    Also, whether it plainly calls compiled code of that package, whose state cannot be seen.
+    """
+    variables, names, seen, is_opaque = list[Path](), set(_ALWAYS_CALLED), set[int](), False
+    packages = {_package(start[0])}
+    holders: list[
+        tuple[Path, int, set[str]]
+    ] = []  # classes and objects, whose attributes it may name
+    pending = [(start, 0)] + [(start[:-1], 0)] * (len(start) > 2)
+    for path, level in pending:  # which grows
+        if id(found := at(path)) in seen and not issubclass(type(found), ATOMS):
+            continue
+        seen.add(id(found))
+        if type(found) is MethodType:
+            pending += ((*path, "__func__"), level), ((*path, "__self__"), level)
+        elif type(found) is FunctionType:
+            module = str(found.__globals__.get("__name__"))
+            packages.update([_package(module)] * (level == 0))
+            if level <= calls and _package(module) in packages:
+                used = set(_names_in(found.__code__))
+                for holder, depth, has in holders:
+                    pending += (((*holder, x), depth) for x in sorted(used - names & has))
+                names |= used
+                pending += ((x, level + 1) for x in _named(module, used, packages))
+                cells = map(str, range(len(found.__closure__ or ())))
+                pending += (((*path, x), level) for x in cells)
+        elif inspect.isroutine(found):
+            home = _package(str(getattr(found, "__module__", "")))
+            is_opaque |= level <= 1 and home in packages and is_compiled(found)
+            pending += [((*path, "__wrapped__"), level)] * ("__wrapped__" in dir(found))
+        elif found is not MISSING and not issubclass(type(found), ModuleType):
+            is_class = issubclass(type(found), type)
+            variables += [path] * (not is_class and not _is_cache(path[-1], found))
+            home = _package(str((found if is_class else type(found)).__module__))
+            if home in packages and len(path) < _LONGEST:
+                holders.append(
+                    (
+                        path,
+                        level,
+                        has := set(object.__dir__(found))
+                        | set(type.__dir__(found) if is_class else ()),
+                    )
+                )
+                pending += (((*path, x), level) for x in sorted(names & has))
+    return variables, is_opaque
+
+
+def _package(module: str) -> str:
+    return module.partition(".")[0].lstrip("_")
+
+
+def _is_cache(name: str, value: Any) -> bool:
+    return "cache" in name.lower() and isinstance(value, Collection) and type(value) is not str
+
+
+def _names_in(code: CodeType) -> Iterator[str]:
+    yield from (x for x in code.co_names if not x.startswith("__"))
+    for inner in code.co_consts:
+        yield from _names_in(inner) if type(inner) is CodeType else ()
+
+
+def _named(module: str, names: set[str], packages: set[str]) -> Iterator[Path]:
+    """In that module, and in others of its package that the function holds or imports."""
+    held = map(getattr(at((module,)), "__dict__", {}).get, names)
+    homes = {module, *(x.__name__ for x in held if type(x) is ModuleType)}
+    above = "", f"{module}.", f"{module.rpartition('.')[0]}.", f"{module.partition('.')[0]}."
+    homes |= {start + name for start in above for name in names} & sys.modules.keys()
+    for home in sorted(x for x in homes if _package(x) in packages):
+        yield from ((home, x) for x in sorted(names & getattr(at((home,)), "__dict__", {}).keys()))
+
+
+class _Description:
+    """It is the same in two processes for values that were made in the same way."""
+
+    def __init__(self, value: Any) -> None:
+        self.modules: set[str] = set()  # that the definitions in it are from
+        self._left = _MOST_PARTS
+        self.digest = xxh3_64_hexdigest(self._text(value, 0).encode(errors="replace"))
+
+    def _text(self, value: Any, depth: int) -> str:
+        self._left -= 1
+        if issubclass(kind := type(value), ATOMS):
+            return repr(value) if kind in (*ATOMS, bool) else str(value)
+        if issubclass(kind, _DEFINITIONS):
+            home = value.__globals__.get("__name__") if kind is FunctionType else value.__module__
+            self.modules.add(str(home))
+            return f"{value.__module__}.{getattr(value, '__qualname__', '')}"
+        name = self._text(kind, depth)
+        is_shared = issubclass(kind, (ModuleType, *_WEAK)) or kind.__module__ == "logging"
+        if depth >= _DEEPEST or self._left < 0 or is_shared:
+            return name
+        parts = [self._text(x, depth + 1) for x in _parts(value)]
+        return f"{name}{parts if issubclass(kind, list | tuple) else sorted(parts)}"
+
+
+def _parts(value: Any) -> Iterable[Any]:
+    kind: Any = type(value)
+    if issubclass(kind, dict):
+        return list(dict.items(value))
+    if issubclass(kind, list | tuple | set | frozenset | deque):
+        return list(value)
+    if kind is contextvars.ContextVar:
+        return [value.get(None)]
+    if kind is functools.partial:
+        return value.func, value.args, value.keywords
+    with contextlib.suppress(TypeError, ValueError):  # unless it is an array
+        return [xxh3_64_hexdigest(memoryview(value).tobytes())]
+    attributes: dict[str, Any] = {}
+    for name in ("__dict__", *getattr(kind, "__slots__", ())):
+        with contextlib.suppress(Exception):
+            found = kind.__getattribute__(value, name)
+            attributes |= found if name == "__dict__" else {name: found}
+    return [x for x in attributes.items() if not _is_cache(str(x[0]), x[1])]
+
+
+def holds_any(variables: list[Path], modules: Collection[str]) -> bool:
+    """Of those modules' functions or classes, or their instances."""
+    return any(not _Description(at(x)).modules.isdisjoint(modules) for x in variables)
+
+
+def changed(variables: list[Path]) -> set[Path]:
+    """All of them, if no new process can say."""
+    if unknown := list(set(variables) - _as_imported.keys()):
+        packages = {_package(x[0]) for x in unknown}
+        modules = [x for x in list(sys.modules) if _package(x) in packages and "__main__" not in x]
+        command = [sys.executable, "-P", "-c", _PROBE, *map(str, sys.path)]
+        question = json.dumps([modules, unknown])
+        try:
+            done = subprocess.run(
+                command, input=question, capture_output=True, text=True, timeout=_PATIENCE
+            )
+            done.check_returncode()
+            _as_imported.update(zip(unknown, done.stderr.split()[-len(unknown) :], strict=True))
+        except (OSError, ValueError, subprocess.SubprocessError):
+            return set(variables)
+    return {x for x in set(variables) if _Description(at(x)).digest != _as_imported[x]}
+
+
+def describe_new() -> None:
+    modules, variables = json.load(sys.stdin)
+    for module in modules:
+        with contextlib.suppress(Exception):
+            importlib.import_module(module)
+    print("", *(_Description(at(x)).digest for x in variables), file=sys.__stderr__, flush=True)
+    os._exit(0)  # before a library can say more
