@@ -92,13 +92,10 @@ def test_a_set_up_of_matplotlib_is_right_or_raises(outcome, kind):
     ("line", "query"),
     [
         ("DB.execute('pragma case_sensitive_like = on')", "select 'OSLO' like 'Os%'"),
-        pytest.param(
-            "DB.create_function('lower', 1, str.lower)",
-            "select lower(char(197))",
-            marks=open_bug("N183: SQLite's error hides the refusal"),
-        ),
+        ("DB.create_function('lower', 1, str.lower)", "select lower(char(197))"),
+        ("DB.create_function('twice', 1, lambda x: 2 * x)", "select twice(2)"),
     ],
-    ids=["pragma", "function"],
+    ids=["pragma", "function", "new function"],
 )
 def test_a_set_up_of_a_database_is_right_or_raises(outcome, line, query):
     module = f"import sqlite3\nDB = sqlite3.connect(':memory:')\n{line}\n"
@@ -165,10 +162,7 @@ USES = {
 }
 
 
-V164 = open_bug("V164: tasks share the script's name, and take no turn at a database")
-
-
-@pytest.mark.parametrize("kind", [pytest.param("database", marks=V164), "read first"])
+@pytest.mark.parametrize("kind", USES)
 def test_tasks_do_not_mix_their_contents_of_a_file_named_after_the_process(outcome, kind):
     shown = outcome(SCRATCH.format(*USES[kind]), RUNS_TWO)
     expect(shown == "(0, 1)" or "h.PATH" in shown, shown)

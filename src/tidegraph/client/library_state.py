@@ -25,6 +25,9 @@ from xxhash import xxh3_64_hexdigest
 Path = tuple[str, ...]
 """A module's name, and then attributes. A number is a cell of a closure."""
 
+RESULT, ITEM = "()", "[]"
+"""Steps of a ``Path``, which lead to something that only running the code would give."""
+
 MISSING: Final = object()
 
 ATOMS: Final = str, bytes, int, float, complex, type(None)
@@ -117,7 +120,7 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
     Also, whether it plainly calls compiled code of that package, whose state cannot be seen.
     """
     variables, names, seen, is_opaque = list[Path](), set(_ALWAYS_CALLED), set[int](), False
-    packages = {_package(start[0])}
+    packages = {package_of(start[0])}
     holders: list[
         tuple[Path, int, set[str]]
     ] = []  # classes and objects, whose attributes it may name
@@ -130,8 +133,8 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
             pending += ((*path, "__func__"), level), ((*path, "__self__"), level)
         elif type(found) is FunctionType:
             module = str(found.__globals__.get("__name__"))
-            packages.update([_package(module)] * (level == 0))
-            if level <= calls and _package(module) in packages:
+            packages.update([package_of(module)] * (level == 0))
+            if level <= calls and package_of(module) in packages:
                 used = set(_names_in(found.__code__))
                 for holder, depth, has in holders:
                     pending += (((*holder, x), depth) for x in sorted(used - names & has))
@@ -140,13 +143,13 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
                 cells = map(str, range(len(found.__closure__ or ())))
                 pending += (((*path, x), level) for x in cells)
         elif inspect.isroutine(found):
-            home = _package(str(getattr(found, "__module__", "")))
+            home = package_of(str(getattr(found, "__module__", "")))
             is_opaque |= level <= 1 and home in packages and is_compiled(found)
             pending += [((*path, "__wrapped__"), level)] * ("__wrapped__" in dir(found))
         elif found is not MISSING and not issubclass(type(found), ModuleType):
             is_class = issubclass(type(found), type)
             variables += [path] * (not is_class and not _is_cache(path[-1], found))
-            home = _package(str((found if is_class else type(found)).__module__))
+            home = package_of(str((found if is_class else type(found)).__module__))
             if home in packages and len(path) < _LONGEST:
                 holders.append(
                     (
@@ -160,7 +163,7 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
     return variables, is_opaque
 
 
-def _package(module: str) -> str:
+def package_of(module: str) -> str:
     return module.partition(".")[0].lstrip("_")
 
 
@@ -180,7 +183,7 @@ def _named(module: str, names: set[str], packages: set[str]) -> Iterator[Path]:
     homes = {module, *(x.__name__ for x in held if type(x) is ModuleType)}
     above = "", f"{module}.", f"{module.rpartition('.')[0]}.", f"{module.partition('.')[0]}."
     homes |= {start + name for start in above for name in names} & sys.modules.keys()
-    for home in sorted(x for x in homes if _package(x) in packages):
+    for home in sorted(x for x in homes if package_of(x) in packages):
         yield from ((home, x) for x in sorted(names & getattr(at((home,)), "__dict__", {}).keys()))
 
 
@@ -236,8 +239,8 @@ def holds_any(variables: list[Path], modules: Collection[str]) -> bool:
 def changed(variables: list[Path]) -> set[Path]:
     """All of them, if no new process can say."""
     if unknown := list(set(variables) - _as_imported.keys()):
-        packages = {_package(x[0]) for x in unknown}
-        modules = [x for x in list(sys.modules) if _package(x) in packages and "__main__" not in x]
+        packages = {package_of(x[0]) for x in unknown}
+        modules = [x for x in list(sys.modules) if package_of(x) in packages and "__main__" not in x]
         command = [sys.executable, "-P", "-c", _PROBE, *map(str, sys.path)]
         question = json.dumps([modules, unknown])
         try:

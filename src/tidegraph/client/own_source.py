@@ -17,10 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any, Final, NamedTuple
 
-from tidegraph.client.library_state import MISSING, Path, at
-
-RESULT, ITEM = "()", "[]"
-"""Steps of a ``Path``, which lead to something that only running the code would give."""
+from tidegraph.client.library_state import ITEM, MISSING, RESULT, Path, at
 
 _FUNCTIONS: Final = ast.FunctionDef, ast.AsyncFunctionDef
 _BLOCKS: Final = "body", "orelse", "finalbody", "handlers", "cases"

@@ -107,6 +107,8 @@ class Change(Record):
     wants_turn: bool = False  # it is about to do that
     name: int = 0  # which of the run's new names it is: see ``executor.debts``
     is_cache: bool = False  # it is in the folder that programs are given for their caches
+    is_scratch: bool = False  # a module drew its name, so even an update waits for a holder to end
+    reads_back: bool = False  # what the run has added to that, which must have no other's lines
 
 
 class Debt(NamedTuple):

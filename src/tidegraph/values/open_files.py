@@ -134,15 +134,12 @@ def reduce_database(database: Any) -> Any:
     is_copied = not paths["main"] and cursor.execute("pragma page_count").fetchall()[0][0]
     detect_types = ctypes.c_int.from_address(id(database) + _place_of_detect_types()).value
     pragmas = {name: cursor.execute(f"pragma {name}").fetchall()[0][0] for name in _PRAGMAS}
-    functions = [x[:2] + x[4:5] for x in cursor.execute("pragma function_list")]
-    built_in = {name for name, is_built_in, _ in functions if is_built_in}
-    replaced = {
-        (x, count) for x, is_built_in, count in functions if x in built_in and not is_built_in
-    }
-    if any(os.fsdecode(name) == "like" for name, _ in replaced):
+    with contextlib.closing(sys.modules["sqlite3"].connect(":memory:")) as new:
+        replaced = _added_functions(cursor) - _added_functions(new)
+    if any(name == "like" for name, _ in replaced):
         is_sensitive = cursor.execute("select 'a' not like 'A'").fetchall()[0][0]
         pragmas["case_sensitive_like"] = is_sensitive  # which replaces that function
-    shadows = sorted((os.fsdecode(x), count) for x, count in replaced if os.fsdecode(x) != "like")
+    shadows = sorted(x for x in replaced if x[0] != "like")
     state = {name: getattr(database, name) for name in _OF_DATABASES if hasattr(database, name)}
     made = type(database), paths["main"], database.serialize() if is_copied else b""
     return (
@@ -150,6 +147,11 @@ def reduce_database(database: Any) -> Any:
         (*made, detect_types, pragmas, shadows),
         (getattr(database, "__dict__", None), state),
     )
+
+
+def _added_functions(database: Any) -> set[tuple[str, int]]:
+    """Each with the number of its arguments."""
+    return {(os.fsdecode(x[0]), x[4]) for x in database.execute("pragma function_list") if not x[1]}
 
 
 @functools.cache
@@ -164,7 +166,7 @@ def _place_of_detect_types() -> int:
 def reconnect(
     kind: Any, path: str, contents: bytes, detect_types: int, pragmas: Any, shadows: Any
 ) -> Any:
-    """``shadows`` are the script's functions in place of SQLite's, and cannot be read."""
+    """``shadows`` are the script's own functions, which cannot be read."""
     import sqlite3
 
     if path:

@@ -51,6 +51,14 @@ def refuse_run(reason: str) -> NoReturn:
     raise GraphError(reason)
 
 
+def behind(error: BaseException) -> BaseException:
+    """The run's refusal, if it has one. C code such as SQLite raises its own error in its place."""
+    if not refusals or isinstance(error, GraphError) or not isinstance(error, Exception):
+        return error
+    (refusal := GraphError(refusals[0])).__cause__ = error
+    return refusal.with_traceback(error.__traceback__)
+
+
 class Refusing:
     """In place of a global. Any use raises."""
 

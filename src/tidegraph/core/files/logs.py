@@ -10,8 +10,8 @@ been handed to that one, its own run may change nothing more.
 
 A run *holds* a file that it has emptied or made. Another that would empty or remove it waits for
 its turn, and is refused if it would wait for ever. An update that asks for a turn waits only until
-the file is closed. Any other change of one path by two runs is noted in both logs, so that neither
-is undone over the other's work.
+the file is closed, unless that is a scratch file. Any other change of one path by two runs is noted
+in both logs, so that neither is undone over the other's work.
 """
 
 from collections.abc import Iterator
@@ -85,6 +85,8 @@ class Logs:
         if not is_its_own or len(self.changes.get(log.id, ())) > 2 * MOST_CHANGES:
             return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))
         for change in about.changes if news.is_awaited else ():
+            if change.reads_back and change.wants_turn and self._has_foreign(log.id, change.path):
+                return self._unwaited(log.id, FileNewsHeard(0, contested=change.path))
             if holder := self._holder_against(log, change):
                 if self._may_wait(log.id, holder):
                     return None
@@ -238,8 +240,8 @@ class Logs:
         if change.wants_turn:
             for other, theirs in self._others_at(log, change):
                 is_held = theirs.holds and (theirs.how is not How.LIST or change.before)
-                is_held = is_held and not (change.how is How.EDIT and theirs.after)
-                if is_held and other.stage is Stage.RUNNING:
+                is_over = change.how is How.EDIT and theirs.after and not change.is_scratch
+                if is_held and not is_over and other.stage is Stage.RUNNING:
                     return other.id
         return 0
 
@@ -265,9 +267,11 @@ class Logs:
                 if other.stage is Stage.RUNNING and theirs.how is not How.LIST:
                     self._note_foreign(log.id, path, change)
 
+    def _has_foreign(self, log: int, path: bytes) -> bool:
+        return any(x.how is How.FOREIGN for x in self._by_path.get(path, {}).get(log, {}).values())
+
     def _note_foreign(self, log: int, path: bytes, change: Change) -> None:
         """Its number is below those of the run's own."""
-        known = self._by_path.get(path, {}).get(log, {})
-        if not any(x.how is How.FOREIGN for x in known.values()):
+        if not self._has_foreign(log, path):
             number = -self._facts.next_number()
             self._save(Changed(log, [Change(number, How.FOREIGN, path, change.place)]))

@@ -36,8 +36,8 @@ class ContestedFile(RuntimeError):
     def __str__(self) -> str:
         return (
             f"another task has written {self.args[0]} while this one ran, so this one may not "
-            "empty or remove it. Give each task a file of its own, or have them call "
-            "tidegraph.keep_files(path) once they are done with it"
+            "rely on it. Give each task a file of its own, as by naming it in the function, or "
+            "have them call tidegraph.keep_files(path) once they are done with it"
         )
 
 

@@ -23,6 +23,7 @@ from tidegraph.runtime.executor import (
     early_reads,
     file_watch,
     recording,
+    scratch_files,
     shipped,
     store_uses,
     uploads,
@@ -115,6 +116,8 @@ def _use_in(mode: Any) -> Use:
 
 def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
     use = Use.READ if mode in ("r", "rb") else _use_in(mode)
+    if use is Use.READ and scratch_files.drawn and isinstance(file, str | os.PathLike):
+        scratch_files.note_read(os.fspath(file))
     if use is Use.WRITE or file_watch.minds_reads():
         report(file, use)
     name = os.fspath(file) if isinstance(file, str | os.PathLike) else None

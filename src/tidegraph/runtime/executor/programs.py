@@ -31,6 +31,10 @@ class Outputs:
     def locked(self) -> set[bytes]:
         return set(filter(self.is_locked, self._links or ()))
 
+    def updated(self) -> list[bytes]:
+        """Those that are not only added to."""
+        return [path for path, links in (self._links or {}).items() if any(map(_updates, links))]
+
     @functools.cached_property
     def _links(self) -> dict[bytes, list[bytes]] | None:
         """None if one keeps them secret, or is being killed, which closes files too."""
@@ -63,6 +67,12 @@ def _is_for_writing(link: bytes) -> bool:
     with contextlib.suppress(OSError):
         return bool(os.lstat(link).st_mode & stat.S_IWUSR)
     return True
+
+
+def _updates(link: bytes) -> bool:
+    words = _read(link.replace(b"/fd/", b"/fdinfo/")).split()
+    flags = int(words[words.index(b"flags:") + 1], 8) if words else 0
+    return bool(flags & os.O_RDWR or flags & (os.O_WRONLY | os.O_APPEND) == os.O_WRONLY)
 
 
 def _read(path: bytes) -> bytes:

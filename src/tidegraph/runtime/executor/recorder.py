@@ -48,10 +48,12 @@ from tidegraph.runtime.executor.outlets import NETWORK, Outlets, is_a_named_pipe
 from tidegraph.runtime.executor.recording import (
     Account,
     Discard,
+    Drawn,
     Exempt,
     HasOutlets,
     Keep,
     Locks,
+    ReadsBack,
     Report,
     Updates,
     Watch,
@@ -329,7 +331,11 @@ class _Recorder:
         if call.kind is Kind.NEW_ROOT:
             self._log.lose_sight(call.path.decode())
             return None
-        return self._log.plan(call)
+        plan = self._log.plan(call)
+        change = plan and plan.opens and plan.opens.change
+        if change and change.is_scratch and change.holds and change.wants_turn:
+            self._log.note_locks(call.path, programs.Outputs(self._tracer.processes).locked())
+        return plan
 
     def _send(self, event: Event = Event.CHANGES, news: Changes | None = None) -> int:
         """Gives the error for the calls that waited, if they may not go on."""
@@ -449,6 +455,11 @@ class _Recorder:
                 )
             case Locks():
                 self._log.locking.add(request.path)
+            case Drawn():
+                self._log.drawn = request.pattern
+            case ReadsBack() if self._words[RUNNING]:
+                self._log.read_back(request.path)
+                return not self._send()
             case Keep():
                 return self._keep(request.paths)
             case Report():

@@ -51,6 +51,18 @@ class Locks(Record):
     path: bytes
 
 
+class Drawn(Record):
+    """The paths in which this pattern is found may be the run's scratch files."""
+
+    pattern: bytes
+
+
+class ReadsBack(Record):
+    """The run is about to read one of those, which it may have added to."""
+
+    path: bytes
+
+
 class Keep(Record):
     paths: list[bytes]  # or else all
 
@@ -81,7 +93,7 @@ class Account(Record):
     has_unclosed: bool = False
 
 
-Request = Exempt | Watch | Updates | Locks | Keep | Report | Discard | HasOutlets
+Request = Exempt | Watch | Updates | Locks | Drawn | ReadsBack | Keep | Report | Discard | HasOutlets
 
 
 class _Thread(threading.local):

@@ -7,6 +7,7 @@ listed in a file, which costs no message.
 
 import contextlib
 import os
+import re
 import secrets
 import stat
 import time
@@ -30,6 +31,7 @@ _LARGEST_COPY: Final = 4 << 20
 _MOST_KEPT: Final = 1 << 30  # bytes, and no more than a quarter of the disk's free room
 _MOST_PATH_BYTES: Final = 2 << 20
 _SETTLING_SECONDS: Final = 0.01  # for an open that we do not follow
+_TICK_SECONDS: Final = 2  # within which a file system may give two writes one time
 _NO_REPLACE: Final = 1  # of a rename's flags
 
 
@@ -53,6 +55,7 @@ class Written:
     opened_at: float = 0.0
     is_there: bool = False  # one of those has succeeded
     may_be_mapped: bool = False
+    is_shared: bool = False  # it has been added to without a turn
 
     @property
     def is_own(self) -> bool:
@@ -78,6 +81,7 @@ class RunLog:
         self.unclosed: set[Written] = set()
         self.updated: dict[bytes, tuple[set[bytes], set[bytes]]] = {}  # see ``note_update``
         self.locking: set[bytes] = set()  # it may not open these while another run has
+        self.drawn = b""  # see ``recording.Drawn``
         self.kept = Holding("kept")
         self._payments, self._cache = payments, cache + b"/" if cache else b"//"
         self._news, self._begun = dict[int, Change](), dict[bytes, BegunFile]()
@@ -102,6 +106,8 @@ class RunLog:
         if self.is_blind:
             return None
         found = _look(call.path)
+        if call.kind in (Kind.UNLINK, Kind.RENAME):
+            self.read_back(call.source or call.path)
         match call.kind:
             case Kind.OPEN:
                 return self._open(call, found)
@@ -142,11 +148,13 @@ class RunLog:
             holds = (file.change.holds or file.change.is_afresh) and not file.change.is_cache
             if not (sight and sight.size) and file.path not in self.locking:
                 holds = holds and not (is_closed or is_locked(file.path))
+            if file.change.is_scratch:
+                holds = file.change.holds and not (is_closed and _is_unwritten(file, sight))
             if is_closed:
                 if file.change.how is not How.EDIT:
                     self._emptied.update([file.path] * (file.change.is_afresh and not holds))
                     self._revise(file, after=sight, holds=holds)
-                elif file.change.holds:
+                elif file.change.holds and not (holds and file.change.is_scratch):
                     self._revise(file, holds=False)
                 self._unmark(file)
                 self._shrink(file)
@@ -162,6 +170,17 @@ class RunLog:
         if not ((file := self.files.get(path)) and file.change.holds and path not in self.updated):
             named = {own for own, file in self.files.items() if file.is_own}
             self.updated[path] = locked - {path}, named
+
+    def note_locks(self, path: bytes, locked: set[bytes]) -> None:
+        """Likewise for a scratch file's turn. A file that has contents is locked for its own sake."""
+        if locks := {x for x in locked - {path} if (found := _look(x)) and not found.st_size}:
+            self.updated[path] = locks, set()
+
+    def read_back(self, path: bytes) -> None:
+        """Runs add to a scratch file together, as to a log, until one reads or removes it."""
+        file = self.files.get(path)
+        if file and file.change.is_scratch and file.is_shared and not file.change.holds:
+            self._take_turn(file, holds=True, reads_back=True)
 
     def note_unlocking(self, is_locked: Callable[[bytes], bool]) -> None:
         for path, (locked, named) in list(self.updated.items()):
@@ -184,6 +203,7 @@ class RunLog:
 
     def carry_over(self, earlier: "RunLog") -> None:
         """That log has been kept, and what is added to the files that are still open is ours."""
+        self.drawn = earlier.drawn
         for file in earlier.unclosed:
             if found := _look(file.path):
                 self.files[file.path] = own = Written(
@@ -233,6 +253,11 @@ class RunLog:
         if found and path in self.locking and file.listing < 0:
             self._revise(file, holds=True, wants_turn=True)
             self.must_wait = True
+        if self._is_drawn(path) and not (file.change.holds and file.change.how is not How.EDIT):
+            adds = flags & (os.O_APPEND | os.O_RDWR | os.O_TRUNC) == os.O_APPEND
+            file.is_shared |= adds
+            if not (file.change.is_scratch and (file.change.holds or adds)):
+                self._take_turn(file, holds=not adds)
         file.may_be_mapped |= bool(flags & os.O_RDWR)
         file.opening, file.opened_at = file.opening + 1, time.monotonic()
         self.unclosed.add(file)
@@ -248,6 +273,14 @@ class RunLog:
         return Plan(
             sights, done, file, file.listing >= 0, holds and (was_emptied or path in self.updated)
         )
+
+    def _is_drawn(self, path: bytes) -> bool:
+        return bool(self.drawn and re.search(self.drawn, path))
+
+    def _take_turn(self, file: Written, **more: bool) -> None:
+        if file.listing < 0:
+            self._revise(file, is_scratch=True, wants_turn=True, **more)
+            self.must_wait = True
 
     def _reopen(self, file: Written, *, empties: bool, holds: bool) -> None:
         change = file.change
@@ -318,15 +351,16 @@ class RunLog:
         if found and not self._is_own(path):
             changes.append(self._old(How.REMOVE, path, found))
         arrival = None
+        turn = dict.fromkeys(("holds", "wants_turn", "is_scratch"), self._is_drawn(path))
         if self._is_own(source) and not stat.S_ISDIR(moved.st_mode):
             is_closed = mover is None or mover not in self.unclosed
             after = half_files.as_sight(moved) if is_closed else None
             both: dict[str, Any] = {"before": found and half_files.as_sight(found), "after": after}
-            arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, **both)
+            arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, **both, **turn)
             self._restore_name(path, target)
         else:
             name = self._payments.named(path, b"moved", is_private=False)
-            changes.append(self._old(How.MOVE, path, moved, source=source, name=name))
+            changes.append(self._old(How.MOVE, path, moved, source=source, name=name, **turn))
 
         def done(has_succeeded: bool) -> None:
             if has_succeeded:
@@ -529,6 +563,14 @@ def _look(path: bytes) -> os.stat_result | None:
 
 def _sighted(path: bytes, found: os.stat_result | None) -> tuple[bytes, Sight | None]:
     return path, found and half_files.as_sight(found)
+
+
+def _is_unwritten(file: Written, now: Sight | None) -> bool:
+    """SQLite and Fortran open for writing what they only read."""
+    if now is None or not now.size:
+        return True
+    opened = time.time() - (time.monotonic() - file.opened_at)
+    return now == file.change.before and now.modified < (opened - _TICK_SECONDS) * 1e9
 
 
 def _is_file(found: os.stat_result) -> bool:

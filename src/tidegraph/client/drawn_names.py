@@ -1,0 +1,93 @@
+"""Find the names that own modules have drawn for their process, as from ``getpid`` or ``mkdtemp``.
+
+Each process that imported the module would draw others, so its author may keep a task's scratch
+file under one. All tasks have the script's, and take turns at such files: see ``run_log``.
+A name that is wrongly taken for one costs those turns, and chooses nothing that a task sees.
+"""
+
+import contextlib
+import functools
+import gc
+import os
+import re
+import sys
+from collections.abc import Iterable, Iterator
+from pathlib import PurePath
+from types import FunctionType, ModuleType
+from typing import Any, Final
+
+import psutil
+
+from tidegraph.client.own_source import Source
+
+_DRAWS: Final = re.compile(
+    r"\b(?:(?P<process>getpid|pid)|(?P<hex>uuid[1-8]|token_hex|urandom)|(?P<name>mktemp)"
+    r"|(?P<file>mk[ds]temp|TemporaryDirectory|NamedTemporaryFile))\b"
+)
+_HEX: Final = re.compile(r"([0-9a-f]{6})[0-9a-f]*")
+_TEMPORARY: Final = re.compile(r"[a-z0-9_]{8}")
+_DEEPEST, _MOST_VALUES, _MOST_NAMES, _LONGEST = 5, 5000, 200, 4096
+
+
+def pattern(sources: Iterable[Source]) -> str:
+    """For a search of a path. It is empty if these modules have drawn nothing."""
+    every = list(sources)
+    drawers = {f"{x.module.__name__}.": kinds for x in every if (kinds := _kinds(x.text))}
+    found: dict[str, None] = {}
+    for source in every if drawers else ():
+        near = (y for name, y in drawers.items() if any(x.startswith(name) for x in source.imported))
+        if kinds := _kinds(source.text).union(*near):
+            found |= dict.fromkeys(y for x in _held(source) for y in _drawn(x, kinds, source.text))
+    return "|".join(list(found)[:_MOST_NAMES])
+
+
+@functools.lru_cache(maxsize=4096)
+def _kinds(text: str) -> frozenset[str | None]:
+    return frozenset(x.lastgroup for x in _DRAWS.finditer(text))
+
+
+def _held(source: Source) -> Iterator[str]:
+    """As text, the paths and ids among its globals, with what their defaults and caches hold."""
+    named, ids = vars(source.module), getattr(sys.modules.get("uuid"), "UUID", PurePath)
+    level, seen = [x for name, x in named.copy().items() if str(name)[:2] != "__"], {id(named)}
+    for _ in range(_DEEPEST):
+        inner: list[Any] = []
+        for value in level:
+            if (kind := type(value)) is str or issubclass(kind, (PurePath, ids)):
+                if len(text := str(value)) < _LONGEST:
+                    yield text
+            elif kind is int and value == os.getpid():
+                yield str(value)
+            elif id(value) not in seen and not issubclass(kind, ModuleType):
+                seen.add(id(value))
+                inner += _within(value, source.module.__name__)[: _MOST_VALUES - len(inner)]
+        level = inner
+
+
+def _within(value: Any, module: str) -> list[Any]:
+    if type(value) is FunctionType:
+        return [value.__defaults__, value.__kwdefaults__, value.__closure__]
+    if issubclass(type(value), type):
+        is_own = value.__module__ == module
+        return [x for k, x in vars(value).items() if k == "__init__" or k[:2] != "__"] * is_own
+    return gc.get_referents(value)
+
+
+def _drawn(text: str, kinds: frozenset[str | None], source: str) -> Iterator[str]:
+    if "process" in kinds and re.search(number := rf"(?<!\d){os.getpid()}(?!\d)", text):
+        yield number
+    if "hex" in kinds:
+        yield from (x for x in _HEX.findall(text) if x not in source)
+    for path in (PurePath(text), *PurePath(text).parents) if "/" in text else ():
+        if _TEMPORARY.search(path.name) and path.name not in source:
+            is_unmade = "name" in kinds and path == PurePath(text)
+            if is_unmade or ("file" in kinds and _is_temporary(path)):
+                yield re.escape(path.name)
+
+
+def _is_temporary(path: PurePath) -> bool:
+    """``tempfile`` makes each for its user alone."""
+    with contextlib.suppress(OSError, ValueError):
+        found = os.stat(path)
+        return not found.st_mode & 0o077 and found.st_ctime > psutil.Process().create_time() - 2
+    return False
