@@ -138,6 +138,16 @@ def is_responsive(s: Cluster, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
 
 
+def hearing(s: Cluster) -> tuple[int, dict[int, str]]:
+    """How many workers are heard, and the addresses of those that may be alive and are not.
+
+    After a restart each has its lease to come back in, since a crowd takes a while.
+    """
+    silent = {x: s.workers[x].peer.address for x in s.silent if x not in s.returning}
+    lapsed = {x.worker: x.address for x in s.deaths.values() if x.reason == membership.UNHEARD}
+    return len(s.workers) - len(silent), silent | lapsed
+
+
 def holder_of(s: Cluster, graph: int, task: int, assignment: int) -> int | None:
     """A worker to ask for this value, or ``NO_WORKER`` if none is answering. None if it is lost."""
     g = s.graphs.get(graph)

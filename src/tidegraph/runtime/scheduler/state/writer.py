@@ -37,7 +37,7 @@ from tidegraph.net.auth.clusterfile import ClusterFile, write_private
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.protocol.wire import Mark, Uploaded
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.scheduler.state import files, stakes
+from tidegraph.runtime.scheduler.state import files, hearing, stakes
 from tidegraph.runtime.scheduler.state.files import LogFile
 from tidegraph.runtime.scheduler.state.folder import (
     StateError,
@@ -508,6 +508,7 @@ class StateWriter(NoState):
 
     def tick(self) -> None:
         self._folder.awake_until = time.monotonic() + self._core.settings.lease / 3
+        self._folder.news = hearing.news_of(self._core)
         self._tell_impatient()
         now, slow = time.monotonic(), self.is_stalled and not self.stands_still()
         if self._snapshot is not None or self._closed:
