@@ -53,7 +53,10 @@ def unpack(case: str, folder: Path) -> dict[str, str]:
 
 
 def restart_with_todays_libraries(rig: Rig) -> None:
-    """A job goes on only with the libraries that began it, and the tests' pins move."""
+    """A job goes on only with the libraries that began it, and the tests' pins move.
+
+    Nor may its module be newer than it is, and a test has only just put that in place.
+    """
 
     def todays(listed: dict) -> dict:
         own = {name: version for name, version in listed.items() if name.startswith("tidegraph")}
@@ -63,7 +66,8 @@ def restart_with_todays_libraries(rig: Rig) -> None:
     rig.scheduler.process.wait(PATIENCE)
     (path,) = rig.folder.glob("cluster.json.private/state/*/snapshot-*")
     core, ledger = snapshots.load(path, trusted=True)
-    for queues in (g.queues for g in core.graphs.values()):
+    for g in core.graphs.values():
+        g.submitted_at, queues = core.now, g.queues
         queues.versions = queues.versions and todays(queues.versions)
         queues.versions_for = {need: todays(x) for need, x in queues.versions_for.items()}
     path.unlink()
