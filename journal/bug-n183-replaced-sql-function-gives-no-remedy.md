@@ -6,4 +6,6 @@
 
 **Cause.** The function cannot be read from the connection, so a stand-in refuses. SQLite puts its own error in place of the one that names the remedy. Before the stand-in, the task silently had the built-in function.
 
-**Test.** `test_a_set_up_of_a_database_is_right_or_raises[function]` in `tests/bugs/test_module_copies.py` is expected to fail.
+**Fix.** A run that has been refused anything and then raises another error fails with the refusal, whose cause is that error. A function with a new name has a stand-in too, since SQLite said only "no such function".
+
+**Test.** `test_a_set_up_of_a_database_is_right_or_raises` in `tests/bugs/test_module_copies.py`.

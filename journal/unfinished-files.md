@@ -35,5 +35,4 @@ Most of `tests/bugs`, and chaos, the outside checker, the simulator, the mutants
 
 ## Programs that were right, and are not now
 
-- V164, silently: tasks update in place an SQLite database that a module names after `getpid`. The image gives them all one name, and an update takes no turn. `h5py` has turns while its file is open; `netCDF4` and PyTables have none.
-- Others raise: see [the design's price](kernel-records-what-a-run-wrote.md#the-price).
+- They raise: see [the design's price](kernel-records-what-a-run-wrote.md#the-price).

@@ -27,7 +27,6 @@ Never run with the image: most of `tests/faults` and `tests/cli`, the other bug 
 ## Programs that were right, and are now silently wrong
 
 - V150: a library's set-up inside `exec`, or deep inside a call whose result is kept.
-- V164: a name from `getpid` or `mkdtemp` was each process's own. Tasks now [take turns](unfinished-files.md) at a file that they empty, which is slower and raises after two minutes. They collide if they update it in place.
 - V161: some set-ups of NumPy.
 - V160: an attribute that a library's pickle drops, unless it is public and a plain value.
 

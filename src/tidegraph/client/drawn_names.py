@@ -35,7 +35,9 @@ def pattern(sources: Iterable[Source]) -> str:
     drawers = {f"{x.module.__name__}.": kinds for x in every if (kinds := _kinds(x.text))}
     found: dict[str, None] = {}
     for source in every if drawers else ():
-        near = (y for name, y in drawers.items() if any(x.startswith(name) for x in source.imported))
+        near = (
+            y for name, y in drawers.items() if any(x.startswith(name) for x in source.imported)
+        )
         if kinds := _kinds(source.text).union(*near):
             found |= dict.fromkeys(y for x in _held(source) for y in _drawn(x, kinds, source.text))
     return "|".join(list(found)[:_MOST_NAMES])

@@ -240,7 +240,9 @@ def changed(variables: list[Path]) -> set[Path]:
     """All of them, if no new process can say."""
     if unknown := list(set(variables) - _as_imported.keys()):
         packages = {package_of(x[0]) for x in unknown}
-        modules = [x for x in list(sys.modules) if package_of(x) in packages and "__main__" not in x]
+        modules = [
+            x for x in list(sys.modules) if package_of(x) in packages and "__main__" not in x
+        ]
         command = [sys.executable, "-P", "-c", _PROBE, *map(str, sys.path)]
         question = json.dumps([modules, unknown])
         try:

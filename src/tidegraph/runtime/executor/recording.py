@@ -93,7 +93,9 @@ class Account(Record):
     has_unclosed: bool = False
 
 
-Request = Exempt | Watch | Updates | Locks | Drawn | ReadsBack | Keep | Report | Discard | HasOutlets
+Request = (
+    Exempt | Watch | Updates | Locks | Drawn | ReadsBack | Keep | Report | Discard | HasOutlets
+)
 
 
 class _Thread(threading.local):

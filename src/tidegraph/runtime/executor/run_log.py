@@ -172,7 +172,7 @@ class RunLog:
             self.updated[path] = locked - {path}, named
 
     def note_locks(self, path: bytes, locked: set[bytes]) -> None:
-        """Likewise for a scratch file's turn. A file that has contents is locked for its own sake."""
+        """Likewise for a scratch file. A file that has contents is locked for its own sake."""
         if locks := {x for x in locked - {path} if (found := _look(x)) and not found.st_size}:
             self.updated[path] = locks, set()
 
