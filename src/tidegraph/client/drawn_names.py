@@ -70,8 +70,8 @@ def _within(value: Any, module: str) -> list[Any]:
     if type(value) is FunctionType:
         return [value.__defaults__, value.__kwdefaults__, value.__closure__]
     if issubclass(type(value), type):
-        is_own = value.__module__ == module
-        return [x for k, x in vars(value).items() if k == "__init__" or k[:2] != "__"] * is_own
+        named = vars(value).items() if value.__module__ == module else ()
+        return [x for name, x in named if name == "__init__" or name[:2] != "__"]
     return gc.get_referents(value)
 
 
