@@ -69,7 +69,6 @@ def test_so_it_does_a_private_one_or_an_object(outcome, name, value):
     expect_right_or_a_remedy(outcome(f"{module}def get(): return getattr(X, {name!r}, None)"))
 
 
-@open_bug("V161: NumPy's functions are taken to change only what travels")
 def test_a_set_up_of_numpy_is_right_or_raises(outcome):
     module = "from numpy import ma\nma.masked_print_option.enable(False)\n"
     expect_right_or_a_remedy(outcome(f"{module}def get(): return str(ma.array([1], mask=[1]))"))

@@ -9,7 +9,6 @@ import subprocess
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.support.shell import start_script
 from tidegraph import LocalCluster
 
@@ -393,8 +392,7 @@ def test_a_packages_set_up_raises_in_tasks_of_its_modules(tmp_path, cluster):
     assert "__init__.py:2:" in run(tmp_path, cluster, "from kit.part import get")[1]
 
 
-@open_bug("V150: no line of the module shows this set-up")
 @pytest.mark.parametrize("line", ["exec('lab.remember(2)')", "X = lab.far(2)"])
 def test_a_hidden_set_up_is_right_or_raises(tmp_path, cluster, line):
     shown = run(tmp_path, cluster, f"{L}{line}\ndef get(): return lab.TABLE")[1]
-    expect(shown == "right" or "__tidegraph_setup__" in shown, shown)
+    assert shown == "right" or "__tidegraph_setup__" in shown, shown

@@ -5,11 +5,9 @@ A new process imports the library, and describes the same variables. No own modu
 
 import contextlib
 import contextvars
-import dis
 import functools
 import importlib
 import inspect
-import itertools
 import json
 import os
 import subprocess
@@ -22,6 +20,8 @@ from typing import Any, Final
 
 from xxhash import xxh3_64_hexdigest
 
+from tidegraph.graph.recipes import imports
+
 Path = tuple[str, ...]
 """A module's name, and then attributes. A number is a cell of a closure."""
 
@@ -32,14 +32,13 @@ MISSING: Final = object()
 
 ATOMS: Final = str, bytes, int, float, complex, type(None)
 _DEFINITIONS: Final = type, FunctionType, BuiltinFunctionType, MethodType
+_UNDESCRIBED: Final = ModuleType, functools._lru_cache_wrapper
 _WEAK: Final = weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet
 _ALWAYS_CALLED: Final = "__new__", "__init__", "__call__", "__setitem__", "__wrapped__"
-_STORES: Final = "STORE_GLOBAL", "STORE_SUBSCR", "STORE_ATTR"
-_FILLERS: Final = "add", "append", "extend", "insert", "set", "setdefault", "update"
 _LONGEST, _DEEPEST, _MOST_PARTS, _PATIENCE = 4, 6, 50_000, 120.0
 _PROBE: Final = f"import sys; sys.path[:] = sys.argv[1:]; import {__name__} as m; m.describe_new()"
 
-_as_imported: Final[dict[Path, str]] = {}
+_as_imported: Final[dict[Path, dict[str, str]]] = {}
 
 
 def at(path: Path) -> Any:
@@ -70,35 +69,6 @@ def _lazy(module: ModuleType, name: str) -> Any:
             if name in (named := getattr(sys.modules[inner], "__dict__", {})):
                 return named[name]
     return MISSING
-
-
-@functools.cache
-def assigned_by(function: Path) -> list[Path]:
-    """The variables that it stores an argument in, as against those that it fills by itself."""
-    is_class = isinstance(found := at(function), type)
-    if type(found := at((*function, "__init__")) if is_class else found) is not FunctionType:
-        return []
-    code, names = found.__code__, set[str]()
-    is_open = bool(code.co_flags & inspect.CO_VARKEYWORDS)
-    given = set(code.co_varnames[is_class : code.co_argcount + code.co_kwonlyargcount + is_open])
-    if not any(map(_is_variable, (at((found.__module__, x)) for x in code.co_names))):
-        return []
-    for _, line in itertools.groupby(
-        dis.get_instructions(code), lambda x: x.positions and x.positions.lineno
-    ):
-        steps = [
-            (x.opname, y)
-            for x in line
-            for y in (x.argval if type(x.argval) is tuple else [x.argval])
-        ]
-        stores = any(step in _STORES or (type(x) is str and x in _FILLERS) for step, x in steps)
-        if stores and any("LOAD_FAST" in step and x in given for step, x in steps):
-            names.update(x for _, x in steps if type(x) is str)
-    return [x for x in behind(function, 0)[0] if x[-1] in names] if names else []
-
-
-def _is_variable(value: Any) -> bool:
-    return value is not MISSING and not (inspect.isroutine(value) or inspect.ismodule(value))
 
 
 def is_compiled(function: Any) -> bool:
@@ -135,7 +105,7 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
             module = str(found.__globals__.get("__name__"))
             packages.update([package_of(module)] * (level == 0))
             if level <= calls and package_of(module) in packages:
-                used = set(_names_in(found.__code__))
+                used = set(names_in(found.__code__))
                 for holder, depth, has in holders:
                     pending += (((*holder, x), depth) for x in sorted(used - names & has))
                 names |= used
@@ -148,7 +118,7 @@ def behind(start: Path, calls: int) -> tuple[list[Path], bool]:
             pending += [((*path, "__wrapped__"), level)] * ("__wrapped__" in dir(found))
         elif found is not MISSING and not issubclass(type(found), ModuleType):
             is_class = issubclass(type(found), type)
-            variables += [path] * (not is_class and not _is_cache(path[-1], found))
+            variables += [path] * (not is_class and not is_cache(path[-1], found))
             home = package_of(str((found if is_class else type(found)).__module__))
             if home in packages and len(path) < _LONGEST:
                 holders.append(
@@ -167,14 +137,14 @@ def package_of(module: str) -> str:
     return module.partition(".")[0].lstrip("_")
 
 
-def _is_cache(name: str, value: Any) -> bool:
+def is_cache(name: str, value: Any) -> bool:
     return "cache" in name.lower() and isinstance(value, Collection) and type(value) is not str
 
 
-def _names_in(code: CodeType) -> Iterator[str]:
+def names_in(code: CodeType) -> Iterator[str]:
     yield from (x for x in code.co_names if not x.startswith("__"))
     for inner in code.co_consts:
-        yield from _names_in(inner) if type(inner) is CodeType else ()
+        yield from names_in(inner) if type(inner) is CodeType else ()
 
 
 def _named(module: str, names: set[str], packages: set[str]) -> Iterator[Path]:
@@ -204,6 +174,8 @@ class _Description:
             self.modules.add(str(home))
             return f"{value.__module__}.{getattr(value, '__qualname__', '')}"
         name = self._text(kind, depth)
+        if kind is functools._lru_cache_wrapper and not depth:
+            return f"{name} {value.cache_info().currsize}"
         is_shared = issubclass(kind, (ModuleType, *_WEAK)) or kind.__module__ == "logging"
         if depth >= _DEEPEST or self._left < 0 or is_shared:
             return name
@@ -228,7 +200,7 @@ def _parts(value: Any) -> Iterable[Any]:
         with contextlib.suppress(Exception):
             found = kind.__getattribute__(value, name)
             attributes |= found if name == "__dict__" else {name: found}
-    return [x for x in attributes.items() if not _is_cache(str(x[0]), x[1])]
+    return [x for x in attributes.items() if not is_cache(str(x[0]), x[1])]
 
 
 def holds_any(variables: list[Path], modules: Collection[str]) -> bool:
@@ -237,23 +209,57 @@ def holds_any(variables: list[Path], modules: Collection[str]) -> bool:
 
 
 def changed(variables: list[Path]) -> set[Path]:
-    """All of them, if no new process can say."""
+    """All of them, if no new process can say. A package alone stands for all that it has."""
     if unknown := list(set(variables) - _as_imported.keys()):
-        packages = {package_of(x[0]) for x in unknown}
-        modules = [
-            x for x in list(sys.modules) if package_of(x) in packages and "__main__" not in x
-        ]
-        command = [sys.executable, "-P", "-c", _PROBE, *map(str, sys.path)]
-        question = json.dumps([modules, unknown])
-        try:
-            done = subprocess.run(
-                command, input=question, capture_output=True, text=True, timeout=_PATIENCE
-            )
-            done.check_returncode()
-            _as_imported.update(zip(unknown, done.stderr.split()[-len(unknown) :], strict=True))
-        except (OSError, ValueError, subprocess.SubprocessError):
-            return set(variables)
-    return {x for x in set(variables) if _Description(at(x)).digest != _as_imported[x]}
+        _as_imported.update(_in_new_process(unknown, {package_of(x[0]) for x in unknown}))
+    found = set(variables) - _as_imported.keys()
+    for variable in set(variables) - found:
+        now, then = _described(variable), _as_imported[variable]
+        found.update(
+            tuple(x.split()) for x in now.keys() | then.keys() if now.get(x) != then.get(x)
+        )
+    return found
+
+
+def repeatable(variables: list[Path]) -> list[Path]:
+    """Of a package's: not those that each import makes anew, or that another library's changes."""
+    first = {k: x for each in _as_imported.values() for k, x in each.items()}
+    second = (
+        _in_new_process(variables, set(map(package_of, list(sys.modules)))) if variables else {}
+    )
+    absent = _Description(MISSING).digest
+    pairs = ((x, " ".join(x), second.get(x)) for x in variables)
+    return [x for x, name, again in pairs if not again or again[name] == first.get(name, absent)]
+
+
+def _in_new_process(variables: list[Path], packages: set[str]) -> dict[Path, dict[str, str]]:
+    modules = [x for x in list(sys.modules) if package_of(x) in packages and "__main__" not in x]
+    own = imports.own_modules()
+    question = json.dumps([[x for x in modules if x not in own], variables])
+    command = [sys.executable, "-P", "-c", _PROBE, *map(str, sys.path)]
+    with contextlib.suppress(OSError, ValueError, IndexError, subprocess.SubprocessError):
+        done = subprocess.run(
+            command, input=question, capture_output=True, text=True, timeout=_PATIENCE, check=True
+        )
+        return dict(zip(variables, json.loads(done.stderr.splitlines()[-1]), strict=True))
+    return {}
+
+
+def _described(variable: Path) -> dict[str, str]:
+    """By paths, whose steps have spaces between them."""
+    if len(variable) > 1:
+        return {" ".join(variable): _Description(at(variable)).digest}
+    found, known = {}, dict[int, str]()
+    homes = [(k, x) for k, x in sys.modules.copy().items() if package_of(k) == variable[0]]
+    for home, holder in homes:  # which grows
+        for name, x in dict(getattr(holder, "__dict__", ())).items():
+            place = f"{home} {name}"
+            if issubclass(type(x), type) and f"{x.__module__} {x.__qualname__}" == place:
+                homes.append((place, x))
+            is_special = str(name).startswith("__") and not issubclass(type(x), _DEFINITIONS)
+            if not (is_special or is_cache(str(name), x) or issubclass(type(x), _UNDESCRIBED)):
+                found[place] = known[id(x)] = known.get(id(x)) or _Description(x).digest
+    return found
 
 
 def describe_new() -> None:
@@ -261,5 +267,6 @@ def describe_new() -> None:
     for module in modules:
         with contextlib.suppress(Exception):
             importlib.import_module(module)
-    print("", *(_Description(at(x)).digest for x in variables), file=sys.__stderr__, flush=True)
+    answer = json.dumps([_described(tuple(x)) for x in variables])
+    print(f"\n{answer}", file=sys.__stderr__, flush=True)
     os._exit(0)  # before a library can say more

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any, Final, NamedTuple
 
+from tidegraph.client import run_texts
 from tidegraph.client.library_state import ITEM, MISSING, RESULT, Path, at
 
 _FUNCTIONS: Final = ast.FunctionDef, ast.AsyncFunctionDef
@@ -32,8 +33,10 @@ _WORD: Final = re.compile(r"\w+")
 _STORED: Final = re.compile(r"(?:^|[:;,]) *(?:del +(?=(\w+))|(\w+)[.\[][^=(\n]*=)", re.MULTILINE)
 _INDIRECT: Final = re.compile(  # what may matter with any library, or without naming one
     r"__import__|import_module|modules\[|(del|set)attr\(|enter_|(put|unset)env"
-    r"|register|addfont|set_default|set_display|named_colors"
+    r"|register|(?<!\.)\b(exec|eval)\(|run_path|(run|exec|load)_module"
 )
+_DOTTED: Final = re.compile(r"((?:^|[:;]) *)?(?<![\w.])([A-Za-z_][\w.]*)(\()?", re.MULTILINE)
+_INNER_IMPORT: Final = re.compile(r"^ +(from +[\w.]+ +)?import ", re.MULTILINE)
 _LONGEST: Final = 6
 _NEVER_IMPORTED: Final = "__name__ == '__main__'", "'__main__' == __name__"
 
@@ -43,6 +46,7 @@ class Use(enum.Enum):
     VALUE = "is called for its result"
     TAKES_CODE = "is given an own function or class"
     CHANGED = "is assigned or deleted"
+    HIDDEN = "is within reach of a text that is run, and that cannot be known"
 
 
 class Touch(NamedTuple):
@@ -177,6 +181,9 @@ class Scope:
     def _give(self, name: str, value: Any) -> None:
         self._homes.get(name, self)._given[name].append((value, self))
 
+    def lineage(self) -> list["Scope"]:
+        return [self, *(self.outer.lineage() if self.outer else ())]
+
     def lookup(self, name: str) -> list[tuple[Any, "Scope"]]:
         if name in self.given:
             return self.given[name]
@@ -204,19 +211,29 @@ class Source:
         self.bodies: dict[
             int, str
         ] = {}  # of functions, by their first lines, until they are wanted
+        self.run: dict[ast.Call, tuple[list[Scope], set[str]]] = {}  # see ``run_by``
         self.text = ""
         with contextlib.suppress(Exception):  # the file has gone
             self.text = self.spec.loader.get_source(self.spec.name) + "\n"  # type: ignore[union-attr]
-        self.imported = set(self._imports())
+        self.imported = set(self._imports(self.text))
 
-    def _imports(self) -> Iterator[str]:
+    def _imports(self, text: str) -> Iterator[str]:
         """Each module, with a dot after it. Among them are those that only functions import."""
-        for module, names in _IMPORT.findall(self.text):
+        for module, names in _IMPORT.findall(text):
             with contextlib.suppress(ImportError):
                 start = (
                     module and f"{importlib.util.resolve_name(module, self.module.__package__)}."
                 )
                 yield from (f"{start}{x}." for x in _IMPORTED.findall(re.sub("#.*", "", names)))
+
+    @functools.cached_property
+    def libraries(self) -> dict[str, Path]:
+        """The globals that it has imported, as modules or from them."""
+        named = vars(self.module).copy().items()
+        found = {k: (x.__name__,) for k, x in named if type(x) is ModuleType}
+        places = {id(at(y)): y for x in self.imported if all(y := x[:-1].rpartition(".")[::2])}
+        others: dict[str, Path] = {k: places[id(x)] for k, x in named if id(x) in places}
+        return others | found
 
     @functools.cached_property
     def top(self) -> Scope:
@@ -226,6 +243,23 @@ class Source:
                 break
             self.bodies = {}
         return Scope(tree, None, self)
+
+    def run_by(self, call: ast.Call, scope: Scope) -> tuple[list[Scope], set[str]]:
+        """The texts that it runs, at its own line, or else the modules within their reach."""
+        if call not in self.run:
+            reader = run_texts.Reader(lambda x: [y for y, _ in scope.lookup(x)], vars(self.module))
+            try:
+                trees = list(map(_parsed, reader.texts(call, _last_names(call.func)[0])))
+            except (run_texts.UnknownText, SyntaxError, ValueError):
+                files = run_texts.named_files(self.top.node, vars(self.module))
+                found = self.imported.union(*map(self._imports, files))
+                self.run[call] = [], {x[:-1] for x in found} | run_texts.held(vars(self.module))
+            else:
+                for node in (y for x in trees for y in ast.walk(x)):
+                    ast.copy_location(node, call)
+                depth = sum(type(x.node) is ast.Module for x in scope.lineage())
+                self.run[call] = [Scope(x, scope, self) for x in trees if depth < _LONGEST], set()
+        return self.run[call]
 
     def _set_aside(self, function: re.Match[str]) -> str:
         """Few bodies are of any concern, and to parse all would delay a script's first graph."""
@@ -276,7 +310,12 @@ class Program:
                 whole = self.sources[module].top if module in self.sources else (module,)
                 return self._attribute(whole, attribute[0]) if attribute else [whole]
             case ast.Name(name):
-                return self._among(scope.lookup(name))
+                held = vars(scope.source.module).get(name)  # as from a text that it has run
+                is_global = all(name not in x.given for x in scope.lineage()[:-1])
+                named = (
+                    [((held.__name__,), scope)] if type(held) is ModuleType and is_global else []
+                )
+                return self._among(scope.lookup(name)) or self._among(named)
             case ast.Attribute(base, name) | ast.Call(
                 ast.Name("getattr"), [base, ast.Constant(str(name)), *_]
             ):
@@ -409,6 +448,11 @@ class Program:
             ):
                 paths = (x for x in self.meanings(manager, scope) if type(x) is tuple)
                 yield from (((*x, "__enter__"), Use.EFFECT) for x in paths)
+            case ast.Call(callee) if run_texts.is_a_runner(callee):
+                texts, reached = scope.source.run_by(node, scope)
+                yield from ((x, Use.VALUE) for x in texts)
+                tops = {x.partition(".")[0] for x in reached if x not in self.sources}
+                yield from (((x,), Use.HIDDEN) for x in sorted(tops - self.sources.keys()))
             case ast.Call(ast.Name("map"), [callee, *_]):
                 yield from (
                     (x, Use.VALUE) for x in self.meanings(callee, scope) if type(x) is tuple
@@ -423,8 +467,6 @@ class Program:
                     given = [*arguments, *(x.value for x in keywords)]
                     if is_dropped:
                         yield meaning, Use.EFFECT
-                    elif not self._matters(meaning, Use.TAKES_CODE):
-                        continue
                     elif any(self._is_own_code(x, scope) for x in given):
                         yield meaning, Use.TAKES_CODE
                     else:
@@ -458,7 +500,7 @@ class Program:
                     within = (
                         x
                         for x in list(meaning.read().source.scopes.values())
-                        if _is_within(x, meaning)
+                        if meaning in x.lineage()
                     )
                     tests = (self._flags_in(y, x) for x in within for y in x.statements)
                     if flags := frozenset[str]().union(*tests):
@@ -530,10 +572,24 @@ class Program:
             return True
         imported = {y for _, x in _IMPORT.findall(source.text) for y in _WORD.findall(x)}
         named = vars(source.module)
-        return any(
-            x in imported or isinstance(named.get(x), ModuleType | type)
-            for x in _stored_in(source.text)
-        )
+        stored = _stored_in(source.text)
+        if any(x in imported or isinstance(named.get(x), ModuleType | type) for x in stored):
+            return True
+        return bool(_INNER_IMPORT.search(source.text)) or self._mentions(source.text, source)
+
+    def _mentions(self, text: str, source: Source) -> bool:
+        """Whether it has a dotted name for something of a library's that may matter."""
+        for start, dotted, is_called in set(_DOTTED.findall(text)):
+            first, *rest = dotted.split(".")
+            if (path := source.libraries.get(first)) is None:
+                continue
+            path = functools.reduce(_onwards, rest, path)
+            use = Use.EFFECT if start or not is_called else Use.VALUE
+            if self._matters(path if is_called else (*path, ITEM), use):
+                return True
+            if is_called and self._matters((*path, RESULT, ITEM), Use.CHANGED):
+                return True
+        return False
 
     @functools.cached_property
     def _flags(self) -> set[str]:
@@ -566,13 +622,14 @@ class Program:
                 if not x.text
                 or _INDIRECT.search(x.text)
                 or "import" in x.text
+                or self._mentions(x.text, x.source)
                 or not patched.isdisjoint(_stored_in(x.text))
             ],
         )
         while due := due or [x for x, words in unread.items() if not wanted.isdisjoint(words)]:
             for function in [x for x in due if unread.pop(x, None) is not None]:
                 scopes = list(function.read().source.scopes.values())
-                inner = [x for x in scopes if x.is_function and _is_within(x, function)]
+                inner = [x for x in scopes if x.is_function and function in x.lineage()]
                 touching = [x for x in inner if self.touches(x.node.body, x)]
                 found += touching
                 wanted |= self._names_for(function.source.attributes, Use.EFFECT, function)
@@ -617,10 +674,6 @@ def _is_changed(node: ast.AST) -> bool:
 
 def _is_cache_of(value: Any, name: str) -> bool:
     return type(value) is functools._lru_cache_wrapper and getattr(value, "__name__", "") == name
-
-
-def _is_within(inner: Scope | None, outer: Scope) -> bool:
-    return inner is not None and (inner is outer or _is_within(inner.outer, outer))
 
 
 def _may_leave(node: Any) -> bool:
