@@ -18,7 +18,7 @@ import xarray as xr
 import zarr
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 
-from tidegraph import Client, GraphError, LocalCluster, TaskError
+from tidegraph import Client, GraphError, LocalCluster, TaskError, keep_files
 from tidegraph.graph.recipes import cached_copies
 
 
@@ -53,6 +53,7 @@ def test_a_half_filled_array_does_not_pass_for_whole(client, tmp_path, version):
                 array[step] = 1
                 if step == 3 and not (marker := tmp_path / "killed").exists():
                     marker.mkdir()
+                    keep_files(marker)
                     os.kill(os.getpid(), signal.SIGKILL)
         return group["monday"][:].sum()
 

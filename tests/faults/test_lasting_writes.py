@@ -27,6 +27,7 @@ from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.graph.recipes import fencing
 from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, pieces, staging
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 @pytest.fixture
@@ -40,7 +41,7 @@ def recording(log, fsync=os.fsync):
 
     def record(descriptor):
         fsync(descriptor)
-        with open(log, "ab", buffering=0) as file:  # one write, since several processes append
+        with unrecorded(), open(log, "ab", buffering=0) as file:  # one write, as several append
             file.write(json.dumps(state_of(descriptor)).encode() + b"\n")
 
     return record

@@ -8,7 +8,7 @@ import io
 import itertools
 import random
 from collections import Counter, deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import msgspec
 import pytest
@@ -45,7 +45,6 @@ DECODE = msgspec.msgpack.Decoder(list[FileStimulus]).decode
 class File:
     writer: "Runner"
     is_whole: bool | None = False
-    rewriters: set[Run] = field(default_factory=set)  # which were allowed to begin it again
 
 
 class Runner:
@@ -53,6 +52,7 @@ class Runner:
         self.model, self.run, self.worker = model, run, worker
         self.path = model.paths[run.graph]
         self.asked = None
+        self.rewriters = set()  # which were allowed to begin its file since it was
         self.lost_before = {x.run for x in model.runners if model.is_known_lost(x)}
         self.is_alive, self.has_raised = True, False
         self.is_heir = bool(model.core.heirs_among("ada", run.graph, [(run.assignment, 0)]))
@@ -71,14 +71,14 @@ class Runner:
         is_taken = found and not found.is_whole and found.writer.is_alive
         if found and (is_taken or model.random.random() < 0.7):
             is_cut = found is model.cut[self.run.graph] or found.writer.run[:2] == self.run[:2]
-            is_raced = found.rewriters - self.lost_before
+            is_raced = found.writer.rewriters - self.lost_before
             if is_cut and found.is_whole is False and not is_raced and model.is_current(self.run):
                 assert left or model.is_sound(found.writer), "a half-written file was skipped"
                 model.counts["refused"] += 1
             return
         if model.claims.setdefault(self.path, self) is not self:  # two writers are a user's bug
             return
-        yield Event.BEGINS, (file := self.file(Start.EMPTIED if found else Start.NEW))
+        yield Event.BEGINS, (file := self.file(Start.EMPTIED if found else Start.MADE))
         disk[self.path] = own = File(self)
         yield None
         if model.random.random() < 0.2:
@@ -127,7 +127,7 @@ class Model:
         self.paths, self.submitted, self.cut, self.latest = {}, {}, {}, {}  # by graph
         self.cancelled, self.done, self.silent = set(), set(), set()
         self.queues, self.errands, self.runners, self.unanswered = {}, [], [], {}
-        self.ledger = Ledger(0)
+        self.told, self.allowed, self.ledger = {}, {}, Ledger(0)
         self.start_core()
         self.join()
 
@@ -191,7 +191,7 @@ class Model:
 
     def tell(self, runner, event, file, about=None):
         news = FileNews(runner.run, event, file, next(self.numbers), about=about, time=self.time)
-        self.unanswered[news.request] = runner, news
+        self.unanswered[news.request] = self.told[news.request] = runner, news
         self.queues[runner.worker].append(news)
         return news.request
 
@@ -199,10 +199,12 @@ class Model:
         return self.random.sample(among := list(among), min(1, len(among)))
 
     def answer(self, heard):
-        runner, news = self.unanswered.pop(heard.request, (None, None))
-        may_begin = news and news.event is Event.BEGINS and not heard.is_superseded
-        if may_begin and (found := self.disk.get(news.file.path)):
-            found.rewriters.add(news.run)
+        runner, _ = self.unanswered.pop(heard.request, (None, None))
+        asker, news = self.told[heard.request]  # even if it has died since
+        if news.event is Event.BEGINS and not heard.is_superseded:
+            for earlier in (allowed := self.allowed.setdefault(asker.path, [])):
+                earlier.rewriters.add(news.run)
+            allowed.append(asker)
         if runner and runner.asked == heard.request:
             runner.asked, runner.answer = None, heard
 
@@ -286,11 +288,18 @@ class Model:
         self.errands = []
         self.start_core()
         changes = [Changed(log, [*own.values()]) for log, own in saved.changes.items()]
-        self.step_both([*saved.files.values(), *saved.logs.values(), *changes])
+        self.step_both([*map(self.as_of_old, saved.files.values()), *saved.logs.values(), *changes])
         for worker in self.queues:
             self.queues[worker] = deque(
                 x for by, x in self.unanswered.values() if by.worker == worker
             )
+
+    def as_of_old(self, entry):
+        """Only an earlier release's state has files that are to be set aside."""
+        found = self.disk.get(entry.file.path)
+        if entry.file.start is Start.MADE and found and found.writer.run == entry.run:
+            entry = msgspec.structs.replace(entry, file=entry.file._replace(start=Start.NEW))
+        return entry
 
     def play(self):
         calm = [self.work, self.deliver, self.run_errand]
@@ -312,9 +321,13 @@ class Model:
         raise AssertionError("a run waits for ever")
 
 
-@pytest.mark.parametrize(
-    "seeds", [range(300), pytest.param(range(300, 5000), marks=pytest.mark.slow)]
-)
+def in_parts(quick, total, parts=4):
+    """Each is well within a test's time limit."""
+    slow = (range(quick + n, total, parts) for n in range(parts))
+    return [range(quick), *(pytest.param(x, marks=pytest.mark.slow) for x in slow)]
+
+
+@pytest.mark.parametrize("seeds", in_parts(300, 5000))
 def test_no_history_takes_a_half_file_or_moves_a_whole_one(seeds):
     counts = Counter()
     for seed in seeds:

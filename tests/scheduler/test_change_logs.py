@@ -12,7 +12,7 @@ from collections import Counter
 
 import pytest
 
-from tests.scheduler.test_begun_core import Model, Runner
+from tests.scheduler.test_begun_core import Model, Runner, in_parts
 from tidegraph.protocol.begun import Change, Changes, Event, How, Settlement, Stage
 
 SCRATCH = b"/scratch/a", b"/scratch/b"
@@ -117,9 +117,7 @@ class UndoingModel(Model):
         return counts
 
 
-@pytest.mark.parametrize(
-    "seeds", [range(100), pytest.param(range(100, 2000), marks=pytest.mark.slow)]
-)
+@pytest.mark.parametrize("seeds", in_parts(100, 2000, 6))
 def test_no_history_undoes_too_little_or_too_much(seeds):
     counts = Counter()
     for seed in seeds:

@@ -12,10 +12,12 @@ from kit import CONTROL, HarnessError, main, send
 from kit.core import Cluster
 
 from tidegraph import CannotRetry, Client, SchedulerUnavailable, at_most_once
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def post(folder):
-    tempfile.mkdtemp(prefix="run-", dir=folder)
+    with unrecorded():
+        tempfile.mkdtemp(prefix="run-", dir=folder)
     return 7
 
 
