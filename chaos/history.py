@@ -69,6 +69,14 @@ class Raised(Event):
     message: str
 
 
+class Unheard(Event):
+    """A cancellation that began at ``since`` has raised ``StillRunning``."""
+
+    job: str
+    since: float
+    message: str
+
+
 class Wrote(Event):
     """A task's side effect. It is appended by the task itself."""
 
@@ -160,6 +168,7 @@ AnyEvent = (
     | Accepted
     | Answered
     | Raised
+    | Unheard
     | Wrote
     | UsedGpu
     | Outage

@@ -4,13 +4,13 @@ All plain graphs use the same few key names, so clients' keys collide all the ti
 values differ.
 """
 
-import contextlib
 import copy
 import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from logging.handlers import BufferingHandler
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -19,7 +19,7 @@ import numpy as np
 from dask.base import compute
 from dask.delayed import delayed
 
-from chaos import lending, shapes, tasks
+from chaos import history, lending, shapes, tasks
 from chaos.shapes import Shape
 from tidegraph import CannotRetry, Client, GraphLost, StillRunning, TaskError, at_most_once
 
@@ -96,10 +96,14 @@ def _sized(fewest: int, most: int, sizes: list[int], work: float) -> Callable[..
     return make
 
 
-def cancel(client: Client, handles: Any) -> None:
-    """They are cancelled even if a fault keeps their workers from being heard."""
-    with contextlib.suppress(StillRunning):
+def cancel(client: Client, handles: Any, effects: Effects) -> None:
+    """They are cancelled even if their workers cannot be heard, which the checker judges."""
+    since = time.time()
+    try:
         client.cancel(handles)
+    except StillRunning as error:
+        doubt = history.Unheard(time.time(), effects.job, since, str(error))
+        history.append(Path(effects.history), doubt)
 
 
 def _cancelled(rng: Random, effects: Effects) -> Workload:
@@ -110,7 +114,7 @@ def _cancelled(rng: Random, effects: Effects) -> Workload:
         job = client.submit(graph, keys)
         accept(job.id)
         time.sleep(patience)
-        cancel(client, job)
+        cancel(client, job, effects)
         return job.result()
 
     return Workload(run, _checked(graph, keys, **claims).claims | {"cancels": True})

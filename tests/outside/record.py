@@ -5,15 +5,12 @@ import os
 import time
 from pathlib import Path
 
-from tidegraph.runtime.executor.recording import unrecorded
-
 
 class Recorder:
     """A line is one ``write``, so threads may share it, and a kill loses none."""
 
     def __init__(self, folder: Path, name: str):
-        with unrecorded():  # a lost run's lines are part of the record too
-            self._file = os.open(folder / "record" / name, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        self._file = os.open(folder / "record" / name, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 
     def __call__(self, event: str, **fields) -> None:
         line = json.dumps({"event": event, "t": time.time()} | fields, default=repr)

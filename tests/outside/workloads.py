@@ -360,11 +360,14 @@ def collect(op, post=None):
 # Cancels, errors and retries
 
 
-def _cancel(job):
+def _cancel(op, job):
+    op.note("cancels")
     try:
         return job.cancel()
-    except tidegraph.StillRunning:  # a fault keeps its worker from being heard
-        return job.cancelled()
+    except tidegraph.StillRunning as error:
+        op.raised(error)
+        op.answer("a job whose run cannot be heard is cancelled", job.cancelled(), True)
+        return True
 
 
 @workload(1)
@@ -379,7 +382,7 @@ def cancel(op):
     else:
         job = op.client.submit(tasks.beat, step)
     op.rest(1.5)
-    if op.insist(lambda: _cancel(job)):
+    if op.insist(lambda: _cancel(op, job)):
         op.note("cancelled", is_detached=how == 2)
         try:
             got = job.result()
@@ -535,8 +538,7 @@ def skip_existing(op):
     if how == "cancelled":
         job = submit()
         op.rest(1)
-        op.note("cancels")
-        _cancel(job)
+        _cancel(op, job)
     if how == "futures":
         written = op.client.map(tasks.write_unless_there, steps, paths)
         got = op.client.gather(op.client.map(tasks.read_numbers, written))
