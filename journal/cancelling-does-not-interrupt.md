@@ -35,9 +35,22 @@ No call says whether bytes on a socket are a query or an update. Hooks on fsspec
 
 The first plan kept the old table of tickets by user, and removed the graph at once. But a finishing run may still pull a blob, its writer's turn must last, and `status` and `--force` need its name.
 A failed graph already stayed for its runs, so a cancelled one now does the same. That deleted the difference between dropped and cancelled data, `cancel_with_reader`, and closing's special wait after a failure.
-The cost is that dropped data behind a cancelled reader is stopped only once that reader's writers have finished. And a finishing run is in no load, so it does not count against its user's share or cap.
+The cost is that dropped data behind a cancelled reader is stopped only once that reader's writers have finished.
+Dropped data that a job still reads goes on whole, until its last reader ends. A closed graph that was failing, and is kept for its readers, is only halted, unless it is forced.
 
 Later graphs with effects wait, as before, but that can now take hours. So only those of the same client do, or all the user's once that client has gone: a script that is killed and run again must not meet its own writer.
+
+## Caps and shares
+
+A finishing run is in no load, and at first policy did not see it. So a user with two clients could pass their cap without limit, by cancelling writers. Worse, an extra slot is lent only beside a run, so cancelling long writers that filled the cluster starved every other user until they ended.
+
+| How to count them | Verdict |
+|---|---|
+| From pongs | Up to a second old, in which a loop can cancel many times |
+| By the tasks that `Stopped` names | It names a whole batch, so one writer could use up a cap |
+| **`Stopped` says how many slots they hold** | Chosen. Until it comes, each cancelled run counts as one |
+
+The scheduler takes those off the cap, so a worker leaves them out of its allotment. Policy sees them as runs that cannot be stopped: they are billed while they last, and others get extra slots beside them.
 
 ## Dropping
 
@@ -47,6 +60,10 @@ Later graphs with effects wait, as before, but that can now take hours. So only 
 ## Exiting
 
 Python ignores what an exit hook raises, and `os._exit` would lose the script's unflushed files. So the hook registers C's `exit(1)` to run once Python has finalized.
+A child that `multiprocessing` has forked never finalizes, so there the hook wraps the `os._exit` that ends it.
+
+Closing a `LocalCluster` waits only for its own process's clients. Others lose their scheduler, and are told so.
+A killed scheduler of 0.3.0 whose log has a cancellation does not replay, so its upgrade is refused until that release has been stopped cleanly.
 
 ## Two tasks that did not unwind after a pause
 

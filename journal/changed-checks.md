@@ -1791,7 +1791,8 @@ No run is interrupted any more: one that has acted finishes, and any other is ki
 | Cancelling a reader of dropped data interrupts only the writer that it reads, and the simulator catches a core that stops the other | Both writers have finished when `cancel` returns. The simulator catches a core that stops dropped data while it has a reader | Neither is cut short |
 | No run starts between an interruption and its kill (`test_executors.py`) | A run that has no leave makes no folder before its kill | Leave closes that race |
 | `cancel` returns though the run's worker is frozen (`test_two_writers.py`) | It raises `StillRunning`, and the rest is as it was | The rule |
-| In chaos, the outside checker and T104's script, `cancel` raises nothing under faults | It may raise `StillRunning`, and the job must be cancelled all the same | **Weaker:** nothing there checks that a worker was really silent |
+| In chaos, the outside checker and T104's script, `cancel` raises nothing under faults | It may raise `StillRunning` only if a worker's lease expired while it waited, for a cause on record. In the script, that is only when its worker is frozen. The job must be cancelled all the same | The rule. Both checkers have forged records that they must reject |
+| In the simulator, a worker counts finishing runs against a user's allotment there | They count against the user's whole cap, by what `Stopped` says, and that must be no less than they hold | Stricter: before, other workers could be given the whole cap again. One planted bug is new |
 | Blocked tasks mark their start with a file (`waits_for`, the test of Ctrl-C) | The same, unrecorded | They stand for tasks that have changed nothing |
 | `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
 | The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |

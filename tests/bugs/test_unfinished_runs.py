@@ -95,6 +95,31 @@ def test_exiting_with_no_terminal_waits_for_a_stated_time_and_then_fails(rig, in
     assert (rig.folder / "out.log").read_text() == "kept"
 
 
+FORKS = """
+import multiprocessing, pathlib, sys, time, tidegraph
+def convert(out):
+    out.touch()
+    time.sleep(600)
+def child(kept):
+    kept.append(client := tidegraph.Client(sys.argv[1]))
+    kept.append(client.submit(convert, out := pathlib.Path(sys.argv[2])))
+    while not out.exists():
+        time.sleep(0.05)
+process = multiprocessing.get_context("fork").Process(target=child, args=[[]])
+process.start()
+process.join()
+print(process.exitcode)
+"""
+
+
+def test_a_forked_child_that_leaves_a_writer_behind_fails_too(rig):
+    rig.start(1, AMPLE)
+    command = [sys.executable, "-c", FORKS, rig.cluster_file, rig.folder / "out"]
+    hasty = os.environ | {"TIDEGRAPH_EXIT_WAIT": "1"}
+    script = subprocess.run(command, env=hasty, capture_output=True, text=True, timeout=PATIENCE)
+    assert script.stdout == "1\n" and "StillRunning: convert of job" in script.stderr
+
+
 def test_no_clean_up_follows_a_client_that_closed_in_a_short_outage(rig):
     rig.start(1, AMPLE)
     with rig.connect() as client:

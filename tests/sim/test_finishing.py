@@ -1,5 +1,7 @@
 """A run that may have effects finishes, unless its user stops it. Nothing meets it meanwhile."""
 
+from dataclasses import replace
+
 import pytest
 
 from tests.sim.test_keeping import LARGE, cluster
@@ -200,3 +202,60 @@ def test_a_later_graph_with_effects_comes_after_a_cancelled_writer():
     assert pure.outcome == "answered" and not any(later.starts)
     world.run_for(30.0)
     assert later.outcome == "answered"
+
+
+def writers(count, seconds=100.0, **options):
+    shape = [[]] * count, [seconds] * count, [8] * count, [0] * count
+    return Plan("writers", *shape, harmless=False, acts=dict.fromkeys(range(count), 0.0), **options)
+
+
+@pytest.mark.parametrize("how", ["cancel", "fail"])
+@pytest.mark.parametrize("workers", [1, 3])
+def test_runs_that_are_left_to_finish_count_against_the_cap_until_they_end(how, workers):
+    world = cluster(workers, slots=6 // workers)
+    world.conditions = replace(world.conditions, slot_cap=3)
+    job = world.add_client().submit(writers(2))
+    world.run_for(5.0)
+    world.scheduler.post((io.CancelRequested if how == "cancel" else io.SpoolFailed)(job.graph))
+    later = world.add_client().submit(Plan("later", [[]] * 9, [30.0] * 9, [8] * 9, [0] * 9))
+    world.run_for(20.0)
+    assert (len(running(world)), sum(later.starts)) == (3, 1)
+    world.run_for(85.0)
+    assert [owner for owner, _ in running(world)] == [later] * 3
+
+
+@pytest.mark.parametrize("comes", ["before", "after"])
+def test_runs_that_are_left_to_finish_starve_no_other_user(comes):
+    world = cluster(2)
+    job = (ada := world.add_client("ada")).submit(writers(2, 1000.0))
+    world.run_for(5.0)
+    plan = Plan("other", [[]] * 60, [1.0] * 60, [8] * 60, [0] * 60)
+    if comes == "after":
+        ada.close(job)
+    other = world.add_client("bob").submit(plan)
+    world.run_for(20.0)
+    assert any(other.starts)
+    if comes == "before":
+        ada.close(job)
+    world.run_for(70.0)
+    assert other.outcome == "answered" and not +job.interrupted
+
+
+def test_force_kills_the_runs_of_a_failing_graph_that_is_kept_for_its_readers():
+    world = cluster(1, slots=3)
+    shape = [[]] * 3, [0.1, 2.0, 1e6], [LARGE] * 3, [0, 1, 2]
+    options = {"raises": {1: 1}, "acts": {2: 0.0}, "retry_seconds": 1e3, "persist": True}
+    job = (client := world.add_client()).submit(
+        plan := Plan("a", *shape, harmless=False, **options)
+    )
+    shape = [[], [0]], [0.0, 30.0], [LARGE, 8], [0, 1]
+    reader = client.submit(Plan("reader", *shape, imports={0: (plan, 0)}))
+    world.run_for(5.0)
+    client.close(job)
+    world.run_for(5.0)
+    assert (job, 2) in running(world)
+    world.scheduler.post(io.KillRequested(job.graph))
+    world.run_for(2.0)
+    assert running(world) == [(reader, 1)]
+    world.run_for(30.0)
+    assert reader.outcome == "answered"

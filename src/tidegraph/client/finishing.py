@@ -241,6 +241,9 @@ def unasked() -> Iterator[float]:
         # Python ignores what an exit hook raises, and ``os._exit`` would lose unflushed files.
         libc = ctypes.CDLL(None)
         libc["__cxa_atexit"](libc.exit, ctypes.c_void_p(1), None)
+        if threading.current_thread().name == EXIT_THREAD:  # such a child ends by ``os._exit``
+            end = os._exit
+            vars(os)["_exit"] = lambda status: end(status or 1)
 
 
 def is_exiting() -> bool:

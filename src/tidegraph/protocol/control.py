@@ -339,6 +339,7 @@ class Stopped(Record):
     ticket: int
     # With any, it is an interim answer, unless to ``KILL``: only these tasks' runs may go on.
     but: list[int] = []
+    slots: int = 0  # that those hold
 
 
 class Status(enum.IntEnum):

@@ -11,7 +11,7 @@ from collections.abc import Container, Iterable
 from typing import Final
 
 from tidegraph.core.worker.holdings import discard, disown, let_go
-from tidegraph.core.worker.needs import free_slots
+from tidegraph.core.worker.needs import cores, free_slots
 from tidegraph.core.worker.state import (
     ASKING,
     DEFERRED,
@@ -226,10 +226,12 @@ def confirm_stops(w: WorkerState) -> None:
     """Answer each cancellation once no executor has a cancelled run of its graph."""
     stopping, w.stopping, cancelled = w.stopping, [], _cancelled_runs(w)
     for graph, ticket, named in stopping:
-        if left := [run.task for run in cancelled if run.lane.graph == graph]:
+        own = {run.name: run for run in cancelled if run.lane.graph == graph}
+        if left := [run.task for run in own.values()]:
             w.stopping.append((graph, ticket, min(named, len(left))))
         if len(left) < named or not left:
-            w.reports.append(Stopped(graph, ticket, left))
+            held = [max([cores(own[x]) for x in s.batch if x in own], default=0) for s in w.slots]
+            w.reports.append(Stopped(graph, ticket, left, sum(held)))
 
 
 def drop_graph(w: WorkerState, graph: int) -> None:

@@ -317,8 +317,9 @@ def _filled(slots: list[Slot], user: str) -> int:
 
 
 def _slots_left(w: WorkerState, user: str) -> int:
-    """Of those that the user's cap allows them here."""
-    return w.allotted.get(user, len(w.slots) + 1) - _filled(w.slots, user)
+    """Of those that the user's cap allows them here. It allows for runs that are left to finish."""
+    slots = [slot for slot in w.slots if not slot.is_finishing]
+    return w.allotted.get(user, len(w.slots) + 1) - _filled(slots, user)
 
 
 def _take_batch(w: WorkerState, lane: Lane, free: int) -> dict[int, Run]:

@@ -244,6 +244,12 @@ class Slot:
         self.inspect_at = NEVER  # a swollen executor rests until then, to show if it leaked
 
     @property
+    def is_finishing(self) -> bool:
+        """It has a cancelled run that is not to be killed."""
+        is_spared = self.kill_at == NEVER and not self.dying
+        return is_spared and any(run.state == ENDED for run in self.batch.values())
+
+    @property
     def unused(self) -> bool:
         return not (self.batch or self.reserved or self.dying or self.inspect_at != NEVER)
 

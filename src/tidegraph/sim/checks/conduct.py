@@ -270,11 +270,15 @@ class Conduct:
             check(not spoilt, "evicted, though its file is known to be damaged:", spoilt)
 
     def _judge_allotment(self, run: int, slot: int = -1) -> None:
-        """A run takes a slot as it starts, or as it asks whether it may."""
+        """A run takes a slot as it starts, or as it asks whether it may.
+
+        Those that are left to finish count against the whole cap, which the witness judges.
+        """
         if slots := self._allotted[user := self._users[run]]:
             self._asking &= self._ungranted & self._worker.ledger.runs.keys()
             others = [x.batch for x in self._worker.executors if x.slot != slot]
-            runs = [*self._asking, *(x.order.assignments[0] for x in others if x)]
+            batches, spared = (x.order.assignments for x in others if x), self.spared()
+            runs = [*self._asking, *(x[0] for x in batches if spared.isdisjoint(x))]
             theirs = [name for name in runs if self._users[name] == user]
             check(len(theirs) < slots, "more slots than the cap allows are filled for", user)
 
@@ -369,6 +373,8 @@ class Conduct:
             rows = ((b.order, n) for b in batches for n in range(b.next, b.allowed))
             left = [order.assignments[n] for order, n in rows if order.tasks[n] not in report.but]
             check(set(left).isdisjoint(names), "said to have stopped, but executing:", report)
+            held = sum([run in names for run in self._running().values()])
+            check(report.slots >= held, "cancelled runs hold more slots than is said:", report)
         elif type(report) is control.Inventory:
             stored = worker.store.memory.keys() | worker.store.disk.keys()
             here = {name for holdings in report.holdings for name in holdings.here}

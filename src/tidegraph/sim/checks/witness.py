@@ -72,6 +72,7 @@ class Witness:
         self.respites: Counter[str] = Counter()  # endings that restart a user's time over the cap
         self._written_off: set[int] = set()
         self._allotted: dict[tuple[str, int], int] = {}  # slots, by user and worker
+        self._finishing: dict[tuple[int, int], int] = {}  # slots, by worker and graph
         self._adrift: list[History] = []  # the last worker of whose environment has gone
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
@@ -147,10 +148,14 @@ class Witness:
         return sum([self.user(self.histories[graph]) == user for graph in graphs])
 
     def slots_of(self, user: str, workers: Iterable[int]) -> int:
-        """How many of these workers' slots a user's runs could fill."""
+        """How many of these workers' slots a user's runs could fill, or hold as they finish."""
         machines = self._scheduler.workers
         most = {x: self._allotted.get((user, x)) or machines[x].machine.slots for x in workers}
-        return sum([min(self.runs_of(user, x), slots) for x, slots in most.items()])
+        own = [
+            x for x in self._finishing if x[0] in most and self.user(self.histories[x[1]]) == user
+        ]
+        finishing = sum([self._finishing[x] for x in own])
+        return finishing + sum([min(self.runs_of(user, x), slots) for x, slots in most.items()])
 
     def bytes_of(self, histories: Iterable[History], living: bool) -> int:
         """What these graphs hold, counting each value once; if ``living``, not on the dead."""
@@ -246,13 +251,17 @@ class Witness:
                     self.note_report(worker, part)
             case control.Saved(_, pack, ok, left_out):
                 self._packs[pack] = [x for x in self._packs[pack][0] if x not in left_out], ok
-            case control.Stopped(_, ticket, but) if but:
+            case control.Stopped(graph, _, []):
+                self._finishing.pop((worker, graph), None)
+            case control.Stopped(graph, ticket, but, slots):
+                self._finishing[worker, graph] = slots
                 ended = [x for x, n in self._tickets.items() if n == ticket and x in self.runs]
                 for name in [x for x in ended if self.runs[x][1] not in but]:
                     del self._tickets[name]
             case control.Offer(_, names):
                 self._offered.update((worker, name) for name in names)
             case control.Inventory():
+                self._finishing = {x: n for x, n in self._finishing.items() if x[0] != worker}
                 self._note_inventory(worker, report)
             case control.Pong(sent=sent):
                 if self._is_silent(worker):
@@ -424,6 +433,7 @@ class Witness:
                 if worker not in self._released.get(name, ()):
                     self._check_holder(name, worker)
         elif type(order) is control.DropGraph:
+            self._finishing.pop((worker, order.graph), None)
             runs = self._scheduler.ledgers[worker].runs
             dropped = [name for name, graph in runs.items() if graph == order.graph]
             self._judge_stopping(order.graph, dropped, control.Manner.KILL)

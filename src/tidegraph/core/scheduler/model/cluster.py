@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from tidegraph.core.scheduler.model.columns import StateColumn
 from tidegraph.core.scheduler.model.graph import Graph, Stop
-from tidegraph.core.scheduler.model.parties import NEVER, Client, Stopping, User, Worker
+from tidegraph.core.scheduler.model.parties import NEVER, Client, Finishing, Stopping, User, Worker
 from tidegraph.core.scheduler.model.plan import Pool
 from tidegraph.core.scheduler.model.results import Batch
 from tidegraph.core.scheduler.model.tasks import AHEAD
@@ -189,6 +189,10 @@ class Cluster:
             last.assignments.extend(assignments)
         else:
             messages.append(last := Cancel(g.id, self.next_ticket(), assignments, manner))
+        if manner != Manner.KILL:
+            finishing = g.user.finishing.setdefault((g.id, worker), Finishing())
+            finishing.ticket = last.ticket
+            finishing.slots = min(finishing.slots + len(assignments), self.workers[worker].slots)
         if manner == Manner.STOP:
             last.forced = sorted(g.repairs.forced)
             g.repairs.stops.setdefault(worker, Stop()).ticket = last.ticket
@@ -268,11 +272,12 @@ class Cluster:
             found.sort(key=self.pool.emptying.__contains__)
         return found
 
-    def running(self) -> list[tuple[Worker, Graph, Running]]:
+    def running(self, or_finishing: bool = False) -> list[tuple[Worker, Graph, Running]]:
         """What workers last said that they were executing, less what has ended since."""
         return [
             (w, g, run)
             for w in self.workers.values()
             for run in w.running
-            if (g := self.graphs.get(run.graph)) is not None and g.is_running(run, w.id)
+            if (g := self.graphs.get(run.graph)) is not None
+            if g.is_running(run, w.id) or (or_finishing and g.is_finishing(run, w.id))
         ]

@@ -391,6 +391,11 @@ class Graph:
         return self.setback.report is None and bool(self.setback.is_suspended or self.failure)
 
     @property
+    def is_kept_for_readers(self) -> bool:
+        """It was failing as it was closed. It is only halted, since they may read its last runs."""
+        return self.closed and self.is_failing and self.failure is None
+
+    @property
     def is_unwanted(self) -> bool:
         """Nobody waits for its results or its failure, unless it has importers."""
         is_dropped = self.lending.retired and not self.lending.importers
@@ -450,6 +455,10 @@ class Graph:
             and (self.assignment[run.task], self.holder[run.task]) == (run.assignment, worker)
             and AHEAD <= self.state[run.task] <= ASSIGNED
         )
+
+    def is_finishing(self, run: Running, worker: int) -> bool:
+        """For one that is no task's current assignment: whether it may be left to finish."""
+        return (self.id, worker) in self.user.finishing and 0 <= run.task < len(self.state)
 
     def is_confirmed_at(self, task: int, worker: int) -> bool:
         first, second = self.copies.backups

@@ -112,6 +112,14 @@ class Stopping:
     since: float
 
 
+@dataclass
+class Finishing:
+    """The cancelled runs that one worker may be leaving to finish. They are in no ``Load``."""
+
+    ticket: int = 0  # of the latest order
+    slots: int = 0  # at most, until that is answered
+
+
 @dataclass(eq=False)
 class User:
     name: str
@@ -126,6 +134,7 @@ class User:
     progress_at: float = 0.0  # when one of them last finished
     busy_micros: int = 0
     stopping: dict[int, Stopping] = field(default_factory=dict)  # by graph
+    finishing: dict[tuple[int, int], Finishing] = field(default_factory=dict)  # by graph and worker
 
     def slots_on(self, w: Worker) -> int:
         return min(self.runs.get(w.id, 0), self.allotted.get(w.id, w.slots))

@@ -125,10 +125,10 @@ def bill_running(s: Cluster) -> None:
     """
     overrun, running = dict.fromkeys(s.users.values(), 0.0), Counter[User]()
     taken: dict[User, dict[int, Worker]] = {}  # where each may be in a particular task's way
-    runs = s.running()
+    runs = s.running(or_finishing=True)
     engaged = {w.id for w, g, run in runs if run.task in g.needs}  # slots are not what they lack
     for w, g, run in runs:
-        running[g.user] += 1
+        running[g.user] += g.is_running(run, w.id)
         crowding = w.id not in s.pool.idle and w.id not in engaged
         if crowding or run.task in g.needs or run.task in g.attempts.needs_memory:
             taken.setdefault(g.user, {})[w.id] = w

@@ -53,12 +53,13 @@ def preempt(s: Cluster) -> None:
     _note_false_alarms(s)
     for g in s.graphs.values():
         g.queues.deserted = set()  # what could not be superseded then may be now
-    running = s.running()
+    running = s.running(or_finishing=True)
     slots = cores.by_user(running)
     runs = [
         (w, g, run)
         for w, g, run in running
-        if w.id in s.accepting and w.id not in pool.vacating and not g.failure
+        if w.id in s.accepting and w.id not in pool.vacating
+        if not (g.failure and g.is_running(run, w.id))
     ]
     if waiting := _find_waiting(s, slots, running):
         _free_slots(s, waiting, slots, runs)
@@ -68,8 +69,9 @@ def preempt(s: Cluster) -> None:
         _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
 
 
-def _is_stoppable(run: _Run) -> bool:
-    return run[1].may_be_stopped(run[2].task)
+def _is_stoppable(victim: _Run) -> bool:
+    w, g, run = victim
+    return g.is_running(run, w.id) and g.may_be_stopped(run.task)
 
 
 def _is_gathering(s: Cluster, user: User, worker: int) -> bool:
@@ -207,7 +209,9 @@ def _lend_as_a_last_resort(s: Cluster, needy: Graph) -> bool:
         return False
     hosts = [
         (w, run)
-        for w, _, run in ([] if suiting.has_only_particular(needy) else s.running())
+        for w, _, run in (
+            [] if suiting.has_only_particular(needy) else s.running(or_finishing=True)
+        )
         if w.id in s.accepting and w.environment in needy.queues.environments
         if guests.has_room(s, w, user)
     ]

@@ -450,6 +450,7 @@ def _remove(s: Cluster, g: Graph) -> None:
     for worker, load in g.loads.items():
         w = s.workers[worker]
         s.outbox(worker).append(DropGraph(g.id))
+        stopping.end_stop(s, g, w)
         if load.runs:
             s.charge(w, g, -load.runs, -load.ahead, -load.micros)
     for importer in g.lending.importers.values():

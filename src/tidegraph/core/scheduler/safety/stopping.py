@@ -14,7 +14,7 @@ from bisect import bisect_left
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Client, Stopping, Worker
+from tidegraph.core.scheduler.model.parties import Client, Stopping, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, PARKED, READY, ROOT
 from tidegraph.core.scheduler.safety import copies, repair
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
@@ -141,6 +141,8 @@ def cancel(s: Cluster, g: Graph) -> None:
 def on_kill_requested(s: Cluster, g: Graph, request: KillRequested) -> None:
     if g.is_unwanted or (g.submit.separate and request.tasks):
         g.repairs.forced.update(request.tasks or [EVERY_TASK])
+        if g.is_kept_for_readers:
+            cancel_runs(s, g, Manner.STOP)
         _stop_finishing(s, g)
 
 
@@ -160,14 +162,26 @@ def is_awaited(g: Graph, w: Worker, ticket: int) -> bool:
 
 
 def on_stopped(s: Cluster, g: Graph, w: Worker, report: Stopped) -> None:
+    if (finishing := g.user.finishing.get((g.id, w.id))) and finishing.ticket == report.ticket:
+        finishing.slots = report.slots
+        if not report.but:
+            del g.user.finishing[g.id, w.id]
+        _wake_capped(s, g.user)
     if (stop := g.repairs.stops.get(w.id)) and stop.ticket == report.ticket:
         stop.tasks = set(report.but)
         if not report.but:
             end_stop(s, g, w)
 
 
+def _wake_capped(s: Cluster, user: User) -> None:
+    if user.slot_cap:
+        s.unblocked.update((g.id, g) for g in s.graphs.values() if g.user is user and g.running)
+
+
 def end_stop(s: Cluster, g: Graph, w: Worker) -> None:
     """That worker has none of its cancelled runs any more, or has gone."""
+    if g.user.finishing.pop((g.id, w.id), None):
+        _wake_capped(s, g.user)
     if g.repairs.stops.pop(w.id, None) and not g.repairs.stops:
         since, s.changed[g.id] = g.user.stopping.pop(g.id).since, g
         later = (x for x in s.graphs.values() if x.user is g.user and x.started_at >= since)

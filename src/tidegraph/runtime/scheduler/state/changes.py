@@ -37,6 +37,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Repairs.forced": lambda _: set(),
     "Repairs.going_on": lambda _: {},
     "Repairs.stops": lambda _: {},
+    "User.finishing": lambda _: {},
     "User.stopping": lambda _: {},
 }
 """The core's new fields, unless their classes have defaults. Each is given the old attributes."""
