@@ -8,6 +8,17 @@
 
 **In 2cd11efb.** The fence went with the files, and the graph raised. So this is a regression from loud to silent. A serial run is silent too.
 
-**Fix.** It is open. The graph's end could look for a file that it has committed in each folder.
+**Fix.** A fence notes the first file that is put in place through it, its *witness* (`graph/recipes/witnesses.py`). Each later write looks for that after its own rename, and raises if it has gone. A client also looks as a Zarr graph ends, since a store's other arrays may begin only after it was emptied. Such a job cannot be retried.
+An executor's recorder hears of each removal and rename before it happens. If one takes the witness, the folder has none from then on, so a pipeline may move or delete each file that it has written.
 
-**Test.** `test_a_folder_that_is_emptied_midway_is_not_filled_in_part`, in `tests/bugs/test_lasting_folder.py`.
+| Rejected | Why |
+|---|---|
+| Look only in the client, at the end | A detached job has no client, and a task that follows the writes would already have used the part |
+| Look for every file | It costs a list of all of them, and 2cd11efb did not notice a single file's removal either |
+| Let the graph's edges say who may move files | A task that only logs each file's name would have switched the rule off |
+| A hard link, or an open descriptor, to tell moving from deleting | Programs see the link, NFS shows the descriptor as a hidden file, and `mv * old/` spoils an array just as well |
+
+**What it costs.** Each write reads one small note and looks at one path. A program outside the graph that takes finished files from the folder as they come now fails the graph. Only a hidden entry in the folder could tell it from `find -delete`, and that is T88.
+Where tracing is refused, only Zarr's chunks are witnesses, since tasks' own moves would not be seen. A retried job takes a new witness.
+
+**Tests.** `tests/client/test_emptied_folders.py`, and the first in `tests/bugs/test_lasting_folder.py`.

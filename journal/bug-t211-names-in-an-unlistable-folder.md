@@ -8,6 +8,6 @@
 
 **In 2cd11efb.** The fence's random name lay in the folder itself, and the same account read nothing.
 
-**Fix.** It is open. A claim could be readable only by those who may list its folder, or hold hashes of the names.
+**Fix.** A stand-in's name ends in a hash of its fence's, and rivals find the fence by listing the stand-in, which has its folder's rights. So it is found by the same accounts as in 2cd11efb. Closing only the claim would have left the lists of staged pieces open.
 
 **Test.** `test_the_names_in_a_folder_that_cannot_be_listed_are_not_shown`, in `tests/bugs/test_lasting_folder.py`.

@@ -1851,3 +1851,10 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 - The wider error for a write near a shipped package applies at all three heights, and not only to the third. The test still demands an error and an untouched draft.
 - **No test was deleted or skipped.** Two changes have no entry, and ease nothing: `test_texts.py` builds `Images` in place of `Replay`, and a test of sets closes its database after the task and not before.
 - The guarantees are unchanged. The manual no longer says that temporary folders are each process's own.
+
+## Emptied folders and undeclared mounts: T190, T210, T211 and T91
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| T190's test in `test_hidden_folders.py` | Its task removes the folder under `unrecorded()` | It stands for another machine, whose calls no recorder sees. A graph's own task may remove its files. The demand is the same |
+| T211's test in `test_lasting_folder.py` | The other account also searches the whole home | It demands more |

@@ -37,7 +37,7 @@ This was rejected once, since "a rename cannot leave a confined task's data fold
 | A data set of 60 small variables | 1,733, 1,549, 1,978 | 1,936, 1,954, 1,966 |
 
 So tiny chunks were slower in each pair, by 10% to 55%.
-Whoever lists the top itself sees the home, and with `find` its contents. A folder that is only emptied midway, and not removed, no longer stops its graph. What a dead machine leaves is now out of sight, where nobody trips over it.
+Whoever lists the top itself sees the home, and with `find` its contents. A folder that is only emptied midway needed [a rule of its own](bug-t210-emptied-folder-is-filled-in-part.md). What a dead machine leaves is now out of sight, where nobody trips over it.
 Nothing was tried on NFS, Lustre or a disk with project quotas.
 
 **Tests.** `tests/client/test_unseen_fences.py`, `tests/graph/test_homes.py` with other accounts, `tests/faults/test_homes_of_workers.py` and `tests/bugs/test_hidden_folders.py`.

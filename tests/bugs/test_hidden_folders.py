@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 import zarr
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.client.test_unseen_fences import WRITERS
 from tests.faults.rig import BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
@@ -164,15 +164,15 @@ def test_programs_beside_live_writers_take_none_of_their_drafts(client, tmp_path
     assert target[:].tolist() == list(range(600))
 
 
-@open_bug("T190: nothing tells the two folders apart")
 def test_a_worker_that_numbers_files_by_their_paths_notices_a_folder_made_again(tmp_path):
     def mount_by_sshfs():
         anchors._signs = lambda descriptor: [os.readlink(f"/proc/self/fd/{descriptor}"), "", ""]
         return 1
 
     def make_again(_):
-        shutil.rmtree(out)  # as if on another machine
-        out.mkdir()
+        with unrecorded():  # as if on another machine
+            shutil.rmtree(out)
+            out.mkdir()
         return 2
 
     (out := tmp_path / "out").mkdir()

@@ -36,7 +36,6 @@ def top(tmp_path, monkeypatch):
     return tmp_path
 
 
-@open_bug("T210: the fence is no longer among what is removed")
 def test_a_folder_that_is_emptied_midway_is_not_filled_in_part(client, tmp_path):
     def load(block, block_id):
         if block_id[0]:
@@ -67,7 +66,6 @@ def test_all_that_was_written_below_a_top_can_be_read_back(client, top):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs another account")
-@open_bug("T211: the name of its stand-in gives that of its fence")
 def test_the_names_in_a_folder_that_cannot_be_listed_are_not_shown(client, top):
     wait = waits_for(gate := top / "gate")
     (out := top / "ada").mkdir()
@@ -77,6 +75,7 @@ def test_the_names_in_a_folder_that_cannot_be_listed_are_not_shown(client, top):
     frame = dd.from_delayed([table], meta={"n": int}, verify_meta=False)
     job = client.submit(frame.to_csv(out / "patient-4711-*.csv", compute=False))
     look = "for x in .tidegraph/*-*; do cat $x/.tidegraph-${x##*-}/claim; done"
+    look += "; grep -r patient .tidegraph; find .tidegraph"
     seen = subprocess.run(look, shell=True, cwd=top, user=65534, group=65534, capture_output=True)
     gate.touch()
     job.result(PATIENCE)

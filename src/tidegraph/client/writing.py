@@ -13,6 +13,7 @@ from tidegraph.client.job import Job
 from tidegraph.client.sent import yet_to_write
 from tidegraph.client.turns import SessionTurns
 from tidegraph.errors import CannotRetry, ClusterError, GraphLost, JobCancelled
+from tidegraph.graph.recipes import witnesses
 from tidegraph.graph.writes import interrupts, marks
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.jobs import Attach, Ending, GraphFailed, Marks
@@ -152,11 +153,16 @@ class WritingJob(Job):
 
     def _end(self) -> None:
         remote, claims, failed = self._remote, self._plan.claims, self._remote.failure
+        # Its other arrays may have begun only after the store was emptied.
+        is_asked = failed is not None or self._files.claims.has_zarr
+        gone = is_asked and witnesses.missing(self._files.claims.by_folder)
+        if gone and failed is None:
+            self._error = self._error or witnesses.Emptied(gone)
         if claims is None or not (isinstance(failed, GraphFailed) and failed.suspension):
             self._files.end(succeeded=failed is None and self._error is None)
             return
-        uses = marks.last_uses(claims) if remote.detached else {}
-        ousted = self._files.ousted()
+        uses = marks.last_uses(claims) if remote.detached and not gone else {}
+        ousted = gone or self._files.ousted()
         self._files.end(succeeded=False)
         if not remote.detached:
             self._marks = {} if ousted else marks.of_now(claims)

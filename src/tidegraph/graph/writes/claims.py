@@ -408,7 +408,8 @@ class Claims:
         """Make its fence, and give the folder that has that."""
         if (earlier := self._places.get(folder)) and earlier != folder:
             staging.discard(self._made_for(folder))
-        self._places[folder] = place = homes.make_stand_in(real, self.name, self._tops) or folder
+        stand_in = homes.make_stand_in(real, rivals.veiled(self.name), self._tops)
+        self._places[folder] = place = stand_in or folder
         cleanup.watch(self._made_for(folder))
         if not os.path.exists(fence := self.fence_for(folder)):
             staging.create(fence, is_readable=True)  # by others, who may have to wait for it

@@ -159,6 +159,7 @@ def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
             _put_in_place(piece, piece.target in held_open)
         for target in {os.path.dirname(piece.target): piece.target for piece in pieces}.values():
             durability.sync_name(target, folder_over(target), fence_over(target) or "")
+            fences.confirm(target)
     finally:
         with contextlib.suppress(PermissionError):  # in a sticky folder, that is for the client
             staging.discard(fences.placed(folder))

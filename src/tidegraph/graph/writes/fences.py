@@ -17,7 +17,7 @@ from typing import Final
 import xxhash
 
 from tidegraph.graph import homes
-from tidegraph.graph.recipes import anchors, fencing
+from tidegraph.graph.recipes import anchors, fencing, witnesses
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, folder_over, is_late
 from tidegraph.graph.writes import durability, staging
 
@@ -61,6 +61,15 @@ def require_turn(target: str) -> None:
     await_lease()
 
 
+def confirm(target: str, *, is_chunk: bool = False) -> None:
+    """It has been put in place. Raises if the folder has lost what the graph put there before.
+
+    Tasks may move whole files on, so those count only where that would be seen.
+    """
+    if (is_chunk or witnesses.sees_tasks) and (folder := folder_over(target)):
+        witnesses.confirm(current().by_folder[folder], folder, target)
+
+
 def placed(staging_folder: str) -> str:
     return fencing.placed(staging_folder, current().by_folder)
 
@@ -97,7 +106,7 @@ class Replacement:
             staging.sync_opened(file.fileno())
         self._is_synced = True
 
-    def commit(self) -> None:
+    def commit(self, *, is_chunk: bool = False) -> None:
         if self._is_late:
             exists = os.path.exists(self._target)
             self._require(exists and filecmp.cmp(self.file, self._target, shallow=False))
@@ -110,9 +119,13 @@ class Replacement:
             self._commit_with_folders()
         self._is_in_place = True
         durability.sync_name(self._target, self._top, self._fence or "")
+        if self._top != self._fence:
+            confirm(self._target, is_chunk=is_chunk)
 
     def remove(self) -> None:
         if not self._is_late:
+            if self._top and self._fence and os.path.exists(self._target):
+                witnesses.excuse(self._fence, self._top, self._target)
             with contextlib.suppress(FileNotFoundError):
                 self._rename(self._target, self.file)
             with contextlib.suppress(FileNotFoundError):  # an earlier run may have removed it

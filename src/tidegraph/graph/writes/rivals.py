@@ -7,6 +7,7 @@ failing, so nothing goes wrong on a file system that ignores locks.
 
 import contextlib
 import fcntl
+import hashlib
 import json
 import os
 import re
@@ -149,16 +150,22 @@ def around(
 
 def find(wanted: Mapping[str, dict[str, Box]], own: set[str]) -> list[str]:
     """Others' fences that claim what is wanted in each folder."""
-    fences = [(f"{place}/{name}", folder) for place, folder, name in homes.stand_ins(wanted)]
-    for folder in wanted:  # where one lies if it could have no home
+    places = [(x, folder) for x, folder, name in homes.stand_ins(wanted) if _FENCE.fullmatch(name)]
+    fences = []
+    for place, folder in (*places, *((x, x) for x in wanted)):  # in itself, if it had no home
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
-            fences += [(os.path.join(folder, name), folder) for name in os.listdir(folder)]
+            fences += [(os.path.join(place, name), folder) for name in os.listdir(place)]
     return [
         fence
         for fence, folder in fences
         if _FENCE.fullmatch(name := os.path.basename(fence)) and name not in own
         if any(_is_wanted(*claimed, wanted[folder]) for claimed in claim_in(fence).items())
     ]
+
+
+def veiled(name: str) -> str:
+    """For its stand-in, which all can list. So only those who may list its folder find a fence."""
+    return f".tidegraph-{hashlib.sha256(name.encode()).hexdigest()[:16]}"
 
 
 def _is_wanted(name: str, box: Box, boxes: dict[str, Box]) -> bool:
@@ -216,7 +223,7 @@ def _revoke(fence: str) -> None:
             with contextlib.suppress(PermissionError):
                 staging.discard(os.path.join(folder, entry))
     with contextlib.suppress(OSError):  # a paused call may still have the draft of a file there
-        while homes.whole(folder).endswith(name):
+        while homes.whole(folder).endswith(veiled(name)):
             os.rmdir(folder)
             folder = os.path.dirname(folder)
 

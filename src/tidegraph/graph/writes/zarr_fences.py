@@ -107,4 +107,4 @@ def _change(path: str, value: Any = None) -> None:
             replacement.remove()
         else:
             replacement.write(value.as_buffer_like())
-            replacement.commit()
+            replacement.commit(is_chunk=True)

@@ -21,6 +21,7 @@ from typing import Final, NoReturn
 import msgspec
 
 from tidegraph import kernel
+from tidegraph.graph.recipes import witnesses
 from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, Run
 from tidegraph.runtime import half_files
@@ -49,6 +50,7 @@ from tidegraph.runtime.executor.recording import (
     Account,
     Discard,
     Exempt,
+    Fenced,
     HasOutlets,
     Keep,
     Locks,
@@ -142,6 +144,7 @@ class _Recorder:
         self._exempt: set[int] = set()  # threads
         self._watched: frozenset[str] = frozenset()
         self._cache = b""
+        self._witnesses = witnesses.Excuses({})
         self._steps, self._stepped_at = float(_STEPS), 0.0
         self._run = Run(0, 0, 0)
         self._log = RunLog(Payments(), b"")
@@ -209,6 +212,8 @@ class _Recorder:
         else:
             try:
                 if (call := self._decode(stop, shape)) is not None:
+                    if call.kind in (Kind.UNLINK, Kind.RENAME):
+                        self._witnesses.allow_for(os.fsdecode(call.source or call.path))
                     return call
             except UnfinishedFile:
                 self._tracer.answer(stop, -errno.EIO)
@@ -443,6 +448,8 @@ class _Recorder:
                 self._watched = frozenset(map(os.fsdecode, request.watched))
                 self._reset(Payments(request.debts))
                 self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
+            case Fenced():
+                self._witnesses = witnesses.Excuses(request.by_folder)
             case Updates():
                 self._log.note_update(
                     request.path, programs.Outputs(self._tracer.processes).locked()

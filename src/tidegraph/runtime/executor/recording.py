@@ -14,6 +14,7 @@ from typing import Any, Final
 import msgspec
 
 from tidegraph import kernel
+from tidegraph.graph.recipes import witnesses
 from tidegraph.protocol.begun import Debt, Run
 from tidegraph.protocol.names import Record
 from tidegraph.runtime.executor import system_calls
@@ -37,6 +38,12 @@ class Watch(Record):
     watched: list[bytes]
     inherited: list[bytes] = []
     debts: list[Debt] = []
+
+
+class Fenced(Record):
+    """Later runs are of a graph with these fences, by folder. See ``graph.recipes.witnesses``."""
+
+    by_folder: dict[bytes, bytes]
 
 
 class Updates(Record):
@@ -81,7 +88,7 @@ class Account(Record):
     has_unclosed: bool = False
 
 
-Request = Exempt | Watch | Updates | Locks | Keep | Report | Discard | HasOutlets
+Request = Exempt | Watch | Fenced | Updates | Locks | Keep | Report | Discard | HasOutlets
 
 
 class _Thread(threading.local):
@@ -121,6 +128,12 @@ def unrecorded() -> Iterator[None]:
     finally:
         _thread.exempt_in = 0
         ask(Exempt(False))
+
+
+def mind_fences(by_folder: dict[str, str]) -> None:
+    witnesses.sees_tasks = is_on
+    if is_on and by_folder:
+        ask(Fenced({os.fsencode(x): os.fsencode(y) for x, y in by_folder.items()}))
 
 
 def keep_files(*paths: str | os.PathLike[str]) -> None:
