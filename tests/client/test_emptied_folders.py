@@ -10,6 +10,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 import zarr
 
 from tests.faults.rig import PATIENCE
@@ -60,9 +61,9 @@ def test_a_job_whose_folder_is_emptied_fails_for_good(client, tmp_path, how):
 
 def test_so_does_one_whose_next_array_had_not_begun(client, tmp_path):
     out, wait = tmp_path / "out", waits_for(gate := tmp_path / "gate")
-    targets = [zarr.create_array(out / name, shape=1, dtype=int) for name in "ab"]
     late = da.from_delayed(dask.delayed(lambda: (wait(), np.ones(1, int))[1])(), (1,), int)
-    job = client.submit(da.store([da.ones(1, dtype=int), late], targets, compute=False))
+    data = xr.Dataset({"a": ("t", da.ones(1)), "b": ("t", late)})
+    job = client.submit(data.to_zarr(out, compute=False, consolidated=False))
     empty_once_written(out, gate)
     with pytest.raises(OSError, match="has gone since this job wrote it"):
         job.result(PATIENCE)

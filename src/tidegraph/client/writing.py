@@ -153,9 +153,9 @@ class WritingJob(Job):
 
     def _end(self) -> None:
         remote, claims, failed = self._remote, self._plan.claims, self._remote.failure
-        # Its other arrays may have begun only after the store was emptied.
+        # Zarr's other arrays may have begun only after their store was emptied.
         is_asked = failed is not None or self._files.claims.has_zarr
-        gone = is_asked and witnesses.missing(self._files.claims.by_folder)
+        gone = is_asked and witnesses.missing((claims or self._files.claims).by_folder)
         if gone and failed is None:
             self._error = self._error or witnesses.Emptied(gone)
         if claims is None or not (isinstance(failed, GraphFailed) and failed.suspension):

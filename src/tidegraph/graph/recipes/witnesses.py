@@ -20,7 +20,7 @@ class Emptied(OSError):
     def __init__(self, path: str) -> None:
         super().__init__(
             f"{path} has gone since this job wrote it, and none of its tasks removed it, so the "
-            "output is incomplete. Move or remove a job's files from its tasks, or once it has ended"
+            "output is incomplete. Take a job's files away in its tasks, or once it has ended"
         )
 
     def __reduce__(self) -> tuple[object, ...]:
