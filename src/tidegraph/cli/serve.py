@@ -115,6 +115,13 @@ _scheduler = settings(
         "outlive all workers, instead of into other workers' memory.",
     ),
     setting(
+        "--drain-space",
+        type=size,
+        default="4GiB",
+        help="Without --checkpoint-dir, how much of the state's disk may hold the data of draining "
+        "workers that no other worker can take.",
+    ),
+    setting(
         "--shared",
         cls=Several,
         type=several,
@@ -338,6 +345,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         spool_memory=options["spool_memory"],
         checkpoint_dir=options["checkpoint_dir"],
         state_dir=state_dir if options["state"] else None,
+        drain_space=options["drain_space"],
         state_mirror=options["state_mirror"] if options["state"] else None,
         standby=options.get("standby", False),
         direct_connections=options["direct_connections"],

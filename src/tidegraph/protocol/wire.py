@@ -426,6 +426,22 @@ class RelayRefused(Record):
     ticket: int
 
 
+class KeepPack(Record):
+    """A worker has no storage for a ``Save``. The scheduler pulls these values, and answers."""
+
+    graph: int
+    pack: int
+    assignments: list[int]
+    sizes: list[int]
+
+
+class PackKept(Record):
+    """These are on the scheduler's disk. A worker pulls them from the pack's negation."""
+
+    pack: int
+    assignments: list[int]
+
+
 # Queries. Each gets one ``Answer``, which reflects everything that the client sent before it.
 
 
@@ -707,6 +723,7 @@ WorkerToScheduler = (
     | Profiled
     | FileNews
     | Unwatched
+    | KeepPack
     | SetAside
     | Look
     | Draw
@@ -729,6 +746,7 @@ SchedulerToWorker = (
     | Recipes
     | Heirs
     | FileNewsHeard
+    | PackKept
     | SetAside
     | Look
     | Draw

@@ -20,6 +20,7 @@ class SchedulerConfig:
     spool_memory: int = 1 << 30  # for what a full spool disk will not take
     checkpoint_dir: Path | None = None  # on storage that every worker sees at the same path
     state_dir: Path | None = None  # without one, no graph survives a restart
+    drain_space: int = 4 << 30  # of the state's disk: see ``SchedulerSettings.refuge``
     state_mirror: Path | None = None  # for a second copy of that, on other storage
     copies: Sequence[str] = ()  # set at the start: the real paths of mirrors and former states
     client_wait: float = 3600.0  # seconds, for one that may be cut off or asleep

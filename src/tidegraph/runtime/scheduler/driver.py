@@ -61,6 +61,7 @@ from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.members import Members
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox
 from tidegraph.runtime.scheduler.sessions.postponing import Postponer
+from tidegraph.runtime.scheduler.sessions.refuge import Refuge
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
 from tidegraph.runtime.scheduler.sessions.stored import StoredBlobs
@@ -165,6 +166,7 @@ class Driver:
             kept_in,
             mirror,
         )
+        self._refuge = Refuge(self.core, self.origin, cluster.seals.shelves, self.relay, kept_in)
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
@@ -199,6 +201,7 @@ class Driver:
             self.jobs,
             self.relay,
             self._shelves,
+            self._refuge,
             self.turns,
             self.files,
             CacheLogs(self.inbox.note),
@@ -261,6 +264,7 @@ class Driver:
         if self.stopped.done():
             self.stopped.result()
         self._shelves.remove_leftovers()
+        self._refuge.remove_leftovers()
         self._shelves.check_copies()
 
     async def _restore_graphs(self, recovered: Recovered) -> None:
@@ -372,6 +376,7 @@ class Driver:
         self._hang_up()
         self.state.close()
         self._shelves.close()
+        self._refuge.close()
         if self._bequests is not None:
             self._bequests.close()
         self.turns.close()
@@ -578,9 +583,8 @@ class Driver:
                     self._forget(instruction.graph)
                 case DeleteFiles():
                     self._delete_files(instruction.graph)
-                case DeletePacks() if self._folders is not None:
-                    delete = self._folders.delete_packs
-                    self.state.once_synced(partial(delete, instruction.graph, instruction.packs))
+                case DeletePacks():
+                    self.state.once_synced(partial(self._delete_packs, instruction))
                 case Shelve():
                     self._shelves.save(instruction)
                 case Probe() if instruction.worker in workers:
@@ -596,6 +600,11 @@ class Driver:
                 if type(message) is Save:
                     self._folders.hurry(message.graph)
 
+    def _delete_packs(self, order: DeletePacks) -> None:
+        self._refuge.delete(order.packs)
+        if self._folders is not None:
+            self._folders.delete_packs(order.graph, order.packs)
+
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
         if data := self.graphs.get(graph):
@@ -608,6 +617,7 @@ class Driver:
 
     def _delete_files(self, graph: int) -> None:
         self.state.once_synced(partial(self._shelves.remove, graph))
+        self.state.once_synced(partial(self._refuge.remove, graph))
         if self._folders is not None:
             self.state.once_synced(partial(self._folders.remove, graph))
 

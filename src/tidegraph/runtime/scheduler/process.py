@@ -85,6 +85,7 @@ async def scheduler(
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
             config = _with_settings(config, durable=True, overtaking=True, lease=lease)
+            config = _with_settings(config, refuge=config.drain_space)
         folders, problem = None, ""
         try:
             folders = await _checkpoint_folders(config, cluster, recovered, roll)

@@ -5,6 +5,7 @@ incarnation ends, so do its executors, connections and operations. Its values be
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import math
@@ -38,6 +39,7 @@ from tidegraph.protocol.names import (
 )
 from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.checkpoints.bequests import first_pack_of
+from tidegraph.runtime.checkpoints.refuge import RefugeRequests
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
@@ -177,6 +179,7 @@ class Incarnation:
         keys = dialer.cluster.seals.packs
         self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, keys)
         self._has_storage = bool(welcome.checkpoint_dir)
+        self._refuge = RefugeRequests(self._send)
         means = itertools.count(first_pack_of(self.worker)), self._packs, dialer
         self._bequeather = Bequeather(*means, self._kept, store.pieces_of, self._must_bequeath)
         # These are saved even if a scheduler answers, since it may not take them back in time.
@@ -244,6 +247,7 @@ class Incarnation:
         self._shared.declare(welcome.shared)
         self._step()
         self._blobs.ask_again()
+        self._refuge.give_up()
         self._report_mounts(clock())
 
     def replace_executors(self, policy: Policy | None = None) -> None:
@@ -330,6 +334,8 @@ class Incarnation:
                 self._blobs.received(message)
             case wire.RelayPiece() | wire.RelayRefused():
                 self._relay.answered(message)
+            case wire.PackKept():
+                self._refuge.answered(message)
             case wire.RelayPull():
                 self._start(self._answer_relay(message))
             case control.Replicate():
@@ -434,7 +440,7 @@ class Incarnation:
         if fetch.peer.worker == -REMAINS:
             return self._remains.restore(fetch.values, self._store.pool)
         if fetch.peer.worker < 0:
-            return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
+            return self._restore(fetch)
         # A slow neighbour on this machine is only busy, and asking twice would make it busier.
         hedge = fetch.size <= HEDGED_BYTES and fetch.peer.host != self._host
         if fetch.slice is not None and fetch.peer.worker == self.worker:
@@ -443,6 +449,14 @@ class Incarnation:
             return self._hedged.fetch(fetch.peer, fetch.values, fetch.patience)
         fetcher = self._relay if fetch.relay else self._direct
         return fetcher.fetch(fetch.peer, fetch.values, fetch.patience, fetch.slice)
+
+    async def _restore(self, fetch: io.Fetch) -> dict[int, Stored]:
+        """A pack that is not on storage may be from before the cluster had any."""
+        with contextlib.suppress(FileNotFoundError):
+            if self._has_storage:
+                graph, pack = int(fetch.peer.address), -fetch.peer.worker
+                return await self._packs.restore(graph, pack, fetch.values)
+        return await self._relay.fetch(fetch.peer, fetch.values, fetch.patience)
 
     def _fetch_ended(self, fetch: int, future: asyncio.Future[dict[int, Stored]]) -> None:
         if future.cancelled():
@@ -495,12 +509,17 @@ class Incarnation:
 
     def _save(self, store: io.Store) -> None:
         async def save() -> None:
-            if store.unless and await self._packs.has(store.graph, store.unless, store.values):
+            if not self._has_storage:
+                held = filter(None, map(self._core.core.values.get, store.values))
+                sizes = {x.name: x.size for x in held if MEMORY <= x.state and x.size}
+                saved = await self._refuge.save(store.graph, store.pack, sizes)
+            elif store.unless and await self._packs.has(store.graph, store.unless, store.values):
                 self.post(io.Stored(store.graph, store.pack, False, needless=True))
                 return
-            saved = await self._packs.save(
-                store.graph, store.pack, store.values, self._store.pieces_of
-            )
+            else:
+                saved = await self._packs.save(
+                    store.graph, store.pack, store.values, self._store.pieces_of
+                )
             left_out = tuple(x for x in store.values if x not in saved) if saved else ()
             self.post(io.Stored(store.graph, store.pack, bool(saved), left_out))
 
@@ -797,6 +816,7 @@ _NOTED: Final = frozenset(
         wire.RelayPiece,
         wire.RelayRefused,
         wire.RelayPull,
+        wire.PackKept,
         control.Replicate,
         control.DropGraph,
         control.Drain,

@@ -174,6 +174,7 @@ class Workload:
             checkpoint_seconds=rng.choice((0.0, 0.5, 0.5, 4 * self._seconds, 1e-3)),
             durable=self._durable,
             shelves=storage or self._durable,
+            refuge=(0, 10 * self._size, 4 << 30)[self._tasks % 3],  # not drawn, so seeds stay
             large_frontier=1 if self._durable and self.theme != "shares" else 30_000,
             relay_rate=1e-6,  # or tasks would be too slow ever to be worth making again
         )

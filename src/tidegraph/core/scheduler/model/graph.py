@@ -67,6 +67,7 @@ class Copies:
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
+    sheltered: dict[int, int] = field(default_factory=dict)  # the bytes of those in the refuge
     seen: dict[int, int] = field(default_factory=dict)  # by pack: the ticket that last found it
     sought: dict[int, float] = field(default_factory=dict)  # restoring: when a client last asked
     pack_lost_at: float = -NEVER  # when a value of it or of a reader was waited for in vain

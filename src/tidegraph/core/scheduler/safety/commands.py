@@ -225,7 +225,7 @@ def drop_third_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
 
 
 def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints, unless: int = 0) -> None:
-    assert s.settings.storage and _are_held_by(g, holder, tasks)
+    assert (s.settings.storage or s.settings.refuge) and _are_held_by(g, holder, tasks)
     storage.save(s, g, holder, tasks.tolist(), unless)
 
 

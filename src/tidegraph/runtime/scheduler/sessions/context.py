@@ -14,6 +14,7 @@ from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
 from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
 from tidegraph.runtime.scheduler.sessions.mounts import MountTables
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
+from tidegraph.runtime.scheduler.sessions.refuge import Refuge
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
 from tidegraph.runtime.scheduler.sessions.stored import StoredBlobs
@@ -38,6 +39,7 @@ class Context:
     jobs: Jobs
     relay: Relay
     shelves: Shelves
+    refuge: Refuge
     turns: Turns
     files: BegunFiles
     cache_logs: CacheLogs

@@ -53,6 +53,7 @@ from tidegraph.protocol.wire import (
     Doubts,
     Draw,
     IfKilled,
+    KeepPack,
     Look,
     Mounts,
     Preloaded,
@@ -235,6 +236,10 @@ class WorkerSession(Party):
                 self._context.inbox.post(partial(self._refuse_pull, missing_piece(message)))
             case PullBlob():
                 self.pull(message)
+            case KeepPack():
+                self._context.refuge.keep(self, message)
+            case RelayPull() if message.holder < 0:
+                self._context.refuge.read(self, message)
             case RelayPull():
                 self._context.relay.pull(self, message)
             case RelayPiece() | RelayRefused():

@@ -22,6 +22,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
+    "Copies.sheltered": lambda _: {},
     "Cuts.tripled": lambda _: set(),
     "Graph.started_at": lambda old: old.submitted_at,
     "Graph.trial": lambda _: Trial(),
