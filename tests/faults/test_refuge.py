@@ -7,10 +7,12 @@ import dask
 import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE
-from tests.faults.test_checkpoint_dir import SIZE, WIDTH, Work
+from tests.faults.tasks import blend
 from tests.support.waiting import eventually
 
 pytestmark = pytest.mark.slow
+
+WIDTH, SIZE = 8, 80_000
 
 
 def packs(rig):
@@ -40,9 +42,10 @@ def has_saved(rig, size):
 @pytest.mark.parametrize("then", ["nothing", "a restart", "storage", "damage"])
 def test_a_job_goes_on_from_what_its_last_workers_held(rig, then):
     rig.start(2)
-    work = Work(rig.client, rig.diary)
-    work.run_stage(0, until_safe=False)
-    eventually(lambda: rig.client.status().cluster.graphs[0].done == 20 * WIDTH)
+    graph = {("part", i): (rig.diary.note, (blend, str(i), SIZE)) for i in range(WIDTH)}
+    graph["end"] = (rig.diary.wait, "go", (blend, "all", SIZE, *graph))
+    job = rig.client.submit(graph, "end")
+    rig.started("end")
     give_notice(rig, has_saved(rig, WIDTH * SIZE))
     if then == "damage":
         for pack in packs(rig):
@@ -50,8 +53,11 @@ def test_a_job_goes_on_from_what_its_last_workers_held(rig, then):
     elif then != "nothing":
         rig.restart(*[f"--checkpoint-dir={rig.folder / 'store'}"] * (then == "storage"))
     rig.add_workers(2)
-    repeated = work.finish()
-    assert repeated > 0.5 if then == "damage" else repeated <= 0.05
+    rig.diary.open("go")
+    parts = [blend(str(i), SIZE) for i in range(WIDTH)]
+    assert job.result(PATIENCE) == blend("all", SIZE, *parts)
+    assert (len(rig.diary.runs("part")) > WIDTH) == (then == "damage")
+    del job
     eventually(lambda: not packs(rig))
 
 
@@ -60,12 +66,12 @@ def test_what_cannot_be_made_again_comes_first_and_the_limit_holds(rig):
     kept = rig.client.persist(dask.delayed(rig.diary.draw)(2 * SIZE))
     drawn = rig.client.compute(kept)
     graph = {("part", i): (bytes, SIZE) for i in range(WIDTH)}
-    graph["end"] = (rig.diary.wait, "end", 1, *graph)
+    graph["end"] = (rig.diary.wait, "go", 1, *graph)
     job = rig.client.submit(graph, "end")
     rig.started("end")
     give_notice(rig, has_saved(rig, 2 * SIZE))
     assert sum(x.stat().st_size for x in packs(rig)) <= 3 * SIZE + 1000
     rig.add_worker()
-    rig.diary.open("end")
+    rig.diary.open("go")
     assert job.result(PATIENCE) == 1
     assert rig.client.compute(kept) == drawn

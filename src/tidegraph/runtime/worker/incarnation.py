@@ -511,7 +511,7 @@ class Incarnation:
         async def save() -> None:
             if not self._has_storage:
                 held = filter(None, map(self._core.core.values.get, store.values))
-                sizes = {x.name: x.size for x in held if MEMORY <= x.state and x.size}
+                sizes = {x.name: x.size for x in held if x.state >= MEMORY and x.size}
                 saved = await self._refuge.save(store.graph, store.pack, sizes)
             elif store.unless and await self._packs.has(store.graph, store.unless, store.values):
                 self.post(io.Stored(store.graph, store.pack, False, needless=True))

@@ -58,17 +58,14 @@ def _room(s: Cluster) -> float:
 
 def _unsaved(s: Cluster, g: Graph, tasks: Ints, is_precious: bool) -> Ints:
     """An earlier drain's pack will do for a value that could be made again."""
-    tasks = tasks[view(s.responsive).take(view(g.holder).take(tasks)) != 0]
-    tasks = tasks[view(g.needed).take(tasks) > view(g.copies.kept).take(tasks)]
-    tasks = tasks[~np.isin(tasks, [x for _, part, _ in g.copies.saving.values() for x in part])]
-    if g.shelf.saved:
-        return tasks[:0]
-    if not g.copies.saved:
-        return tasks
-    if is_precious:
-        packs = ((x, g.copies.saved[x]) for x in tasks.tolist())
-        return columns.ints([x for x, n in packs if not commands.is_fresh(s, g, n, g.holder[x])])
-    unsaved: Ints = tasks[view(g.copies.saved).take(tasks) == 0]
+    wanted = view(s.responsive).take(view(g.holder).take(tasks)) != 0
+    wanted &= view(g.needed).take(tasks) > view(g.copies.kept).take(tasks)
+    wanted &= ~np.isin(tasks, [x for _, part, _ in g.copies.saving.values() for x in part])
+    if g.copies.saved and is_precious:
+        wanted &= [not commands.is_fresh(s, g, g.pack_of(x), g.holder[x]) for x in tasks.tolist()]
+    elif g.copies.saved:
+        wanted &= view(g.copies.saved).take(tasks) == 0
+    unsaved: Ints = tasks[wanted & (not g.shelf.saved)]
     return unsaved
 
 
