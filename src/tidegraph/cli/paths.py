@@ -10,6 +10,7 @@ import click
 # A path that is like one of these is taken at its word only if it exists.
 _NOT_A_PATH: Final = re.compile(r"""^[\s"'\[]|\s$|://""")
 _NOT_ONE_PATH: Final = re.compile(r"""[\s"',;*?\[\]{}]""")
+_LOOK_SECONDS: Final = 2.0
 _VARIABLE: Final = re.compile(r"\$\{?(\w*)")
 
 
@@ -48,6 +49,20 @@ class _Path(click.Path):
             self.fail(str(error), param, ctx)
 
 
+class _Storage(_Path):
+    """It may hang, and a scheduler can start without it."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        from tidegraph.runtime.checkpoints.threads import DaemonPool
+
+        look = DaemonPool(1, "tidegraph-options").submit(super().convert, value, param, ctx)
+        try:
+            return look.result(_LOOK_SECONDS)
+        except TimeoutError:
+            return Path(os.path.expandvars(os.path.expanduser(value)))
+
+
+STORAGE: Final = _Storage(file_okay=False, path_type=Path)
 FOLDER: Final = _Path(file_okay=False, path_type=Path)
 FILE: Final = _Path(dir_okay=False, path_type=Path)
 EXISTING_FILE: Final = _Path(exists=True, dir_okay=False, path_type=Path)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Final
 
 import click
 
-from tidegraph.cli.paths import FOLDER, several
+from tidegraph.cli.paths import FOLDER, STORAGE, several
 from tidegraph.cli.settings import (
     Command,
     Several,
@@ -110,7 +110,7 @@ _scheduler = settings(
     # journal/runs-of-the-rebuilt-scheduler.md.
     setting(
         "--checkpoint-dir",
-        type=FOLDER,
+        type=STORAGE,
         help="A folder that every worker sees at this path. Checkpoints go there, where they "
         "outlive all workers, instead of into other workers' memory.",
     ),
