@@ -138,6 +138,16 @@ def is_responsive(s: Cluster, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
 
 
+def hearing(s: Cluster) -> tuple[int, dict[int, str]]:
+    """How many workers are heard, and the addresses of those that may be alive and are not.
+
+    After a restart each has its lease to come back in, since a crowd takes a while.
+    """
+    silent = {x: s.workers[x].peer.address for x in s.silent if x not in s.returning}
+    lapsed = {x.worker: x.address for x in s.deaths.values() if x.reason == membership.UNHEARD}
+    return len(s.workers) - len(silent), silent | lapsed
+
+
 def holder_of(s: Cluster, graph: int, task: int, assignment: int) -> int | None:
     """A worker to ask for this value, or ``NO_WORKER`` if none is answering. None if it is lost."""
     g = s.graphs.get(graph)
@@ -243,8 +253,7 @@ def stops(s: Cluster, graphs: list[int], workers: list[int]) -> Stops:
 
 
 def _stops_of(s: Cluster, g: Graph) -> list[StopView]:
-    is_kept_for_readers = g.closed and g.is_failing and g.failure is None  # and only halted
-    is_ending = (g.repairs.pruning or is_kept_for_readers) and stopping.has_effects_under_way(g)
+    is_ending = (g.repairs.pruning or g.is_kept_for_readers) and stopping.has_effects_under_way(g)
     has_strays = (g.is_unwanted or g.submit.separate) and stopping.may_have_strays(g)
     known = [(worker, stop.tasks) for worker, stop in g.repairs.stops.items()]
     if g.submit.separate:  # a call may be cancelled while an earlier run of it is finishing
