@@ -22,6 +22,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
+    "Copies.sheltered": lambda _: {},
     "Cuts.tripled": lambda _: set(),
     "Graph.started_at": lambda old: old.submitted_at,
     "Graph.trial": lambda _: Trial(),
@@ -37,6 +38,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Repairs.forced": lambda _: set(),
     "Repairs.going_on": lambda _: {},
     "Repairs.stops": lambda _: {},
+    "User.finishing": lambda _: {},
     "User.stopping": lambda _: {},
 }
 """The core's new fields, unless their classes have defaults. Each is given the old attributes."""
