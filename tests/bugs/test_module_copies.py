@@ -62,7 +62,6 @@ def test_a_librarys_object_keeps_an_attribute_that_its_module_gave_it(outcome, k
     expect_right_or_a_remedy(outcome(module))
 
 
-@open_bug("V160: only public attributes with plain values are added to a library's pickle")
 @pytest.mark.parametrize(("name", "value"), [("source", "pathlib.Path('a')"), ("_scale", "0.1")])
 def test_so_it_does_a_private_one_or_an_object(outcome, name, value):
     module = f"import pandas, pathlib\nX = pandas.DataFrame()\nX.{name} = {value}\n"

@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import contextlib
+import functools
 import importlib
 import logging
 import os
@@ -18,7 +19,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.client.test_module_values import load, lone, run, run_script  # noqa: F401
 from tidegraph import Client, GraphError, LocalCluster
 from tidegraph.client import module_images
@@ -500,7 +501,6 @@ def test_a_shipped_module_never_misses_a_file_beside_it(run, load, kind):
         assert "lies beside a shipped module" in str(error)
 
 
-@open_bug("V88: nothing shows what C code looks for")
 def test_c_code_finds_a_file_above_a_shipped_module_or_raises(run, load):
     helper = load("""
         import ctypes, pathlib
@@ -511,6 +511,111 @@ def test_c_code_finds_a_file_above_a_shipped_module_or_raises(run, load):
     pathlib.Path("a").touch()
     with contextlib.suppress(GraphError):
         expect(run(helper.get, modules=["moved/helper.py"]), "it seemed to be absent")
+
+
+C_LOOKS = """
+    import ctypes, os, subprocess, sys
+    C, HERE = ctypes.CDLL, lambda: os.path.dirname(os.path.realpath(__file__))
+    def tests(name): return not C(None).access(os.fsencode(f"{HERE()}/{name}"), 0)
+    def lists(name):
+        found = ctypes.create_string_buffer(256)
+        return not C(None).glob(os.fsencode(f"{HERE()}/{name[:-1]}[{name[-1]}]"), 0, None, found)
+    def opens(name):
+        try: return not open(f"{HERE()}/{name}").close()
+        except OSError: return False
+    def runs(name):
+        return not subprocess.call(["sh", "-c", 'test -e "$F"'], env={"F": f"{HERE()}/{name}"})
+    def goes_on():
+        import importlib.metadata, pkgutil, traceback
+        importlib.metadata.version("numpy"), list(pkgutil.iter_modules()), traceback.format_stack()
+        path = {"PYTHONPATH": os.pathsep.join(sys.path)}
+        return subprocess.check_output([sys.executable, "-c", "import csv; print(1)"], env=path)
+"""
+
+
+@pytest.mark.parametrize("case", ["unshipped", "shipped", "among very many"])
+def test_no_look_near_a_module_misses_a_file(run, load, monkeypatch, case):
+    os.makedirs("lab/project")
+    monkeypatch.syspath_prepend(os.path.abspath("lab/project"))
+    pathlib.Path("lab/project/helper.py").write_text(textwrap.dedent(C_LOOKS))
+    for name in ("lab/project/zz", "lab/a", *(f"lab/project/{x}" for x in range(900))):
+        if case == "among very many" or not name[-1].isdigit():
+            pathlib.Path(name).touch()
+    helper = load("")
+    looks = [
+        functools.partial(look, name)
+        for look in (helper.tests, helper.lists, helper.opens, helper.runs)
+        for name in ("zz", "../a")
+    ]
+    assert all(look() for look in looks)
+    os.rename("lab", "elsewhere")
+    options = {} if case == "unshipped" else {"modules": ["elsewhere/project/helper.py"]}
+    for look in looks:
+        try:
+            assert run(look, **options), look
+        except GraphError as error:
+            assert "keep " in str(error), look
+    if case != "among very many":
+        assert run(helper.goes_on, **options) == b"1\n"
+    if case == "shipped":
+        assert not run(functools.partial(helper.tests, "optional"), **options)
+
+
+OBJECTS = [
+    "pandas.DataFrame({'a': [1]})",
+    "pandas.Series([1])",
+    "pandas.Index([1])",
+    "pandas.Timestamp(0)",
+    "type('Obs', (pandas.DataFrame,), {'source': None})()",
+    "type('Ratio', (fractions.Fraction,), {'__slots__': ('source', '__dict__')})(1, 2)",
+    "collections.Counter()",
+    "numpy.ma.array([1])",
+    "requests.Session()",
+    "fsspec.filesystem('file', skip_instance_cache=True)",
+]
+GIVEN = {
+    "source": "Kind.A",
+    "_scale": "0.1",
+    "_label": "{'a': [[[pathlib.Path('a')]]]}",
+    "mask_": "pandas.Index([2])",
+    "convert": "double",
+}
+
+
+@pytest.mark.filterwarnings("ignore:Pandas doesn't allow columns")
+@pytest.mark.parametrize("by", ["module", "script"])
+def test_a_librarys_object_has_whatever_attributes_it_was_given(run, load, by):
+    helper = load(f"""
+        import collections, enum, fractions, fsspec, numpy, pandas, pathlib, requests, socket
+        class Kind(enum.Enum): A = 1
+        def double(x): return 2 * x
+        ALL = [{", ".join(OBJECTS)}]
+        def get(): return [[getattr(x, name, "lost") for name in {tuple(GIVEN)}] for x in ALL]
+        def link(): return getattr(ALL[0], "_link", None) is None or ALL[0]._link.type
+    """)
+    given = "".join(f"\n x.{name} = {value}" for name, value in GIVEN.items())
+    given = f"\nfor x in ALL:{given}\nALL[0]._link = socket.socket()\nALL[0]._link.close()"
+    if by == "module":
+        pathlib.Path("helper.py").write_text(pathlib.Path("helper.py").read_text() + given)
+        importlib.reload(helper)
+    else:
+        exec(given, vars(helper))
+    assert repr(run(helper.get)) == repr(helper.get())
+    with pytest.raises(GraphError, match="__tidegraph_setup__"):
+        run(helper.link)
+    helper.ALL[0]._scale = 0.2
+    assert run(helper.get)[0][1] == 0.2
+
+
+def test_an_attribute_of_a_librarys_own_is_as_the_module_set_it(run, load):
+    helper = load("""
+        import fsspec, pandas, requests, urllib3
+        T, A = pandas.DataFrame(), requests.adapters.HTTPAdapter()
+        F = fsspec.filesystem("file", skip_instance_cache=True)
+        T._cache, A.poolmanager, F.auto_mkdir = {"a": pandas.Index([1])}, None, True
+        def get(): return list(T._cache["a"]), A.poolmanager, F.auto_mkdir
+    """)
+    assert run(helper.get) == ([1], None, True)
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="the syntax is newer")

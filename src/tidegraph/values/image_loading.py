@@ -130,9 +130,7 @@ def attempt(place: str, make: Any, arguments: tuple[Any, ...]) -> Any:
         return Unsendable(f"{place} could not be rebuilt ({error!r})")
 
 
-def attempt_to_fill(
-    obj: Any, how: tuple[str, Any, Any, list[Any], list[Any], dict[str, Any]]
-) -> None:
+def attempt_to_fill(obj: Any, how: tuple[str, Any, Any, list[Any], list[Any], list[Any]]) -> None:
     """What ``pickle`` does with the rest of a reduction, in its order, and what that left out."""
     place, fill, state, items, pairs, attributes = how
     if is_refused(obj):
@@ -144,11 +142,23 @@ def attempt_to_fill(
             obj[key] = value
         if state is not None:
             (fill or _set_state)(obj, state)
-        for name, value in attributes.items():
-            getattr(obj, "__dict__", {}).setdefault(name, value)
+        if attributes:
+            _add_attributes(obj, attributes)
     except Exception as error:
         object.__setattr__(obj, "__class__", Unsendable)  # or the whole module is refused
         obj._reason = f"{place} could not be rebuilt ({error!r})"
+
+
+def _add_attributes(obj: Any, attributes: list[tuple[str, Any, bool]]) -> None:
+    """As ``image_attributes.left_out`` gives them."""
+    if any(name[:1] == "_" for name, _, _ in attributes):
+        with contextlib.suppress(Exception):
+            hash(obj)  # if one of them is the script's hash, this process's is now there first
+    for name, value, replaces in attributes:
+        if type(slot := getattr(type(obj), name, None)) is types.MemberDescriptorType:
+            slot.__set__(obj, value)
+        elif replaces or name not in object.__getattribute__(obj, "__dict__"):
+            object.__getattribute__(obj, "__dict__")[name] = value
 
 
 def _set_state(obj: Any, state: Any) -> None:

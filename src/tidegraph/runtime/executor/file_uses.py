@@ -2,7 +2,7 @@
 
 Those are which files are the ``logging`` module's, which it reads before it writes them, what a
 listing is made for, and which call of a library's reads a path. The last is for ``early_reads`` and
-``shipped``, which raise in its place.
+``near_modules``, which raise in its place.
 """
 
 import _io
@@ -22,8 +22,8 @@ from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import (
     early_reads,
     file_watch,
+    near_modules,
     recording,
-    shipped,
     store_uses,
     uploads,
 )
@@ -72,6 +72,9 @@ def mind_looks() -> None:
     mind_listings()
     for module, name in ((os, "stat"), (os, "access"), (os.path, "lexists")):
         _replace(module, name, _looks)
+    _replace(os, "lstat", _passes)
+    if hasattr(globber := getattr(glob, "_StringGlobber", None), "lstat"):
+        globber.lstat = os.lstat  # type: ignore[union-attr]
     _replace(os, "system", _system)
     Hooks({"subprocess": {"Popen.__init__": _starts}}, everywhere=False).activate(True)
 
@@ -120,7 +123,11 @@ def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) 
     name = os.fspath(file) if isinstance(file, str | os.PathLike) else None
     if use is Use.WRITE and name and recording.is_on and _read.get(name) == _words[RUNNING]:
         recording.ask(recording.Updates(os.fsencode(os.path.realpath(name))))
-    opened = original(file, mode, *args, **named)
+    if near_modules.told and use is Use.READ:
+        with near_modules.unseen(file, is_judged=False):
+            opened = original(file, mode, *args, **named)
+    else:
+        opened = original(file, mode, *args, **named)
     if use is Use.READ and name:
         if len(_read) > _MOST_READ:
             _read.clear()
@@ -131,7 +138,14 @@ def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) 
 def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:
     if named.get("dir_fd") is None:
         report(path, Use.LOOK)
-    return original(path, *args, **named)
+    return _passes(original, path, *args, **named)
+
+
+def _passes(original: Any, path: Any, *args: Any, **named: Any) -> Any:
+    if not near_modules.told:
+        return original(path, *args, **named)
+    with near_modules.unseen(path, is_judged=near_modules.is_resolving()):
+        return original(path, *args, **named)
 
 
 def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
@@ -152,15 +166,16 @@ def _report_words(command: Any, folder: Any) -> None:
         words = {x for text in map(os.fsdecode, parts) for x in (text, *_WORD.findall(text))}
         top = os.fsdecode(folder or "")
         paths = [os.path.join(top, x) for x in sorted(words) if not _NO_PATH.fullmatch(x)]
-    for path in paths if shipped.beside or shipped.lacking else ():
-        shipped.refuse_look(os.path.abspath(path), Use.LIST if "*" in path else Use.PASS)
+    for path in paths if near_modules.beside or near_modules.lacking else ():
+        near_modules.refuse_look(os.path.abspath(path), Use.LIST if "*" in path else Use.PASS)
 
 
 def _lists(original: Any, path: Any = None) -> Any:
     is_named = path is None or isinstance(path, str | bytes | os.PathLike)
     if is_named and file_watch.minds_reads() and (pattern := early_reads.sought()):
         report(os.path.join(os.fsdecode(path or "."), pattern), Use.LIST)
-    return original(path)
+    with near_modules.unseen(path, is_judged=file_watch.watcher is not None):
+        return original(path)
 
 
 def _report_handle(args: tuple[Any, ...], named: dict[str, Any], parameter: str) -> None:

@@ -15,7 +15,7 @@ from zipimport import zipimporter
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.environment import VALUES_BLOB
 from tidegraph.graph.recipes.image_plan import SHARED_PART, Module, Part, Piece, Plan
-from tidegraph.runtime.executor import module_generators, shipped
+from tidegraph.runtime.executor import module_generators, near_modules, shipped
 from tidegraph.values import image_loading as loading
 from tidegraph.values import image_logs, randomness, streams
 
@@ -28,7 +28,7 @@ class ImageCopy:
         self.plan: Plan = pickle.loads(pull(VALUES_BLOB))
         self.loaded: dict[str, ModuleType] = {}
         self.logs: list[Any] = []  # as ``image_logs.read`` gives them
-        self.lacking: list[str] = []  # see ``shipped``
+        self.lacking: list[str] = []  # see ``near_modules``
         self.is_spoilt = False  # a load has failed half way
         self._pull = pull
         self._lock = threading.RLock()
@@ -168,15 +168,17 @@ def _empty(name: str, planned: Module, lacking: list[str]) -> ModuleType:
     if original and not shipped.can_read(original):
         depth = name.count(".") + 1 + bool(file and path is not None)
         above, *steps = original.rsplit("/", depth)
-        lacking += filter(None, [shipped.note_lacking(above)])
+        if (lacked := near_modules.note_lacking(above)) and lacked not in lacking:
+            lacking.append(lacked)
         if (root := shipped.root_on_path()) and shipped.has(root, "/".join(steps)):
             copy = os.path.join(root, *steps)
             file, path = file and copy, path and [os.path.dirname(copy) if file else copy]
             loader = loader and SourceFileLoader(name, file)
             if not shipped.holds(root):  # so only its loader can read its files
                 loader = zipimporter(os.path.join(root, *steps[: name.count(".")]))
-                lacking.append(root)
-                shipped.mind_looks()
+        if lacked or (file, path) != (planned.file, planned.path):
+            near_modules.lacking = lacking
+            near_modules.trace()
     shipped.at_home.add(module := ModuleType(name))
     module.__loader__ = loader
     module.__spec__ = spec = ModuleSpec(name, loader, origin=file or None)

@@ -24,7 +24,7 @@ from tidegraph import kernel
 from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, Run
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import holding, programs, recording, system_calls
+from tidegraph.runtime.executor import holding, near_modules, programs, recording, system_calls
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.file_news import Teller
@@ -52,6 +52,8 @@ from tidegraph.runtime.executor.recording import (
     HasOutlets,
     Keep,
     Locks,
+    Missed,
+    Near,
     Report,
     Updates,
     Watch,
@@ -142,6 +144,8 @@ class _Recorder:
         self._exempt: set[int] = set()  # threads
         self._watched: frozenset[str] = frozenset()
         self._cache = b""
+        self._executor, self._missed = executor, ""
+        self._near: Near | None = None
         self._steps, self._stepped_at = float(_STEPS), 0.0
         self._run = Run(0, 0, 0)
         self._log = RunLog(Payments(), b"")
@@ -240,6 +244,8 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
+        if is_a_look and self._near and not self._missed:
+            self._judge(self._near, stop, shape)
         if is_a_look and not (self._left.watched or self._minds_news):
             return None
         path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
@@ -266,6 +272,15 @@ class _Recorder:
         if self._minds_news and may_hear and not (is_ours or self._payments.has_heard):
             self._payments.reads(path, may_list=kind is Kind.OPEN)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
+
+    def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
+        real = self._tracer.path(stop, *shape.path, _SOFTWARE)
+        self._missed = near_modules.judge(
+            near,
+            real or os.path.normpath(self._tracer.last_text),  # as for a path within an archive
+            opens=shape.kind is Kind.OPEN,
+            is_a_programs=lambda: not os.path.exists(f"/proc/{self._executor}/task/{stop.thread}"),
+        )
 
     def _meet(self, call: Call) -> None:
         """Raises if it would build on what is half written."""
@@ -455,6 +470,11 @@ class _Recorder:
                 return self._account(request)
             case Discard():
                 holding.discard(self._log.kept.folders)
+            case Near():
+                self._near = request if request.lacking or request.copies else None
+            case Missed():
+                missed, self._missed = self._missed, ""
+                return Account(misread=os.fsencode(missed))
             case HasOutlets():
                 self._words[OUTLETS] = has_outlets = self._outlets.are_open()
                 return has_outlets

@@ -69,6 +69,19 @@ class HasOutlets(Record):
     """See ``outlets``."""
 
 
+class Near(Record):
+    """Places near the running graph's modules: see ``near_modules``."""
+
+    lacking: list[bytes]
+    copies: list[bytes]  # folders of shipped modules
+    searched: list[bytes]  # for modules, among those that are lacking
+    beside: tuple[bytes, ...]
+
+
+class Missed(Record):
+    """Gives, once and as ``misread``, the refusal of a look at one of those places."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -81,7 +94,7 @@ class Account(Record):
     has_unclosed: bool = False
 
 
-Request = Exempt | Watch | Updates | Locks | Keep | Report | Discard | HasOutlets
+Request = Exempt | Watch | Updates | Locks | Keep | Report | Discard | HasOutlets | Near | Missed
 
 
 class _Thread(threading.local):

@@ -57,6 +57,7 @@ class Tracer:
         self._span = _span_of(self._registers)
         self._text = ctypes.create_string_buffer(_PAGE + 1)
         self._text_span = _span_of(self._text)
+        self.last_text = b""  # that ``path`` has read
         self._followed: dict[int, Stop | None] = {}  # with the call that each is in
         self._message = ctypes.c_ulong()
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -114,13 +115,14 @@ class Tracer:
         Raises ``PermissionError`` if that process lets nobody read its memory.
         """
         thread, address = stop.thread, stop.arguments[name] % (1 << 64)
+        self.last_text = b""
         first = _PAGE - address % _PAGE  # the next page may not be there
         theirs = struct.pack("4Q", address, first, (address + first) % (1 << 64), _PAGE - first)
         if _libc.process_vm_readv(thread, self._text_span, 1, theirs, 2, 0) < 0:
             if ctypes.get_errno() == errno.EPERM:
                 raise PermissionError
             return None
-        path = self._text.value
+        path = self.last_text = self._text.value
         if path.startswith(but):
             return None
         if not path.startswith(b"/"):
