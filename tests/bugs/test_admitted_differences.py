@@ -78,7 +78,8 @@ def test_nor_is_one_that_was_unpacked_from_a_backdated_file(rig):
     [
         *("int", "Mode.FAST", "AUTO", "USUAL", "LIST", "LIST[0]", "MARKS[0]", "LIST[1]"),
         *("NAME", "NODATA", "Grid.LEVEL", "Grid.NAME"),
-        pytest.param("Grid.STEP", marks=open_bug("V83: a number has no identity in a pickle")),
+        *("Grid.STEP", "LIMITS['top']", "LIMITS['range'][1]"),
+        pytest.param("TWICE[0]", marks=open_bug("V83: a number has no identity in a pickle")),
     ],
 )
 def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig, kind):
@@ -86,6 +87,7 @@ def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(
         "import enum, sys\nclass Mode(enum.Enum): FAST = 1\nNAME, NODATA = 'a b', -9999\n"
         "class Grid: LEVEL, NAME, STEP = 3, 'c d', 0.25\n"
         "AUTO, USUAL, LIST, int = object(), Grid(), [[], (1, 2)], int\nMARKS = [object()]\n"
+        "LIMITS = {'top': 9999, 'range': (0.5, 1.5)}\nTWICE = [2.5] * 2\n"
         f"def is_exact(): return sys._getframe(1).f_globals['KIND'] is {kind}"
     )
     (rig.folder / "helper.py").write_text(helper)

@@ -567,7 +567,7 @@ OBJECTS = [
     "pandas.Index([1])",
     "pandas.Timestamp(0)",
     "type('Obs', (pandas.DataFrame,), {'source': None})()",
-    "type('Ratio', (fractions.Fraction,), {'__slots__': ('source', '__dict__')})(1, 2)",
+    "Ratio(1, 2)",
     "collections.Counter()",
     "numpy.ma.array([1])",
     "requests.Session()",
@@ -588,6 +588,7 @@ def test_a_librarys_object_has_whatever_attributes_it_was_given(run, load, by):
     helper = load(f"""
         import collections, enum, fractions, fsspec, numpy, pandas, pathlib, requests, socket
         class Kind(enum.Enum): A = 1
+        class Ratio(fractions.Fraction): __slots__ = 'source', '__dict__'
         def double(x): return 2 * x
         ALL = [{", ".join(OBJECTS)}]
         def get(): return [[getattr(x, name, "lost") for name in {tuple(GIVEN)}] for x in ALL]
@@ -600,7 +601,8 @@ def test_a_librarys_object_has_whatever_attributes_it_was_given(run, load, by):
         importlib.reload(helper)
     else:
         exec(given, vars(helper))
-    assert repr(run(helper.get)) == repr(helper.get())
+    for kind, found, serial in zip(OBJECTS, run(helper.get), helper.get(), strict=True):
+        assert repr(found) == repr(serial), kind
     with pytest.raises(GraphError, match="__tidegraph_setup__"):
         run(helper.link)
     helper.ALL[0]._scale = 0.2

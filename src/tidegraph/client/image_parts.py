@@ -34,6 +34,7 @@ _IMMUTABLE: Final = frozenset(  # or else never changed, and so not pickled to t
     | {"collections._tuplegetter", "_collections._tuplegetter", "builtins.mappingproxy"}
 )
 _CONTAINERS: Final = frozenset(map(id, (list, dict, set)))
+_MOST_SEARCHED: Final = 1000  # items of a container, for a number
 _TRIES: Final = 3  # since another thread may change what is being pickled
 
 Step = tuple[Any, ...]
@@ -91,6 +92,17 @@ class Part:
                 found[id(x)] = x
                 held += gc.get_referents(x) if type(x) is not types.FunctionType else ()
         return list(set_orders.candidates(found.values()))
+
+    @functools.cached_property
+    def numbers(self) -> dict[int, tuple[int, int]]:
+        """By id, which a pickle forgets: the index of a container that has each, and its place."""
+        found = {}
+        for index, holder in self.memo.values():
+            if type(holder) in (tuple, list, dict) and len(holder) <= _MOST_SEARCHED:
+                for at, x in enumerate(holder.values() if type(holder) is dict else holder):
+                    if type(x) is float or type(x) is int:
+                        found[id(x)] = index, at
+        return found
 
     def fits(self, known: dict[int, Reference]) -> bool:
         """Whether it may still follow the parts that hold these."""

@@ -356,11 +356,19 @@ def _found_at(place: str) -> Any:
     """None unless its module has been imported."""
     module, _, path = place.partition(":")
     if module.startswith("@"):
-        return in_image(module[1:], int(path))
+        index, *within = map(int, path.split(":"))
+        held = in_image(module[1:], index)
+        return _number_in(held, *within) if within else held
     found: Any = None if module in authors.SCRIPT and path else sys.modules.get(module)
     for name in filter(None, path.split(".")):
         found = getattr(found, name, None)
     return found
+
+
+def _number_in(holder: Any, at: int, hashed: int) -> Any:
+    """None if a task has moved it."""
+    items = list(holder.values() if type(holder) is dict else holder or ())[at : at + 1]
+    return next((x for x in items if type(x) in (float, int) and hash(x) == hashed), None)
 
 
 def _aliases() -> dict[str, Any]:
