@@ -42,6 +42,7 @@ A graph of only libraries' code takes no image, so its cost does not depend on t
 - **Keeping what did not change** across images would save reloading, but a task's cache in one module may rest on another's number. All start afresh. Numba keeps its compiled functions anyway.
 - **A broad `except` turned a refusal into a default.** The executor now notes each refusal, and fails the run at its end.
 - **An independent tester found 8 of 52 new programs silently wrong:** attributes that a library's pickle drops, Matplotlib's epoch and color maps, SQLite's pragmas and functions, and a read-only array that had been thawed. Each is now carried or raises.
+- **A graph outlived its copy of the modules.** An executor kept three images, and none of 0.3.0's. A graph that came back after others still had its functions from the dropped copy, so `x is MISSING` was false, and an enumeration was pickled by value. That showed only as a stored dataset that could not be made again, in two runs of five. An open graph now holds its copy.
 - **SQLite's `detect_types`** has no attribute. The first draft read it at a fixed offset. A probe connection now shows where it is.
 
 ## Jobs that 0.3.0 saved
@@ -53,5 +54,4 @@ They describe values to be matched, and hold no code. `old_modules` imports the 
 - **V106, the order of sets.** One hash secret for script and executors would close it. But Python takes only a 32-bit seed from outside, and an unseeded script has 24 random bytes. Replacing the iterator of `set` would reach libraries, but on 3.13 `list(s)` bypasses it.
   So, as before, the analyst's own code is compiled again to put a new set in a lent order. That now covers the script's functions, and the orders are found in the values instead of traced through the source.
 - **V83, `is` on a global that was not sent.** Small integers are now sent, and a text, tuple or other object that the image holds is found there. A float inside a container has no identity in a pickle, C code reads the dictionary itself, and another script's names are unknown.
-- **V88, files near a module that a worker cannot read.** Python code and programs raise, above the module too, and for any module whose folder is missing. Names beside a shipped module are there as sockets, which C code finds and cannot read. Above it C code is still told that there is nothing.
 - **The source is not 2,000 lines shorter.** The matching went, 3,779 lines in whole files. The spike needed 1,350 to replace it, but left programs wrong or refused that had been right: sets' orders, seeds, old jobs, plugins, registries and open files. With those, the split and [the refusal of set-ups](set-ups.md), the source is about 900 lines longer. Without that refusal it is about 400 shorter.

@@ -6,7 +6,6 @@
 
 Failing, or changed and not run again:
 
-- `test_earlier_modules.py::test_a_modules_changed_globals_outlast_an_upgrade[datasets-4]` passed on Python 3.13, and failed at its last run: the dataset `readings`, of enumerations and a module's sentinel, could not be made again. The four before it were. The cause is not known. The client says only `GraphLost`, so print the task's error in `encode_failure`.
 - V106's script failed, since sets with no equal sequence had been left out to save compiling. That is undone, and not run again.
 - N86's script was refused, for registering an Arrow type at its module's top. It now uses the hook, and is not run again.
 - One run of chaos, on too few cores, passed every check of safety. But 11 graphs missed the bound of 60 s and the run was cut short. It was not repeated, so starvation is only the likely cause.
@@ -22,14 +21,13 @@ Never run with the image: most of `tests/faults` and `tests/cli`, the other bug 
 - The source is about 900 lines longer, where it was to be 2,000 shorter.
 - A first call with own code still grows with the number of own modules, by about a third as much as before. One with only libraries' code does not.
 - Sixty users' night has not been run with the image, calm or under faults.
-- V83, V88 and V106 are narrower, and each has an expected failure for what remains. V88 was to be closed. No independent tester has yet tried to tell the remainders of V83 and V106 from right programs.
+- V83 and V106 are narrower, and each has an expected failure for what remains. No independent tester has yet tried to tell the remainders of V83 and V106 from right programs.
 
 ## Programs that were right, and are now silently wrong
 
 - V150: a library's set-up inside `exec`, or deep inside a call whose result is kept.
 - V164: a name from `getpid` or `mkdtemp` was each process's own. Tasks now [take turns](unfinished-files.md) at a file that they empty, which is slower and raises after two minutes. They collide if they update it in place.
 - V161: some set-ups of NumPy.
-- V160: an attribute that a library's pickle drops, unless it is public and a plain value.
 
 ## Slow
 

@@ -15,6 +15,7 @@ import textwrap
 import threading
 import time
 
+import dask
 import numpy as np
 import pytest
 import xarray as xr
@@ -352,6 +353,27 @@ def test_one_changed_number_sends_little_again(run, load):
     helper.K = helper.D["k"] = 1000
     assert sent(blobs)[1] < 400_000
     assert run(lambda: (helper.get(), tables[3].TABLE["7"])) == (helper.get(), 3)
+
+
+@pytest.mark.filterwarnings("ignore:this cluster has neither")
+def test_graphs_of_many_images_that_take_turns_each_keep_their_modules(load):
+    helper = load("""
+        import os, time
+        K, MARK = 0, object()
+        def get(_):
+            with open("turns", "a") as file: file.write(str(K))
+            time.sleep(0 if os.path.exists("done") else 0.02)
+            return __import__("helper").MARK is MARK
+    """)
+    with LocalCluster(1, slots=1, dashboard_address=None) as cluster, Client(cluster) as client:
+        jobs, turns = [], pathlib.Path("turns")
+        turns.touch()
+        for helper.K in range(6):
+            jobs.append(client.submit(list(map(dask.delayed(helper.get), range(99))), detach=True))
+        while turns.read_text().count("5") < 5 and not jobs[-1].done():
+            time.sleep(0.01)
+        pathlib.Path("done").touch()
+        assert all(all(job.result()) for job in jobs)
 
 
 def test_a_graph_of_only_libraries_code_takes_no_image(lone, load, monkeypatch):

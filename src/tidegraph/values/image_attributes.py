@@ -1,8 +1,8 @@
 """The attributes that an object's pickle leaves out, such as a table's ``units``, for ``images``.
 
-A class leaves out its caches and handles on purpose, and its copy makes its own. Any other attribute
-is the analyst's, and so is one that an own module assigns on import. Those go with the object,
-whatever they hold.
+A class leaves out its caches and handles on purpose, and its copy makes its own. Any other
+attribute is the analyst's, and so is one that an own module assigns on import. Those go with the
+object, whatever they hold.
 """
 
 import contextlib
