@@ -66,7 +66,8 @@ def tell() -> None:
     root, folders = shipped.root_on_path(), _folders()
     searched = [x for x in sys.path if type(x) is str and is_within(x, folders)]
     copy = root.removesuffix(shipped.DEPTH) if shipped.holds(root) else ""
-    near = Near(*([os.fsencode(x) for x in xs if x] for xs in (folders, [copy], searched)), beside)
+    missing, copies, ways = ([os.fsencode(x) for x in y if x] for y in (folders, [copy], searched))
+    near = Near(missing, copies, ways, beside)
     if (wanted := near if near.lacking or near.copies else None) != told:
         recording.ask(near)
         told = wanted
