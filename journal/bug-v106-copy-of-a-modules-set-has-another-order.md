@@ -12,15 +12,15 @@ Three more faults of the same rule were found and fixed with it. A set in a clas
 
 | Option | Why not |
 |---|---|
-| Give executors the script's hash secret | It is the only whole cure. But Python draws its 24 bytes before any code of ours runs, so it needs `ptrace` or a preloaded C library, and a fresh Python for each executor. Sets that hash by address would still need the lending. Not built |
+| Give executors the script's hash secret | It is the only whole cure. But Python draws its 24 bytes before any code of ours runs, so it needs `ptrace` or a preloaded C library, and a fresh Python for each executor. Sets that hash by address would still need the lending. A spike worked, at 3 s an executor |
 | Change the secret in a forked executor | Every dictionary has the old hashes, also those that only C code holds. Not built |
 | Lend nothing, as af1c33f2 did | The script's own `COLUMNS` then mislabels what tasks return ([V87](bug-v87-two-orders-of-a-set.md)) |
 | Always use the subclass | `set(NAMES)` reads the table and not the subclass, and [N117](bug-n117-modules-set-cannot-be-saved-as-yaml.md) would return for small sets |
 | Wrap every set that a module makes | numba cannot compile the added call |
 
-**Still open** for `set(...)` in the script's own functions, which arrive as bytecode, or in a library, and where the module kept no container of the members themselves.
+**Still open** for a set that a library makes, and where the module kept no container of the members themselves.
 
-**Test.** `tests/bugs/analyst/copy_of_a_modules_set_has_another_order.py`, `test_a_set_that_a_task_makes_again_pairs_with_the_modules_list` and `test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it`. `test_a_set_that_the_scripts_function_makes_pairs_with_a_modules_list` is expected to fail.
+**Test.** `tests/bugs/analyst/copy_of_a_modules_set_has_another_order.py`, `test_a_set_that_a_task_makes_again_pairs_with_the_modules_list` and `test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it`. `test_a_set_that_a_library_makes_pairs_with_a_modules_list` is expected to fail.
 
 **Cost.** Such a copy is sorted as it is made. Up to 64 members it gets a table of its own, since `pprint` and `joblib.hash` could tell the subclass that larger ones have. Modules that name such a global are compiled again in each executor.
 

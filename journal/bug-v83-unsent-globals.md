@@ -10,9 +10,9 @@
 
 Something changeable or a sentinel within such a global goes by the script's identity for it, which the executor knows from matching. A path such as `LIST[0]` would find another object once a task had changed the list.
 
-**Still open** for `is` with any other object, such as a text or a tuple in a module's list, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
+**Still open** for `is` with a number that the modules hold twice, and by reading for C code and for another script's function. Raising at the look-up was weighed, but would refuse helpers that only ask whether a global is set.
 
-**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for such a tuple.
+**Test.** `fields()` in `tests/client/test_reflection.py`. `test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises` is expected to fail for such a number.
 
 **Cost.** A few look-ups for each global at each submission.
 

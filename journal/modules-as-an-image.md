@@ -51,7 +51,14 @@ They describe values to be matched, and hold no code. `old_modules` imports the 
 
 ## What remains
 
-- **V106, the order of sets.** One hash secret for script and executors would close it. But Python takes only a 32-bit seed from outside, and an unseeded script has 24 random bytes. Replacing the iterator of `set` would reach libraries, but on 3.13 `list(s)` bypasses it.
-  So, as before, the analyst's own code is compiled again to put a new set in a lent order. That now covers the script's functions, and the orders are found in the values instead of traced through the source.
-- **V83, `is` on a global that was not sent.** Small integers are now sent, and a text, tuple or other object that the image holds is found there. A float inside a container has no identity in a pickle, C code reads the dictionary itself, and another script's names are unknown.
+- **V106, the order of sets.** The analyst's own code is compiled again to put a new set in a lent order, which the values show. Two ways to reach libraries' code were built as spikes, and tried on `set()`, `frozenset()`, a comprehension, `|` and `keys() &`:
+
+  | Attempt | Forms reached | Cost on a busy machine | Why it is not used |
+  |---|---|---|---|
+  | Replace the `__init__` slot of `set` | 1 of 5 | Each `set()` takes 2.3 µs for 0.6 | It writes into a core type, and closes little |
+  | Start a fresh Python, and have its tracer answer `getrandom` with the script's 24 bytes | 5 of 5 | 3.1 processor seconds an executor, to import the usual libraries | See below |
+
+  The second is the whole cure for text. But a module may keep only what it worked out from an order, so every script whose modules make any set would need it. On 24 slots that is 75 s a script, where a night of sixty takes about 1,050. It also needs tracing, and one script's graphs would have two secrets. Using it only where a list shows a set's order would be cheap, but would leave short lists and worked-out values as they are.
+- **V83, `is` on a global that was not sent.** Small integers are sent, and any object that the image holds is found there. A float or a large integer has no identity in a pickle, so it is found by its place in its container. One that is held twice arrives as two.
+  Making each such number a shared part of the image would mend that, but `for x in config.LEVELS` would then change the image at every turn. C code reads the dictionary itself. Another script's names are unknown, and raising for each absent one would refuse a helper that only asks whether a flag is set.
 - **The source is not 2,000 lines shorter.** The matching went, 3,779 lines in whole files. The spike needed 1,350 to replace it, but left programs wrong or refused that had been right: sets' orders, seeds, old jobs, plugins, registries and open files. With those, the split and [the refusal of set-ups](set-ups.md), the source is about 900 lines longer. Without that refusal it is about 400 shorter.
