@@ -60,6 +60,9 @@ UNWRITTEN_SPLITS: Final = 1 / 32  # of one graph
 MAX_SPILLS: Final = 2
 SLOW_DISK_RATE: Final = 15e6
 QUICK_DISK_RATE: Final = 60e6
+WRITE_SECONDS: Final = (
+    0.1  # that a sound disk may take on a busy machine, however little is written
+)
 PAUSE_AFTER: Final = 1.0
 PLEA_SECONDS: Final = 0.5  # for the scheduler to take second copies off, before a task is killed
 SPILL_RETRY: Final = 2.0
@@ -250,7 +253,7 @@ def _evict(w: WorkerState, values: list[Value]) -> None:
 
 def on_spilled(w: WorkerState, spilled: Spilled) -> None:
     size = sum([value.size for value in w.spills[spilled.spill]])
-    w.disk_lag = max(0.0, w.disk_lag - size / SLOW_DISK_RATE)
+    w.disk_lag = max(0.0, w.disk_lag - max(size / SLOW_DISK_RATE, WRITE_SECONDS))
     w.quick_disk, w.spill_began = size > QUICK_DISK_RATE * (w.now - w.spill_began), w.now
     values = [value for value in w.spills.pop(spilled.spill) if value.state != GONE]
     for value in values:
