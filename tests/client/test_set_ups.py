@@ -298,6 +298,26 @@ class One:
     def __new__(cls):
         cls.only = cls.only or super().__new__(cls)
         return cls.only
+class Session:
+    def __init__(self, **given): self.table = TABLE; merge(self.table, given)
+def merge(into, given):
+    for key, x in given.items(): into[key] = x
+def switch(): return swap(2)
+def limit(x):
+    import netCDF4
+    netCDF4.set_chunk_cache(x)
+MEMO, COUNT, SIZE = {}, 0, None
+def square(x):
+    if x not in MEMO: merge(MEMO, {x: x * x})
+    return MEMO[x]
+def number():
+    global COUNT
+    COUNT += 1
+def measure():
+    global SIZE
+    SIZE = len(__name__)
+    return SIZE
+def size(): return SIZE or measure()
 """
 L, END, SWAP = "import lab\n", "\ndef get(): return lab.mode", "lab.swap(2) #!"
 REFUSED |= {
@@ -308,6 +328,13 @@ REFUSED |= {
         *("lab.Plugin(2)", "X = lab.Plugin(2)", "lab.Plugin.pick(2)", "del lab.Plugin.scale"),
         *("lab.Model().publish()", "lab.One().x = 2", "lab.shared()['a'] = 2", "lab.mode += 1"),
         *("lab.table().update(a=2)", "X = lab.hook(lambda: 1)", "import os; os.putenv('A', 'b')"),
+        *("X = lab.Session(a=2)", "X = lab.switch()", "X = lab.limit(1234)"),
+        "import numpy; x = numpy.ma.masked_print_option; x.enable(False)",
+        "import numpy; numpy.ma.core.default_filler.update(f=1.0)",
+        "import matplotlib.cm as c; c.hot.set_gamma(2)",
+        "import pathlib as p; p.Path('c').write_text('import calendar as c; c.setfirstweekday(6)'); "
+        "exec((p.Path(__file__).parent / 'c').read_text(), {})",
+        *("exec(')2(raf.bal'[::-1])", "exec(' = '.join(['lab.Plugin.scale', '2']))"),
     )
 }
 REFUSED |= {
@@ -336,6 +363,9 @@ RIGHT |= {
     ),
     "a function that nothing calls": "import tempfile\ndef a(x): tempfile.tempdir = x\ndef get(): return 1",
     "what a library fills by itself": f"{L}X = lab.total(1){END}",
+    "its memos and counters": f"{L}X = lab.square(2), lab.number(), lab.measure(){END}",
+    "a text that only works something out": f"{L}import numpy\nopen('c', 'w').write('A = 1')\nexec(open('c').read())\n"
+    f"exec(' = '.join(['B', 'numpy.ones(lab.square(2))'])){END}",
     "a change that is undone": f"{L}old = lab.swap(2)\nlab.swap(old){END}",
     "a flag, for a library that the script uses": (FLAG, "h.mimetypes.guess_type('a')"),
 }

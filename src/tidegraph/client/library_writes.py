@@ -73,17 +73,50 @@ _filled: Final[set[Path]] = set()  # memos and counters
 
 @functools.cache
 def settings_of(path: Path, calls: int) -> list[Path]:
-    """For a call of that, or a change within it if it ends in ``ITEM``, and so many calls beyond."""
-    if (module := sys.modules.get(path[0])) is None:
-        return []
-    found, _Frame.allowance = set[Path](), _MOST_FUNCTIONS
+    """For a call of that, or a change within it if it ends in ``ITEM``, within so many calls.
+
+    A function sets nothing by storing a memo that the library calls it for when that is blank.
+    """
+    writes = _writes(path, calls)
+    return sorted({x.place for x in writes if _given(x.key | x.value) or not _fills(path, x.place)})
+
+
+def _fills(function: Path, variable: Path) -> bool:
+    callers = [x for x in _users(variable) if function[-1] in names_in(at(x).__code__)]
+    is_spared = any(all(y.place != variable for y in _writes(x, 2)) for x in callers)
+    return is_spared and variable in _filled
+
+
+def may_be_set(variable: Path) -> bool:
+    """By a function of its module, or from outside if it is public and is no memo."""
+    if any(y[: len(variable)] == variable for x in _users(variable) for y in settings_of(x, 2)):
+        return True
+    is_public = not any(x.startswith("_") for x in ".".join(variable).split("."))
+    return is_public and not any(x[: len(variable)] == variable for x in _filled)
+
+
+def _users(variable: Path) -> list[Path]:
+    """The functions of its module that name it, and its own methods."""
+    home, functions = variable[:1], list[Path]()
+    for name, x in dict(getattr(at(home), "__dict__", ())).items():
+        is_class = issubclass(type(x), type)
+        if type(x) is FunctionType and x.__module__ == home[0]:
+            functions.append((*home, name))
+        elif variable[1:] == (name,) or (is_class and x.__module__ == home[0]):
+            functions += ((*home, name, y) for y in vars(x if is_class else type(x)))
+    codes = {x: y.__code__ for x in functions if type(y := at(x)) is FunctionType}
+    return [x for x, y in codes.items() if variable[1:] == x[1:2] or variable[-1] in names_in(y)]
+
+
+def _writes(path: Path, calls: int) -> set[_Write]:
+    found, _Frame.allowance = set[_Write](), _MOST_FUNCTIONS
     for depth in sorted({min(calls, x) for x in _DEPTHS}):  # the nearest first, in case it runs out
         with contextlib.suppress(Exception):  # as in ``_summary``
-            found |= _within(module, path, depth)
-    return sorted(found)
+            found |= _within(sys.modules[path[0]], path, depth)
+    return found
 
 
-def _within(module: ModuleType, path: Path, calls: int) -> set[Path]:
+def _within(module: ModuleType, path: Path, calls: int) -> set[_Write]:
     given, frame = _Value(sources=frozenset(["given"])), _Frame({}, calls + 1)
     value = _any_of([thing(module)])
     for step in path[1:-1] if path[-1] == ITEM else (*path[1:], RESULT):
@@ -96,27 +129,7 @@ def _within(module: ModuleType, path: Path, calls: int) -> set[Path]:
         frame.writes.clear()
         frame.store(value, "", given, given)
         frame.store(value, None, given, given)
-    return {x.place for x in frame.writes}
-
-
-def may_be_set(variable: Path) -> bool:
-    """By a function of its module, or from outside if it is public and is no memo."""
-    home, functions = variable[:1], list[Path]()
-    for name, x in dict(getattr(at(home), "__dict__", ())).items():
-        if type(x) is FunctionType and x.__module__ == home[0]:
-            functions.append((*home, name))
-        elif name == variable[1] or (issubclass(type(x), type) and x.__module__ == home[0]):
-            functions += ((*home, name, y) for y in vars(x if isinstance(x, type) else type(x)))
-    users = [
-        x
-        for x in functions
-        if type(y := at(x)) is FunctionType
-        and (variable[1:] == x[1:2] or variable[-1] in names_in(y.__code__))
-    ]
-    if any(y[: len(variable)] == variable for x in users for y in settings_of(x, 2)):
-        return True
-    is_public = not any(x.startswith("_") for x in ".".join(variable).split("."))
-    return is_public and not any(x[: len(variable)] == variable for x in _filled)
+    return frame.writes
 
 
 def _any_of(found: Iterable[Thing], sources: frozenset[Any] = frozenset()) -> _Value:
