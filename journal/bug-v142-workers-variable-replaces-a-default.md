@@ -4,8 +4,18 @@
 
 **How it showed.** A worker was started in a shell with `SCENARIO=ssp585`. A script without that variable called `os.getenv("SCENARIO", "historical")` in a task, and got the worker's value.
 
-**Cause.** Tasks have the worker's variables, as the manual has always said.
+**Cause.** Tasks have the worker's variables, as the manual said.
 
-**Still open.** Hiding every variable that the script lacks would break programs that read what an operator has given the workers, such as a node's scratch folder. They would silently take *their* default. A way for operators to name such variables would close it.
+**Fix.** Own code finds only what its script has, and what is the machine's own. Operators add to those with `--machine-variables`.
 
-**Test.** `tests/bugs/test_workers_variables.py` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Raise when own code asks for such a variable | It refuses `os.getenv("DEBUG")`, whose serial answer is known |
+| Remove them all from the executor | Libraries lose the keys and settings that operators give them, and some would silently take a default |
+| Hide them from own code | Chosen. A `KeyError` has a note with the remedy |
+| Also remove those that own code names | Chosen too, or `echo $SCENARIO`, C code and a spawned pool would still read the worker's. The client sends 32 bits of a hash for each upper-case name that it lacks, since a string in a module may be a key |
+
+The cost is that a program which read an operator's variable with a default now takes that default, as it does serially, until the operator names it. The changelog has that step.
+What an analyst's own Conda environment sets as it is activated is not the worker's, and stays.
+
+**Test.** `tests/bugs/test_workers_variables.py`, and `test_own_code_lacks_what_only_the_worker_has`.

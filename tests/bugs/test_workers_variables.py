@@ -4,13 +4,11 @@ import os
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 
 pytestmark = pytest.mark.slow
 
 
-@open_bug("V142: a task has the worker's variable where the script would take its default")
 def test_a_task_takes_the_default_for_a_variable_that_its_script_lacks(rig):
     def scenario():
         return os.getenv("SCENARIO_OF_A_WORKER", "historical")
@@ -18,4 +16,4 @@ def test_a_task_takes_the_default_for_a_variable_that_its_script_lacks(rig):
     rig.start(0)
     rig.add_worker(within=("env", "SCENARIO_OF_A_WORKER=ssp585"))
     found = rig.client.submit(scenario).result(PATIENCE)
-    expect(found == scenario(), f"it gave {found}")
+    assert found == scenario()

@@ -18,7 +18,9 @@ from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import http_token
 
 WORKERS = {"BOTH": "same", "DIFFERS": "worker's", "ONLY_THERE": "worker's", "SLURM_JOB_ID": "1"}
-CLIENTS = {"BOTH": "same", "DIFFERS": "client's", "SCENARIO": "ssp585", "LAB_YEAR": "2050"}
+WORKERS |= {"STRAY": "worker's", "stray": "worker's", "NODE_DISK": "/node"}
+CLIENTS = {"BOTH": "same", "NODE_DISK": "/login", "NODE_RACK": "3", "DIFFERS": "client's"}
+CLIENTS |= {"SCENARIO": "ssp585", "LAB_YEAR": "2050"}
 CLIENTS |= {"SLURM_JOB_ID": "2", "SLURM_ARRAY_TASK_ID": "7", "USER": "ada", "COLUMNS": "17"}
 SCRIPT = """
 import os, shutil, subprocess, sys, tidegraph
@@ -35,6 +37,7 @@ with tidegraph.Client(sys.argv[1], progress=False) as client:
 def lab(tmp_path_factory):
     shell = Shell(tmp_path_factory.mktemp("lab"))
     options = "--workers", 1, "--http", "127.0.0.1:0", "--message-level", "debug"
+    options += "--machine-variables", "ONLY_THERE,NODE_*"
     try:
         shell.start("up", *options, "--state-dir", "state", USER="service", **WORKERS)
         shell.await_workers(1)
@@ -65,9 +68,13 @@ def run(lab, folder, source, *arguments, **more):
         ("from helper import task", "ssp585"),
         ("task = lambda: os.environ['DIFFERS']", "client's"),
         ("task = lambda: os.environ['SLURM_ARRAY_TASK_ID']", "7"),
+        ("task = lambda: os.environ['NODE_RACK']", "3"),
+        ("os.environ['NODE_DISK'] = 'set'\ntask = lambda: os.environ['NODE_DISK']", "set"),
         # These are the worker's.
         ("task = lambda: os.environ['USER'] + os.environ['SLURM_JOB_ID']", "service1"),
         ("task = lambda: os.environ['ONLY_THERE']", "worker's"),
+        ("task = lambda: os.environ['NODE_DISK']", "/node"),
+        ("task = lambda: os.environ['node_disk'.upper()]", "/node"),
         ("task = lambda: shutil.get_terminal_size().columns != 17", "True"),
         # Nothing here asks for a variable that is withheld.
         ("task = lambda: subprocess.call('true', env={**os.environ, 'A': ''})", "0"),
@@ -114,6 +121,31 @@ def test_own_code_that_asks_for_another_raises(lab, tmp_path, code, name):
     shown = run(lab, tmp_path, SCRIPT.format(code), name)
     assert shown.startswith("raised") and f"environment variable {name}" in shown
     assert CLIENTS[name] not in shown
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "return os.getenv('STRAY', 0), os.getenv('stray'), subprocess.getoutput('echo $STRAY')",
+        "return os.getenv(X), X in os.environ, os.environb.get(X.encode()), X in {**os.environ}",
+        "return os.path.expandvars('$' + X), len(os.environ) == len(os.environ.copy())",
+        "return os.environ.setdefault(X, 'own'), os.environ[X], os.environ.pop(X), os.getenv(X)",
+        "os.environ[X] = 'worker\\'s'\n return os.environ[X]",
+        "return os.environ.pop(X, None), subprocess.getoutput('printenv ' + X)",
+        "from unittest.mock import patch\n with patch.dict(os.environ): pass\n return os.getenv(X)",
+    ],
+)
+def test_own_code_lacks_what_only_the_worker_has(lab, tmp_path, code):
+    source = SCRIPT.format(f"X = 'Stray'.upper()\ndef task():\n {code}") + "print(task())"
+    ours, serial = run(lab, tmp_path, source).splitlines()
+    assert ours == serial
+
+
+def test_its_error_names_the_remedy_and_programs_keep_it(lab, tmp_path):
+    code = """def task():
+    try: os.environ['stray']
+    except KeyError as error: return error.__notes__, subprocess.getoutput('printenv stray')"""
+    assert re.search("--machine-variables.*worker's", run(lab, tmp_path, SCRIPT.format(code)))
 
 
 def test_a_notebooks_earlier_cell_names_one(lab, tmp_path):

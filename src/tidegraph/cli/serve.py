@@ -24,6 +24,7 @@ from tidegraph.cli.settings import (
     setting,
     settings,
     size,
+    variable_names,
 )
 from tidegraph.net import shape
 
@@ -167,6 +168,14 @@ _worker = settings(
         type=resources,
         metavar="NAME=N[,NAME=N...]",
         help="What each worker has for the tasks that ask for it, such as GPU=1.",
+    ),
+    setting(
+        "--machine-variables",
+        cls=Several,
+        type=variable_names,
+        metavar="NAME[,NAME...]",
+        help="Environment variables that tasks' own code takes from the worker, such as "
+        "SCRATCH or AWS_*.",
     ),
     setting("--spill-dir", type=FOLDER, help="Where values overflow to.  [default: $TMPDIR]"),
     setting(
@@ -373,6 +382,7 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         machine=options.get("machine") or "",
         label=options.get("label") or "",
         resources=dict(options["resources"]),
+        machine_variables=options["machine_variables"],
         spill_dir=spill_dir,
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],

@@ -3,17 +3,21 @@
 One travels if the analyst's own code has its name. The values of the rest stay in the client, and
 own code that asks a task for one of those raises unless the worker has the same. So a name that
 is missed here costs an error, and never an answer.
+
+One that only the worker has is hidden from own code, unless it is the machine's own. If that code
+has its name, it is removed for libraries and programs too.
 """
 
 import contextlib
 import fnmatch
 import functools
 import hashlib
+import itertools
 import os
 import re
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final
 
@@ -32,6 +36,13 @@ MACHINES_OWN: Final = (
 PARAMETERS: Final = "SLURM_ARRAY_", "PBS_ARRAY"
 """How those begin that look like a machine's, but tell a script which part of a job it is."""
 
+# These size a worker's threads, or tell Tidegraph's own processes what to do.
+_WORKERS_ENDINGS: Final = "_NUM_THREADS", "_MAX_THREADS", "_MAXIMUM_THREADS", "BLOSC_NTHREADS"
+_WORKERS_PREFIX: Final = "TIDEGRAPH_"
+
+UNCHECKED: Final = b""
+"""The check of a variable that the script has, and for which the worker's value stands."""
+
 _IS_MACHINES: Final = re.compile("|".join(map(fnmatch.translate, MACHINES_OWN.split()))).match
 _WITHIN_TEXT: Final = re.compile(r"""(?:\$\{?|["'](?=\w+["']))(\w+)""")  # a command, or a cell
 _LONGEST_TEXT: Final = 100_000
@@ -43,9 +54,44 @@ in_the_script: Final[set[str]] = set()
 
 _searched: Final[dict[int, object]] = {}  # by id
 
+_machines_own: Final[set[str]] = set()  # in an executor: those that its operator has named
+_workers: Final[dict[str, str]] = {}  # and the worker's others
+
 
 def is_machines(name: str) -> bool:
     return bool(_IS_MACHINES(name)) and not name.startswith(PARAMETERS)
+
+
+def is_workers(name: str) -> bool:
+    """Even if the script sets it."""
+    return name.startswith(_WORKERS_PREFIX) or name.endswith(_WORKERS_ENDINGS)
+
+
+def begin(workers: Mapping[bytes, bytes], patterns: Iterable[str]) -> None:
+    """In an executor, with the variables that its worker has, and ``--machine-variables``."""
+    given = {os.fsdecode(name): os.fsdecode(value) for name, value in workers.items()}
+    _machines_own.update(name for each in patterns for name in fnmatch.filter(given, each))
+    for name in given.keys() - _machines_own:
+        if not (is_machines(name) or is_workers(name)):
+            _workers[name] = given[name]
+
+
+def digest_of(name: str) -> int:
+    """Any of own code's strings may be a key, so they are not sent as they are."""
+    return int.from_bytes(hashlib.blake2b(name.encode(errors="replace"), digest_size=4).digest())
+
+
+def settled(
+    sent: Mapping[str, str | None], withheld: Collection[str], absent: Collection[int]
+) -> dict[str, str | None]:
+    """What an executor is to set and remove. One that is sent and also withheld was inherited."""
+    kept = _machines_own.intersection(withheld)
+    removed: dict[str, str | None] = {
+        name: None
+        for name, value in _workers.items()
+        if name not in withheld and digest_of(name) in absent and os.environ.get(name) == value
+    }
+    return removed | {name: value for name, value in sent.items() if name not in kept}
 
 
 def check_of(name: str, value: str) -> bytes:
@@ -109,35 +155,50 @@ def _add(whole: object) -> list[Any]:
 
 
 @contextlib.contextmanager
-def guarded(withheld: dict[str, bytes]) -> Iterator[None]:
+def guarded(sent: Collection[str], withheld: dict[str, bytes]) -> Iterator[None]:
     """In an executor. ``withheld`` has a check for each variable that stayed in the client."""
     kind: Any = type(os.environ)
-    before = _Guarded.doubtful
-    found = {name: os.environ.get(name) for name in withheld}
+    before = _Guarded.doubtful, _Guarded.hidden
+    checked = (name for name, check in withheld.items() if check != UNCHECKED)
+    found = {name: os.environ.get(name) for name in checked if name not in _machines_own}
     _Guarded.doubtful = {
         os.fsencode(name): None if value is None else os.fsencode(value)
         for name, value in found.items()
         if value is None or check_of(name, value) != withheld[name]
     }
-    if _Guarded.doubtful:
+    _Guarded.hidden = {
+        os.fsencode(name): os.fsencode(value) if name in os.environ else None
+        for name, value in _workers.items()
+        if name not in sent and name not in withheld
+    }
+    if _Guarded.doubtful or _Guarded.hidden:
         os.environ.__class__ = os.environb.__class__ = _Guarded
+    if _Guarded.doubtful:
         _programs.activate(True)
     try:
         yield
     finally:
         os.environ.__class__ = os.environb.__class__ = kind
-        _Guarded.doubtful = before
+        _Guarded.doubtful, _Guarded.hidden = before
 
 
 class _Guarded(os._Environ):  # type: ignore[type-arg]
     """Own code that lists the variables finds the withheld ones too, with stand-ins for values."""
 
     doubtful: dict[bytes, bytes | None] = {}  # with the worker's values
+    hidden: dict[bytes, bytes | None] = {}  # likewise, those that the script lacks
     _data: dict[bytes, bytes]
     _listed: Final[dict[Any, Any]] = {}  # the very names that listing gives
 
     def __getitem__(self, name: Any) -> Any:
-        if not (self._is_doubtful(key := self.encodekey(name)) and _is_asked_by_own_code()):
+        if self._is_hidden(key := self.encodekey(name)):
+            error = KeyError(name)
+            error.add_note(
+                "Only this worker has that variable. If it is the machine's own, an operator can "
+                "name it in --machine-variables"
+            )
+            raise error
+        if not (self._is_doubtful(key) and _is_asked_by_own_code()):
             return super().__getitem__(name)
         text, state = os.fsdecode(key), "has another value" if key in self._data else "lacks it"
         reason = (
@@ -152,20 +213,35 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
 
     def __iter__(self) -> Iterator[Any]:
         lacking = filter(self._is_doubtful, self.doubtful) if _is_asked_by_own_code() else ()
-        names = map(self.decodekey, dict.fromkeys([*self._data, *lacking]))
-        return iter([self._listed.setdefault(x, x) for x in names])
+        keys = itertools.filterfalse(self._is_hidden, dict.fromkeys([*self._data, *lacking]))
+        return iter([self._listed.setdefault(x, x) for x in map(self.decodekey, keys)])
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
 
     def __setitem__(self, name: Any, value: Any) -> None:
         if (value := _for_others(value)) is not None:
             super().__setitem__(name, value)
+            if (key := self.encodekey(name)) in self.hidden and _is_asked_by_own_code():
+                del self.hidden[key]
+
+    def pop(self, name: Any, *default: Any) -> Any:
+        if self._is_hidden(key := self.encodekey(name)) and key in self._data:
+            super().__delitem__(name)  # libraries are not to have it either
+        return super().pop(name, *default)
 
     def __delitem__(self, name: Any) -> None:
         if (key := self.encodekey(name)) in self._data or not self._is_doubtful(key):
             super().__delitem__(name)
 
     def clear(self) -> None:
-        for key in list(self._data):
+        """The hidden ones stay, since no copy could bring them back for libraries."""
+        for key in list(itertools.filterfalse(self._is_hidden, self._data)):
             del self[self.decodekey(key)]
+
+    def _is_hidden(self, key: bytes) -> bool:
+        is_workers = key in self.hidden and self._data.get(key) == self.hidden[key]
+        return is_workers and _is_asked_by_own_code()
 
     def _is_doubtful(self, key: bytes) -> bool:
         """Not once a task has set it."""

@@ -10,15 +10,12 @@ import site
 import sys
 import time
 from collections.abc import Iterable, Iterator
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes import inherited
 
 Variables = dict[str, str | None]
 
-# These size a worker's threads, or tell Tidegraph's own processes what to do.
-_WORKERS_ENDINGS: Final = "_NUM_THREADS", "_MAX_THREADS", "_MAXIMUM_THREADS", "BLOSC_NTHREADS"
-_WORKERS_PREFIX: Final = "TIDEGRAPH_"
 # Libraries point variables at their own data as they are imported, and do so in executors too.
 _INSTALLED: Final = tuple(f"{folder}/" for folder in site.getsitepackages())
 
@@ -31,14 +28,12 @@ def read() -> dict[str, Any]:
     """In a client. ``os.umask`` could be asked only by changing it under other threads."""
     with open("/proc/self/status", "rb", buffering=0) as status:
         umask = int(status.read(256).partition(b"\nUmask:")[2].split()[0], 8)
-    variables, withheld = _variables()
-    argv = list(map(str, sys.argv))
-    return {"argv": argv, "variables": variables, "umask": umask, "withheld": withheld}
+    return {"argv": list(map(str, sys.argv)), "umask": umask} | _variables()._asdict()
 
 
 def listed() -> tuple[bytes, ...]:
     """The variables, each as ``NAME=value``, or a bare name if it has been removed."""
-    entries = (name if x is None else f"{name}={x}" for name, x in _variables()[0].items())
+    entries = (name if x is None else f"{name}={x}" for name, x in _variables().variables.items())
     return tuple(map(os.fsencode, entries))
 
 
@@ -47,8 +42,13 @@ def unlisted(entries: Iterable[bytes]) -> Variables:
     return {name: value if sign else None for name, sign, value in parts}
 
 
-def _variables() -> tuple[Variables, dict[str, bytes]]:
-    """Those that travel, and a check for each that is withheld."""
+class _Sorted(NamedTuple):
+    variables: Variables  # which travel
+    withheld: dict[str, bytes]  # a check for each other, and for one that travels only if it must
+    absent: tuple[int, ...]  # the digests of what own code names, and the script lacks
+
+
+def _variables() -> _Sorted:
     now = vars(os.environ)["_data"].copy()
     return _sorted_out(tuple(now.items()), tuple(map(id, now.values())), len(inherited.named()))
 
@@ -56,7 +56,7 @@ def _variables() -> tuple[Variables, dict[str, bytes]]:
 @functools.lru_cache(maxsize=1)
 def _sorted_out(
     items: tuple[tuple[bytes, bytes], ...], _identities: object, _named: int
-) -> tuple[Variables, dict[str, bytes]]:
+) -> _Sorted:
     """One that is set to the value that it had is at least another object."""
     now, first, named = dict(items), _at_start(), inherited.named()
     _ever_set.update(
@@ -67,18 +67,20 @@ def _sorted_out(
     sent, withheld = Variables(), dict[str, bytes]()
     for key in sorted(_ever_set | now.keys()):
         name, value = os.fsdecode(key), os.fsdecode(now[key]) if key in now else None
-        is_workers = name.startswith(_WORKERS_PREFIX) or name.endswith(_WORKERS_ENDINGS)
-        if is_workers or (value or "").startswith(_INSTALLED):
+        if inherited.is_workers(name):
             continue
-        if value is None or key in _ever_set:
+        if (value or "").startswith(_INSTALLED):
+            withheld[name] = inherited.UNCHECKED
+        elif value is None or key in _ever_set:
             sent[name] = value
         elif inherited.is_machines(name):
             continue
         elif name in named:
-            sent[name] = value
+            sent[name], withheld[name] = value, inherited.UNCHECKED
         else:
             withheld[name] = inherited.check_of(name, value)
-    return sent, withheld
+    absent = (x for x in list(named) if x.isupper() and x.isidentifier() and x not in os.environ)
+    return _Sorted(sent, withheld, tuple(sorted(map(inherited.digest_of, absent))))
 
 
 @functools.cache
@@ -92,15 +94,24 @@ def _at_start() -> dict[bytes, bytes]:
 
 @contextlib.contextmanager
 def applied(
-    argv: list[str], variables: Variables, umask: int, withheld: dict[str, bytes] | None = None
+    argv: list[str],
+    variables: Variables,
+    umask: int,
+    withheld: dict[str, bytes] | None = None,
+    absent: tuple[int, ...] = (),
 ) -> Iterator[None]:
-    """In an executor. Afterwards, those that were applied before it are in force again."""
+    """In an executor. Afterwards, those that were applied before it are in force again.
+
+    A job that 0.3.0 stored does not say what else its script had, and has all of the worker's.
+    """
+    guard = contextlib.nullcontext() if withheld is None else inherited.guarded(variables, withheld)
+    variables = inherited.settled(variables, withheld or {}, frozenset(absent))
     _in_force.append(variables)
     before = {name: os.environ.get(name) for each in _in_force for name in each}
     argv_before, sys.argv, umask_before = sys.argv, list(argv), os.umask(umask)
     try:
         assign(variables)
-        with inherited.guarded(withheld or {}):
+        with guard:
             yield
     finally:
         _in_force.remove(variables)

@@ -1,6 +1,7 @@
 """What a worker and its executor say over their socket. Results go by the ``journal`` instead."""
 
 import math
+import os
 import struct
 from typing import Final, NamedTuple
 
@@ -52,6 +53,8 @@ class Start(Record):
     installed: Installed = msgspec.field(default_factory=installed)  # as the worker reported it
     shipped: str = ""  # a folder that it may make if it is not confined, and the worker removes
     ready: "Ready | None" = None  # which it fills in
+    variables: dict[bytes, bytes] = msgspec.field(default_factory=lambda: dict(os.environb))
+    machine_variables: tuple[str, ...] = ()  # as in ``WorkerConfig``
 
 
 class Descriptors(NamedTuple):

@@ -423,10 +423,11 @@ class ExecutorPool:
         popular: Iterable[str] = (),
         spill_dir: Path | None = None,
         slots: int = 1,
+        machine_variables: tuple[str, ...] = (),
     ) -> None:
         self._slots = slots
         self.folder = os.path.realpath(spill_dir or tempfile.gettempdir())
-        self.start = Start(segments.epoch, policy)
+        self.start = Start(segments.epoch, policy, machine_variables=machine_variables)
         self.segments = segments
         self.blobs = blobs
         self.printed = printed

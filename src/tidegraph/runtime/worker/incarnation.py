@@ -14,6 +14,8 @@ from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from pathlib import Path
 from typing import Any, Final
 
+from msgspec.structs import replace
+
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.memory import graph_of, room_before_spilling
 from tidegraph.core.worker.state import MEMORY
@@ -41,7 +43,7 @@ from tidegraph.runtime.checkpoints.bequests import first_pack_of
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.executor.messages import Start, Variant
+from tidegraph.runtime.executor.messages import Variant
 from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
 from tidegraph.runtime.worker.bequeathing import Bequeather
@@ -144,6 +146,7 @@ class Incarnation:
             welcome.libraries,
             config.spill_dir,
             config.slots,
+            config.machine_variables,
         )
         self._lookout = Lookout(self.worker, self._executors, self._send)
         self._preloaded = self._executors.server.libraries
@@ -248,7 +251,7 @@ class Incarnation:
 
     def replace_executors(self, policy: Policy | None = None) -> None:
         if policy is not None:
-            self._executors.start = Start(self.epoch, policy)
+            self._executors.start = replace(self._executors.start, policy=policy)
         self._executors.retire_all()
 
     def notice(self, grace: float) -> None:
