@@ -6,4 +6,6 @@
 
 **Cause.** Dask's own loops over rows call `get_partition`, which is taken for a choice of one partition. The other steps drop the new index, or read only its start, but are not among those that `unknown_divisions` knows to do so.
 
+**Fix.** The rules of [V143](bug-v143-steps-that-see-unknown-ends.md) allow them, and a loop over rows is judged once, as a whole.
+
 **Test.** `tests/bugs/test_partition_ends.py`.

@@ -60,4 +60,4 @@ Refusing `map_partitions` and `reset_index` would have refused ordinary programs
 A function that works row by row is refused in `map_partitions` too, since nothing shows that it does. The guesses from bytecode at a loop over all partitions are gone: see [N106](bug-n106-loop-over-partitions-is-refused.md).
 No imitation of Dask's tokens became needless. Each part that is left spares a right program this refusal, so deleting it would only refuse more.
 
-**What still differs.** Files are written one for each partition. The last bits of a sum follow the partitions, and so does the order of ties, since pandas' sort is not stable. A `head` that is complete here could have run short serially. `tests/client/test_unknown_ends.py` has 21 steps that must raise and 20 that must give the serial answer, after each kind of doubt.
+**What then still differed** ([V143](bug-v143-steps-that-see-unknown-ends.md) has today's rule). Files are written one for each partition. The last bits of a sum follow the partitions, and so does the order of ties, since pandas' sort is not stable. A `head` that is complete here could have run short serially. `tests/client/test_unknown_ends.py` has 21 steps that must raise and 20 that must give the serial answer, after each kind of doubt.

@@ -1722,6 +1722,8 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 |---|---|---|
 | `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
 | `test_clocks_that_jump` names each process's shift in `CLOCK_SHIFT_FILE` | The same, in `LD_SHIFT_FILE`. Its faults, timing and assertions are unchanged | The test names that variable, so tasks were sent the client's and lost their worker's clock. `LD_*` are each machine's own |
+| `test_cli_inherited_variables.py`: own code reads `ONLY_THERE`, which only the worker has | The same, from a worker that names it in `--machine-variables`. For one that is not named, new cases demand the serial answer | V142 |
+| The outside checker's workers have `OUTSIDE_PROCESS` | They name it in `--machine-variables` | Its tasks record their machine by it, and were being sent the analyst's |
 
 ## Partitions whose ends are unknown
 
@@ -1730,6 +1732,8 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A loop over all partitions of a sort in doubt is not refused (three tests in `test_admitted_differences.py`, one of them open, and one in `test_call_sites.py`) | Such loops raise, and ask for `divisions=` (`test_unknown_ends.py`) | They see where partitions end, which was a silent difference |
 | `map_partitions(len)` after such a sort gives the serial lengths (open) | It raises (`test_unknown_ends.py`) | The serial ends cannot be known |
 | V114's script: the sample is the serial one (open) | It is that, or is refused with `npartitions=`. Its control must not be refused | The same |
+| `test_every_row_can_be_written` after a cut in doubt | Writing a file for each partition raises and leaves nothing, and a single file is the serial one. After a sort it is unchanged | The files ended elsewhere than serially, with no error |
+| `persist` raises for an unknown index or order (two cases in `test_unknown_ends.py`) | Computing the persisted frame raises the same | The doubt now passes through `persist` |
 ## With the newest libraries
 
 | Old demand | New demand | Why |

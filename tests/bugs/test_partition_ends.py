@@ -1,4 +1,4 @@
-"""After a sort whose serial partitions cannot be known, some steps are judged wrongly."""
+"""V143 and N171: steps after a sort whose serial partitions cannot be known."""
 
 import dask.bag as db
 import dask.dataframe as dd
@@ -6,7 +6,6 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.client.test_unknown_ends import serially
 from tidegraph import GraphError
 
@@ -43,21 +42,16 @@ BLIND = {
 }
 
 
-@open_bug("V143: it can see where partitions end, and is not refused")
 @pytest.mark.parametrize("step", SEEING)
 def test_a_step_gives_the_serial_answer_or_is_refused(client, step):
     serial = serially(lambda: SEEING[step](readings()))
     try:
-        expect(SEEING[step](readings()) == serial, "it is not the serial answer")
+        assert SEEING[step](readings()) == serial
     except GraphError as error:
         assert "divisions=" in str(error)
 
 
-@open_bug("N171: it cannot see where partitions end, and is refused")
 @pytest.mark.parametrize("step", BLIND)
 def test_a_step_that_cannot_see_the_ends_is_not_refused(client, tmp_path, step):
     serial = serially(lambda: BLIND[step](readings(), tmp_path / "serial.csv"))
-    try:
-        assert BLIND[step](readings(), tmp_path / "ours.csv") == serial
-    except GraphError as error:
-        expect(False, str(error))
+    assert BLIND[step](readings(), tmp_path / "ours.csv") == serial

@@ -8,7 +8,7 @@ import pytest
 from dask.dataframe.dask_expr import _repartition, _shuffle
 
 from tests.rewrites.comparing import exchanging
-from tidegraph import GraphError
+from tidegraph import GraphError, wait
 from tidegraph.graph.dask import serial_sizes
 
 ROWS = 4000
@@ -137,24 +137,55 @@ def test_so_do_those_that_only_a_sort_puts_in_doubt(client):
     with pytest.raises(GraphError, match="starts again in each partition"):
         sorted_in_doubt().reset_index().groupby("k").v.idxmax().compute()
     with pytest.raises(GraphError, match="starts again in each partition"):
-        unnamed().sort_values("t", ignore_index=True).persist()
+        unnamed().sort_values("t", ignore_index=True).persist().compute()
     assert unnamed().sort_values("t").t.compute().tolist() == list(range(ROWS))
 
 
-@pytest.mark.parametrize("build", [sorted_in_doubt, cut_in_doubt])
-def test_every_row_can_be_written(client, tmp_path, build):
+def test_every_row_can_be_written(client, tmp_path):
+    build = sorted_in_doubt
     build().to_csv(tmp_path / "*.csv")
     build().reset_index(drop=True).to_parquet(tmp_path / "table", write_index=False)
     build().to_parquet(tmp_path / "indexed")
     tables = [dd.read_parquet(tmp_path / name) for name in ("table", "indexed")]
-    for found in (dd.read_csv(tmp_path / "*.csv"), *tables):
+    build().to_json(tmp_path / "*.json")
+    build().reset_index().to_orc(tmp_path / "orc", write_index=False)
+    build().to_sql("rows", url := f"sqlite:///{tmp_path}/rows.db")
+    tables += dd.read_json(tmp_path / "*.json"), dd.read_orc(str(tmp_path / "orc"))
+    for found in (dd.read_csv(tmp_path / "*.csv"), dd.read_sql_table("rows", url, "t"), *tables):
         assert sorted(found.v.compute()) == list(range(ROWS))
+
+
+def test_a_cut_in_doubt_shows_in_no_file_sum_or_order_of_groups(client, tmp_path):
+    for use in (
+        lambda x: x.to_csv(tmp_path / "*.csv"),
+        lambda x: x.to_json(tmp_path / "*.json"),
+        lambda x: x.to_parquet(tmp_path / "table"),
+        lambda x: (x.persist().v / 3).sum().compute(),
+        lambda x: x.groupby("t").count().compute(),
+    ):
+        with pytest.raises(GraphError, match=r"than in a serial run.*npartitions=\d"):
+            use(cut_in_doubt())
+    assert not [x for x in tmp_path.rglob("*") if x.is_file()]
+    cut_in_doubt().to_csv(tmp_path / "ours.csv", single_file=True)
+    serially(lambda: cut_in_doubt().to_csv(tmp_path / "serial.csv", single_file=True))
+    assert (tmp_path / "ours.csv").read_text() == (tmp_path / "serial.csv").read_text()
+
+
+def test_the_order_of_ties_is_refused_only_where_it_shows(client, tmp_path):
+    tied = unnamed().assign(t=lambda x: x.t // 9).set_index("t").persist()
+    wait(tied)
+    assert tied.groupby("k").v.sum().compute().equals(table().groupby("k").v.sum())
+    for use in (tied.compute, tied.head, tied.v.cumsum().max().compute):
+        with pytest.raises(GraphError, match=r"a sort's ties.*divisions="):
+            use()
+    with pytest.raises(GraphError, match="a sort's ties"):
+        tied.to_parquet(tmp_path)
 
 
 def test_a_shuffle_is_refused_if_the_number_of_partitions_is_in_doubt(client):
     other = dd.from_pandas(table(), 4)
     for use in (
-        lambda x: x.shuffle("k").persist(),
+        lambda x: x.shuffle("k").persist().compute(),
         lambda x: x.drop_duplicates(split_out=True).compute(),
         lambda x: x.merge(other, on="t").groupby("k_y").first().compute(),
     ):

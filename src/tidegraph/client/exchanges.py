@@ -21,6 +21,7 @@ import dask.config
 from tidegraph.client import partition_ends
 from tidegraph.graph.dask.collections import is_frame
 from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.graph.dask.unknowns import unjudged
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 _may_exchange: Final = ContextVar("may_exchange", default=False)
@@ -128,9 +129,8 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
 
 def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
     from tidegraph.graph.dask.serial_names import as_named_serially
-    from tidegraph.graph.dask.unknown_divisions import choosing_ends
 
-    with choosing_ends():
+    with unjudged():
         return original(frame, as_named_serially(column), *others, **named)
 
 
@@ -164,12 +164,15 @@ def _to_dataframe(
 
 
 def _optimize(original: Any, *arguments: Any, **keywords: Any) -> Any:
-    results = original(*arguments, **keywords)
-    if len(arguments) == 1 and is_frame(arguments[0]):
-        from tidegraph.graph.dask.serial_names import note_optimized
+    if not (len(arguments) == 1 and is_frame(frame := arguments[0])):
+        return original(*arguments, **keywords)
+    from tidegraph.graph.dask import serial_names, unknown_divisions
 
-        kind = type(arguments[0])
-        note_optimized(arguments[0].expr, lambda twin: original(kind(twin)), results[0].expr)
+    doubt, kind = unknown_divisions.kept_doubt(frame.expr), type(frame)
+    with unjudged():
+        results = original(frame, **keywords)
+    serial_names.note_optimized(frame.expr, lambda twin: original(kind(twin)), results[0].expr)
+    unknown_divisions.note(results[0].expr, doubt)
     return results
 
 

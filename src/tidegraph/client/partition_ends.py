@@ -1,60 +1,56 @@
-"""Where ``graph.dask.unknown_divisions`` hears of the steps that can see partitions' ends.
+"""Where ``graph.dask.unknown_divisions`` hears of what Dask is to do with a dataframe.
 
 Each hook imports it when it is first needed, because it imports Dask's dataframes.
 """
 
+import contextvars
 import functools
 import inspect
 import sys
-import traceback
+from collections.abc import Iterator
 from typing import Any, Final
 
-from tidegraph.graph.dask.collections import is_frame
+from tidegraph.graph.dask.unknowns import COUNT, ENDS, INDEX, NOTHING, ORDER, PARTITIONS, unjudged
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 _OTHER_ROWS: Final = "these partitions may have other rows"
 
 
-def _require_known(risk: str, *given: Any) -> None:
-    from tidegraph.graph.dask.unknown_divisions import require_known_ends
+def _optimize(original: Any, expression: Any, *arguments: Any, **keywords: Any) -> Any:
+    if "dask.dataframe.dask_expr._collection" not in sys.modules:
+        return original(expression, *arguments, **keywords)
+    from tidegraph.graph.dask import unknown_divisions
 
-    for frame in filter(is_frame, given):
-        require_known_ends(frame.expr, risk)
-
-
-def _is_called_by_dask(name: str) -> bool:
-    """Its own uses work row by row, or write every row. A method calls the function of its name."""
-    for caller, _ in traceback.walk_stack(sys._getframe()):
-        package = str(caller.f_globals.get("__name__")).partition(".")[0]
-        if package != "tidegraph" and (package, caller.f_code.co_name) != ("dask", name):
-            return package == "dask"
-    return False
+    return unknown_divisions.optimize(original, expression, *arguments, **keywords)
 
 
-def _hand_over(name: str, original: Any, /, *arguments: Any, **keywords: Any) -> Any:
-    """The caller's code gets each partition, or an array's chunks are the partitions."""
-    result = original(*arguments, **keywords)
-    if hasattr(type(result), "chunks") or not _is_called_by_dask(name):
-        _require_known(f"{name} may be given other partitions", *arguments, *keywords.values())
-    return result
+def _make_tasks(original: Any, source: Any) -> Any:
+    """Whoever is given a frame's tasks can see all of each partition."""
+    if "dask.dataframe.dask_expr._collection" not in sys.modules:
+        return original(source)
+    from tidegraph.graph.dask.unknown_divisions import require_known
 
-
-def _show(name: str, original: Any, /, *arguments: Any, **keywords: Any) -> Any:
-    _require_known(f"{name} may be given other partitions", *arguments, *keywords.values())
-    return original(*arguments, **keywords)
+    if not require_known(getattr(source, "_expr", source), ~NOTHING):
+        return original(source)
+    with unjudged():
+        return original(source)
 
 
 def _draw_rows(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> Any:
+    from tidegraph.graph.dask.unknown_divisions import require_known
+
     given = inspect.signature(original).bind(frame, *arguments, **keywords).arguments
     if given.get("random_state") is not None:
-        _require_known("a seeded draw may pick other rows", frame)
+        require_known(frame.expr, ENDS | ORDER, "a seeded draw may pick other rows")
     return original(frame, *arguments, **keywords)
 
 
 def _choose_partitions(original: Any, frame: Any, index: Any) -> Any:
+    from tidegraph.graph.dask.unknown_divisions import require_known
+
     chosen = original(frame, index)
-    if chosen.npartitions < frame.npartitions:
-        _require_known(_OTHER_ROWS, frame)
+    if list(chosen.expr.operand("partitions")) != list(range(frame.npartitions)):
+        require_known(frame.expr, ENDS, _OTHER_ROWS)
     return chosen
 
 
@@ -71,45 +67,87 @@ def _take_end(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> An
     return rows
 
 
-def _optimize(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> Any:
-    from tidegraph.graph.dask.unknown_divisions import note_optimized
+def _describe(original: Any, frame: Any) -> Any:
+    """What Dask and we do with its ``divisions`` or ``npartitions`` is judged as a step."""
+    found, caller = original(frame), sys._getframe(2).f_globals
+    if str(caller.get("__name__")).partition(".")[0] not in ("dask", "tidegraph"):
+        from tidegraph.graph.dask.unknown_divisions import require_known
 
-    optimized = original(frame, *arguments, **keywords)
-    note_optimized(frame.expr, optimized.expr)
-    return optimized
+        has_bounds = isinstance(found, tuple) and found[0] is not None
+        require_known(frame.expr, PARTITIONS if has_bounds else COUNT)
+    return found
 
 
-def _lower(original: Any, expression: Any) -> Any:
-    if "dask.dataframe.dask_expr._collection" in sys.modules:
-        from tidegraph.graph.dask.unknown_divisions import require_blind_steps
+def _find_divisions(original: Any, frame: Any, col: Any = None, set_divisions: bool = False) -> Any:
+    """Those that are only set, as by ``set_index(sorted=True)``, have the frame's doubt."""
+    from tidegraph.graph.dask.unknown_divisions import require_known
 
-        require_blind_steps(expression)
-    return original(expression)
+    if not set_divisions:
+        require_known(frame.expr, PARTITIONS)
+    with unjudged():
+        return original(frame, col, set_divisions)
+
+
+def _iterate(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> Iterator[Any]:
+    """Dask computes each partition in turn."""
+    from tidegraph.graph.dask.unknown_divisions import require_known
+
+    rows = original(frame, *arguments, **keywords)
+    hides_index = original.__name__ == "__iter__" or keywords.get("index") is False
+    if not require_known(frame.expr, ORDER if hides_index else ORDER | INDEX):
+        return rows  # type: ignore[no-any-return]
+    with unjudged():
+        context = contextvars.copy_context()
+    return (row for (row,) in iter(functools.partial(context.run, next, zip(rows), None), None))
+
+
+def _write(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    """These take the partitions as delayeds. An argument that we do not look at shows more."""
+    from tidegraph.graph.dask.unknown_divisions import require_known
+
+    call = inspect.signature(original).bind(*arguments, **keywords)
+    call.apply_defaults()
+    given, name = call.arguments | keywords, original.__name__
+    hides_index = given.get("write_index" if name == "to_orc" else "index") is False
+    if name == "to_json":
+        hides_index = given["orient"] == "records"
+    seen = ORDER if hides_index and name != "to_hdf" else ORDER | INDEX
+    is_one = name == "to_sql" or given.get("single_file")
+    if not require_known(call.args[0].expr, seen, as_files=not is_one):
+        return original(*arguments, **keywords)
+    with unjudged():
+        return original(*arguments, **keywords)
 
 
 def _measure(original: Any, frame: Any) -> Any:
-    from tidegraph.graph.dask import serial_sizes, unknown_divisions
+    from tidegraph.graph.dask import serial_sizes
 
-    with unknown_divisions.choosing_ends():
+    with unjudged():
         part = serial_sizes.measured_part(frame)
         return original(frame) if serial_sizes.are_exact(part) else serial_sizes.measure(part)
 
 
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
-    "dask._expr": {"Expr.lower_completely": _lower},
+    "dask._expr": {"optimize_until": _optimize, "Expr.__dask_graph__": _make_tasks},
     "dask.dataframe.dask_expr._repartition": {"_compute_mem_usages": _measure},
     "dask.dataframe.dask_expr._collection": {
+        "FrameBase.__dask_graph__": _make_tasks,
         "FrameBase._partitions": _choose_partitions,
         "FrameBase.sample": _draw_rows,
         "FrameBase.random_split": _draw_rows,
         "FrameBase.head": _take_end,
         "FrameBase.tail": _take_end,
-        "FrameBase.optimize": _optimize,
-        "FrameBase.to_bag": functools.partial(_show, "to_bag"),
-        "FrameBase.to_delayed": functools.partial(_hand_over, "to_delayed"),
-        "map_overlap": functools.partial(_hand_over, "map_overlap"),
-        "map_partitions": functools.partial(_hand_over, "map_partitions"),
-        "melt": functools.partial(_show, "melt"),
+        "FrameBase.compute_current_divisions": _find_divisions,
+        "FrameBase.divisions": _describe,
+        "FrameBase.npartitions": _describe,
+        "DataFrame.iterrows": _iterate,
+        "DataFrame.itertuples": _iterate,
+        "Series.__iter__": _iterate,
     },
+    "dask.dataframe.io.csv": {"to_csv": _write},
+    "dask.dataframe.io.hdf": {"to_hdf": _write},
+    "dask.dataframe.io.json": {"to_json": _write},
+    "dask.dataframe.io.sql": {"to_sql": _write},
+    "dask.dataframe.io.orc.core": {"to_orc": _write},
 }
 hooks: Final = Hooks(_BY_MODULE)

@@ -16,6 +16,7 @@ from dask._expr import Expr, FinalizeCompute
 from dask.core import flatten
 from dask.delayed import Delayed
 
+from tidegraph.graph.dask.unknowns import unjudged
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.values import arrow_tokens
 
@@ -63,7 +64,21 @@ class Arguments:
     def persist(self, keep: Callable[..., Any]) -> tuple[Any, ...]:
         """Rebuild the arguments on the handles that ``keep(graph, keys)`` returns."""
         # Optimising a dataframe can change its partitions, which its rebuilder must know.
-        collections, frames = list(self._collections), self._frames_optimized()
+        if not (frames := self._frames_optimized()):
+            return self.restore(self._persisted(keep, frames))
+        from tidegraph.graph.dask import serial_names, unknown_divisions  # which need pandas
+
+        doubts = {place: unknown_divisions.kept_doubt(x) for place, x in frames.items()}
+        with unjudged():
+            persisted = self._persisted(keep, frames)
+        for place, optimized in frames.items():
+            given, kept = self._collections[place].expr, persisted[place].expr
+            serial_names.note_persisted(given, optimized, kept)
+            unknown_divisions.note(kept, doubts[place])
+        return self.restore(persisted)
+
+    def _persisted(self, keep: Callable[..., Any], frames: dict[int, Any]) -> Any:
+        collections = list(self._collections)
         for place, collection in enumerate(collections):
             if place in frames:
                 collections[place] = new_collection(frames[place].fuse())  # type: ignore[no-untyped-call]
@@ -74,16 +89,9 @@ class Arguments:
             with arrow_tokens.keeping(bool(frames)):
                 return keep(*arguments)
 
-        persisted = dask.base.persist(  # type: ignore[no-untyped-call]
+        return dask.base.persist(  # type: ignore[no-untyped-call]
             *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep_with_tokens
         )
-        for place, optimized in frames.items():
-            from tidegraph.graph.dask import serial_names, unknown_divisions  # which need pandas
-
-            given, kept = self._collections[place].expr, persisted[place].expr
-            serial_names.note_persisted(given, optimized, kept)
-            unknown_divisions.note_persisted(given, kept)
-        return self.restore(persisted)
 
     def _frames_optimized(self) -> dict[int, Any]:
         """Their expressions by place, as ``dask.persist`` would have them: together, not fused."""

@@ -198,6 +198,10 @@ class Hooks:
             self._found.add(target)
         if isinstance(owner, type) and _is_static(vars(owner).get(attribute)):
             return setattr(owner, attribute, staticmethod(self._wrap(original, hook, target)))
+        if type(original) is property:
+            return setattr(
+                owner, attribute, original.getter(self._wrap(original.fget, hook, target))
+            )
         if isinstance(original, type):
             wrapper = hook(original)
         elif self._diverts and _can_divert(_namespace(owner).get(attribute)):

@@ -113,8 +113,11 @@ def draws(_: Path) -> Steps:
     for choose in (frame.partitions.__getitem__, frame.get_partition):
         choose(0)
         yield ["dask.FrameBase._partitions"]
-    frame.map_partitions(abs, meta=frame).optimize()
-    yield ["dask.map_partitions", "dask.FrameBase.optimize", "dask.Expr.lower_completely"]
+    for optimize in (frame.optimize, _import("dask.base").collections_to_expr([frame]).optimize):
+        optimize()
+        yield ["dask.optimize_until"]
+    frame.to_delayed()
+    yield ["dask.FrameBase.__dask_graph__", "dask.Expr.__dask_graph__"]
 
 
 def sizes(folder: Path) -> Steps:

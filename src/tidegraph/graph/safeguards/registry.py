@@ -296,8 +296,9 @@ _STORE_CHANGES: Final = "set delete set_sync delete_sync delete_dir clear set_if
 
 PUBLIC: Final = (
     *_each("dask.read_", "csv table fwf json parquet orc hdf sql_table sql_query text avro"),
-    *_each("dask.", "optimize melt"),
-    *_each("dask.FrameBase.", "head tail to_bag to_delayed"),
+    *_each("dask.", "optimize to_csv to_hdf to_json to_orc to_sql"),
+    *_each("dask.", "DataFrame.iterrows DataFrame.itertuples Series.__iter__"),
+    *_each("dask.FrameBase.", "head tail divisions npartitions compute_current_divisions"),
     *_each("pandas.read_", "csv table fwf json parquet orc hdf sql sql_table sql_query"),
     *_each("numpy.", "load loadtxt genfromtxt"),
     *_each("pyarrow.", "read_table read_metadata read_schema ParquetFile.__init__ dataset"),
