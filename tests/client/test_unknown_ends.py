@@ -151,7 +151,9 @@ def test_every_row_can_be_written(client, tmp_path):
     build().reset_index().to_orc(tmp_path / "orc", write_index=False)
     build().to_sql("rows", url := f"sqlite:///{tmp_path}/rows.db")
     tables += dd.read_json(tmp_path / "*.json"), dd.read_orc(str(tmp_path / "orc"))
-    for found in (dd.read_csv(tmp_path / "*.csv"), dd.read_sql_table("rows", url, "t"), *tables):
+    serially(lambda: build().to_sql("serial", url))
+    assert pd.read_sql_table("rows", url).equals(pd.read_sql_table("serial", url))
+    for found in (dd.read_csv(tmp_path / "*.csv"), *tables):
         assert sorted(found.v.compute()) == list(range(ROWS))
 
 

@@ -127,23 +127,28 @@ def _measure(original: Any, frame: Any) -> Any:
         return original(frame) if serial_sizes.are_exact(part) else serial_sizes.measure(part)
 
 
+_OF_STEPS: Final[dict[str, Hook]] = {
+    "optimize_until": _optimize,
+    "Expr.__dask_graph__": _make_tasks,
+}
+_OF_FRAMES: Final[dict[str, Hook]] = {
+    "FrameBase.__dask_graph__": _make_tasks,
+    "FrameBase._partitions": _choose_partitions,
+    "FrameBase.sample": _draw_rows,
+    "FrameBase.random_split": _draw_rows,
+    "FrameBase.head": _take_end,
+    "FrameBase.tail": _take_end,
+    "FrameBase.compute_current_divisions": _find_divisions,
+    "FrameBase.divisions": _describe,
+    "FrameBase.npartitions": _describe,
+    "DataFrame.iterrows": _iterate,
+    "DataFrame.itertuples": _iterate,
+    "Series.__iter__": _iterate,
+}
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
-    "dask._expr": {"optimize_until": _optimize, "Expr.__dask_graph__": _make_tasks},
+    "dask._expr": _OF_STEPS,
     "dask.dataframe.dask_expr._repartition": {"_compute_mem_usages": _measure},
-    "dask.dataframe.dask_expr._collection": {
-        "FrameBase.__dask_graph__": _make_tasks,
-        "FrameBase._partitions": _choose_partitions,
-        "FrameBase.sample": _draw_rows,
-        "FrameBase.random_split": _draw_rows,
-        "FrameBase.head": _take_end,
-        "FrameBase.tail": _take_end,
-        "FrameBase.compute_current_divisions": _find_divisions,
-        "FrameBase.divisions": _describe,
-        "FrameBase.npartitions": _describe,
-        "DataFrame.iterrows": _iterate,
-        "DataFrame.itertuples": _iterate,
-        "Series.__iter__": _iterate,
-    },
+    "dask.dataframe.dask_expr._collection": _OF_FRAMES,
     "dask.dataframe.io.csv": {"to_csv": _write},
     "dask.dataframe.io.hdf": {"to_hdf": _write},
     "dask.dataframe.io.json": {"to_json": _write},
