@@ -66,6 +66,8 @@ The error now comes after 0.5 s if the witness is killed. If it is frozen, that 
 
 ## Looking before a task starts
 
+This has been [replaced](declared-folders.md).
+
 A task that has not started can move whatever its code does. A wrong guess about its paths then costs time, or leaves things as they were, and cannot repeat an effect.
 
 | Option | Verdict |

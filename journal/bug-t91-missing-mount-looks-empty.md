@@ -8,7 +8,7 @@
 
 **Fix.** A worker whose mounts differ from any other's now judges each path as it is used, by asking workers that have other storage there. If they see it, the run fails and the worker is set aside. The guess stays, since only a task that has not started can move without a retry. Hidden names do not count, which answers [the earlier objection](blind-workers.md) about optional files. Still open: no other worker sees the mount or answers, it is inside another remote mount or went in the last 2 s, or C code lists it.
 
-**Test.** `tests/faults/test_foreseen_mounts.py`. Its lone worker is expected to fail.
+**Test.** `tests/faults/test_compared_mounts.py`.
 
 **Cost.** On such a worker `stat` costs a Python call, and a use of that folder asks the others up to once a second, or each time if they differ.
 
@@ -17,4 +17,7 @@ The worker is not set aside for that, since the others may be no better. Mounts 
 
 systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_systemd_was_to`. With neither, nor a witness, no fix is possible: the worker's folder and mounts are then just those of a machine where that folder is rightly empty.
 
-**Declared folders.** All of that is closed for [a folder that is declared](declared-folders.md), and stays open for others.
+**Declared folders.** All of that is closed for [a folder that is declared, and by comparing mounts](declared-folders.md) where none is. The guess, and the questions to other workers, have gone.
+
+**Still open.** A folder that confinement refuses looks empty to C code that ignores the error, and to a program whose arguments do not name it. The recorder could see both, but only by stopping every `open` and `stat` of every task. Until then the words of a command are still read for this, since without them `ls /undeclared | wc -l` would be silent too.
+The test is `test_a_program_does_not_find_a_refused_folder_empty`.

@@ -1858,3 +1858,10 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 |---|---|---|
 | T190's test in `test_hidden_folders.py` | Its task removes the folder under `unrecorded()` | It stands for another machine, whose calls no recorder sees. A graph's own task may remove its files. The demand is the same |
 | T211's test in `test_lasting_folder.py` | The other account also searches the whole home | It demands more |
+| `test_foreseen_mounts.py`, now `test_compared_mounts.py`: fifteen jobs go elsewhere with no retry | They share one cluster, with one or three lacking workers, and compiled code joins them | The same answers, and the lacking workers must finish no task at all |
+| Its task that reads its path from a file, with or without retries, and its lone worker | Both expected failures now pass: the first as the compiled job, with no retry | They demand more |
+| A task that cannot move raises, however it looks | It does not start, warns with the reason, and is right once the mount is there | No way of looking can find the folder empty |
+| A doubted worker serves other graphs, what need not move, and what only it can run (three tests) | Replaced by a test that it serves all once the cluster has `--no-compare-mounts` | **Weaker by design:** with no flag it now serves nothing. The changelog has the step |
+| The table of doubts | A minority's mount now counts, and there are more cases | It demands more |
+| `test_missing_mounts.py`, and the restart in `test_shared_folders.py` | Their schedulers have `--no-compare-mounts` | Otherwise no read would fail there. The demands are the same |
+| `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |

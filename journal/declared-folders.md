@@ -12,7 +12,7 @@
 | An automounter's? | They do not count, since they come back when wanted | |
 | A server that withdraws a folder? | A thread looks every 2 s. A look that hangs pauses only a worker that has yet to find the folder | |
 
-**With nothing declared,** the search stays, and so does T91. We meant to delete it, and found no rule without it that is no worse for such a cluster.
+**With nothing declared,** the search stayed at first, and so did T91. We meant to delete it, and found no rule without it that is no worse for such a cluster.
 
 | In place of the search | Outcome |
 |---|---|
@@ -23,9 +23,21 @@
 | The client as a witness, for a mount that every worker lacks | Not built. A login node has the home folders, and cloud workers do not. Any library that resolves a path in `~` would then fail every task of a cluster that is right today |
 | The scheduler as a witness | The same, and it must not look at paths that tasks name |
 
-The words of a command are also how a task fails whose program was refused a folder by confinement.
-The search can go once a cluster of several machines has to declare its folders, if only as none. That breaks every start script, so it is a decision for a release.
+**So such a cluster now compares mounts, and refuses where they differ** (`graph/views.py`). That gives up being no worse: a cluster whose machines rightly differ must say which folders matter, or that none does. One whose machines agree needs nothing, and the search has gone from executors.
+
+| Question | Answer | Rejected |
+|---|---|---|
+| Who is a witness? | Any other worker, and the lacking one is paused | Only a majority: a task may need what most have lost |
+| And the client? | Its graph carries its mounts, and raises on a worker that lacks one. So what tasks find empty, a serial run finds empty too | Pausing for it: one laptop could stop everybody's work. Asking at submission: workers may join later |
+| Runs under way when a witness joins? | They finish and are believed, like those that ended a moment sooner | Failing them: one odd node would cost every `at_most_once` task |
+| Local disks? | They count only under one kernel, between namespaces. Of two workers that differ by a `tmpfs`, the one that has it lacks. One at `--spill-dir` does not count | Pausing both, which leaves nobody |
+| Mounts that come on demand? | Those below an automounter, and an NFS server's further disks at their own paths, do not count | |
+| `/etc/fstab`? | As before, a task raises if it uses such a folder | Pausing a single machine for a stale entry |
+| Every cluster must declare? | No | It breaks every start script, and most have nothing to fear |
+
+The comparison cannot tell an NFS 3 server's further disk, which must be mounted by hand at its own path, from one that comes on demand. Nor does it miss a local disk that is taken from the only worker's container during a run.
+A retry still reads the paths of unfinished writes from their pickles, in the client. A miss there only refuses the retry.
 
 **Limits of the rule.** A mount that goes and comes back, with the same number, before its worker has been scheduled once is missed. NFS and automounters were not tried: the tests use bind mounts and tmpfs, and a table of an automounter's.
 
-**Tests.** `tests/faults/test_shared_folders.py`. The two expected failures in `test_foreseen_mounts.py` declare nothing.
+**Tests.** `tests/faults/test_shared_folders.py`, and with nothing declared `test_compared_mounts.py`.

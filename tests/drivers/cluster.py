@@ -280,7 +280,7 @@ class Cluster:
         patch.setattr(Session, "received", hearing)
         patch.setattr(workers.WorkerSession, "send", sending)
         patch.setattr(incarnation.Incarnation, "__init__", beginning)
-        patch.setattr(incarnation.own_mounts, "describe", dict)  # other tests change the real ones
+        patch.setattr(incarnation.own_mounts, "describe", lambda _: {})  # others change the real
 
     def _with_early_alarms(self, core, now, instructions):
         """A worker's core seldom brings its alarm forward, so now and then this does."""

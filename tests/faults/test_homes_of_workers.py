@@ -6,7 +6,7 @@ import pytest
 
 from tests.client.test_unseen_fences import WRITERS
 from tests.faults.rig import PATIENCE
-from tests.faults.test_foreseen_mounts import mounting
+from tests.faults.test_compared_mounts import mounting
 from tidegraph import TaskError
 
 pytestmark = pytest.mark.slow

@@ -57,13 +57,12 @@ def by_a_function(data):
 
 def start_without(rig, data):
     require_namespaces()
-    rig.start()
+    rig.start(0, AMPLE, "--no-compare-mounts")
     hide = "unshare", "-rm", "sh", "-c", f'mount -t tmpfs none {data} && exec "$@"', "-"
     return rig.add_worker(within=hide)
 
 
 def add_with(rig, data):
-    """Each then has a mount of its own there, so nothing is foreseen, and a read must fail."""
     show = "unshare", "-rm", "sh", "-c", f'mount --bind {data} {data} && exec "$@"', "-"
     return rig.add_worker(within=show)
 

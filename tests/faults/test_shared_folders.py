@@ -5,11 +5,10 @@ import subprocess
 import sys
 
 import dask
-import pyarrow.fs as arrow
 import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE
-from tests.faults.test_foreseen_mounts import DAYS, fill, mounting
+from tests.faults.test_compared_mounts import DAYS, count, fill, in_its_namespace, mounting, note_of
 from tests.support.waiting import eventually
 from tidegraph import TaskError, UnmetResourcesWarning, at_most_once
 from tidegraph.protocol.wire import AskWhy
@@ -36,22 +35,6 @@ def launch_without(rig, data, *options):
     eventually(lambda: rig.client.status().driver.lacking, PATIENCE)
     rig.await_state(worker, "paused")
     return worker
-
-
-def in_its_namespace(worker, script):
-    entering = "nsenter", f"--target={worker.pid}", "--user", "--mount", "--preserve-credentials"
-    subprocess.run([*entering, "sh", "-c", script], check=True)
-
-
-def count(note):
-    """In a way that no hook sees."""
-    chosen = arrow.FileSelector(f"{note.read_text()}/days", allow_not_found=True)
-    return len(arrow.LocalFileSystem().get_file_info(chosen))
-
-
-def note_of(data):
-    (note := data.parent / "note").write_text(str(data))
-    return note
 
 
 @pytest.mark.parametrize("options", [[], ["--no-confine"]])
@@ -151,7 +134,7 @@ def test_a_restart_keeps_a_worker_paused_and_may_change_what_is_declared(rig, da
     rig.restart()
     eventually(lambda: rig.client.status().driver.lacking, PATIENCE)
     assert rig.view(worker).state == "paused"
-    rig._scheduler_command = ["scheduler", "--lease", AMPLE], ()
+    rig._scheduler_command = ["scheduler", "--lease", AMPLE, "--no-compare-mounts"], ()
     rig.restart()
     assert rig.client.submit(abs, -1).result(PATIENCE) == 1
 

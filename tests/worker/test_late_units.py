@@ -1,7 +1,6 @@
 """Pint's registry is imported only by executors whose tasks could reach it, and before they do."""
 
 import importlib
-import marshal
 import operator
 import sys
 
@@ -9,9 +8,6 @@ import dask.array as da
 import pytest
 
 from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.graph.recipes import instructions as op
-from tidegraph.graph.recipes.texts import Texts
-from tidegraph.values import codec
 
 pint = pytest.importorskip("pint")
 pytestmark = pytest.mark.slow
@@ -72,11 +68,3 @@ def test_no_task_runs_without_a_registry_that_cannot_be_imported(preloaded, impo
         for _ in range(2):
             with pytest.raises((TaskError, FileNotFoundError), match="importers"):
                 client.get({"length": (importlib.import_module("a_length").get,)}, "length")
-
-
-def test_it_comes_before_a_search_for_paths_imports_a_module(importers, monkeypatch):
-    encoded, seen = bytes(codec.encode(importlib.import_module("a_length").get)), []
-    del sys.modules["a_length"]
-    monkeypatch.setattr(codec, "before_lookup", lambda *_: seen.append("a_length" in sys.modules))
-    Texts(lambda _: encoded).of(marshal.dumps((op.EXPRESSION, [op.SHARED, 0])), [])
-    assert "a_length" in sys.modules and seen[:1] == [False]

@@ -122,6 +122,12 @@ _scheduler = settings(
         help="Folders that every worker must have. One that lacks any takes no task. Mark each "
         "with `tidegraph share`, unless it is itself a network's mount.",
     ),
+    setting(
+        "--compare-mounts/--no-compare-mounts",
+        default=True,
+        help="Without --shared, run nothing on a worker that lacks a mount which the client or "
+        "another worker has. Turn it off if tasks need no shared folder.",
+    ),
     setting("--state/--no-state", default=True, help="Keep what a restart needs to resume graphs."),
     setting(
         "--state-dir",
@@ -328,6 +334,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         tls=options["tls"],
         client_wait=options["client_wait"],
         shared=[os.path.abspath(x) for x in options["shared"] or ()],
+        compares_mounts=options["compare_mounts"] and not options["shared"],
         settings=SchedulerSettings(
             lease=options["lease"],
             memory_budget=options["memory_budget"],

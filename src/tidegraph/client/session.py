@@ -47,7 +47,8 @@ class Session:
         self.client = welcome.id
         self.user = welcome.user
         self.lease = welcome.lease
-        self.has_shared = bool(welcome.shared)
+        self.compares_mounts = welcome.compares_mounts
+        self.has_shared = bool(welcome.shared) or self.compares_mounts
         self.has_disk = bool(welcome.state_dir or welcome.checkpoint_dir)
         self.address = dialer.cluster.address
         self.gatherer = Gatherer(dialer.cluster, welcome.origin, self.send)

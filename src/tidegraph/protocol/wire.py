@@ -47,9 +47,6 @@ MOST_STORED: Final = 4096
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
 
-REMOTE: Final = ""
-"""Stands in ``Mounts`` for any storage that machines can share."""
-
 MISSING: Final = -1
 """The size given for a blob or a value that its supposed holder cannot supply."""
 
@@ -105,6 +102,7 @@ class Welcome(Record):
     former_storage: list[str] = []  # others that have jobs' results, and copies of the state
     client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
     shared: list[str] = []  # folders without which a worker takes no task
+    compares_mounts: bool = False  # nobody has said which those are: see ``graph.views``
 
 
 class Synced(Record):
@@ -145,16 +143,16 @@ class Writable(Record):
 
 
 class Mounts(Record):
-    """A worker's have changed. Local storage is named by its kernel, a space, and more."""
+    """A worker's have changed."""
 
-    table: dict[str, str]  # the storage, by mount point
-    lacking: dict[str, str] = {}  # declared shared folders, each with why
+    table: dict[str, str]  # as in ``graph.views``
+    lacking: dict[str, str] = {}  # shared folders, each with why
 
 
-class Doubts(Record):
-    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.foresight``."""
+class OthersMounts(Record):
+    """A worker that lacks any of these takes no task. It precedes the first ``Assign``."""
 
-    points: list[str]
+    views: list[dict[str, str]]
 
 
 class WorkerVersions(Record):
@@ -275,10 +273,6 @@ class Draw(Record):
         return self == first or self.task == first.task < 0
 
 
-UNDER_WAY: Final = 2**31 - 1
-"""In ``Look.before``, for any task that has started, and so need not be able to move."""
-
-
 class Look(Record):
     """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
 
@@ -288,8 +282,7 @@ class Look(Record):
     witnesses: int = 0  # how many have been asked
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
-    before: tuple[int, int] | None = None  # a graph's task that has not started: list this folder
-    names: bytes = b""  # then in an answer, joined by slashes
+    names: bytes = b""  # what its executor said
 
 
 class CacheWrites(Record):
@@ -721,7 +714,7 @@ SchedulerToWorker = (
     SchedulerMessage
     | Synced
     | Roster
-    | Doubts
+    | OthersMounts
     | ClientEnded
     | ActivityWanted
     | ProfileWanted

@@ -73,6 +73,7 @@ class OpenGraph(Record):
     graph: int
     preamble: bytes
     owner: str = ""  # as in ``Preamble``
+    view: dict[str, str] = {}  # the worker's, if it is to be compared with the client's
 
 
 class CloseGraph(Record):
@@ -95,7 +96,6 @@ class Batch(Record):
     heirs: list[int] = []  # as in ``Heirs``
     submitted: float = math.inf  # when its graph was, by the journal's clock
     retried: bool = False  # as in ``Assign``
-    doubts: list[str] = []  # as in ``Doubts``
     edition: int = 0  # as in ``Heirs``
     is_known: bool = False  # as in ``Preamble``
 

@@ -6,7 +6,6 @@ look for the path instead, which takes none of their slots.
 
 import contextlib
 import errno
-import itertools
 import os
 import re
 import sys
@@ -14,6 +13,7 @@ import traceback
 from collections.abc import Callable
 from typing import Final
 
+from tidegraph.graph import views
 from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
@@ -23,7 +23,6 @@ from tidegraph.runtime.executor.absent_arrays import is_absent
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
 _MOST_CAUSES: Final = 8
-_MOST_LISTED: Final = 10_000
 _PATH: Final = re.compile(
     r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/(?:\S+(?=\)>)|\S*[^\s.,:;])"""
 )
@@ -37,14 +36,18 @@ _LIBRARIES: Final = sys.stdlib_module_names.union(
 )
 
 
+def require(ours: views.View, clients: views.View) -> None:
+    """Raise unless this worker has every mount of a graph's client."""
+    if lacking := views.lacking_for_client(ours, clients, _is_bare):
+        raise RuntimeError(
+            f"this worker lacks the mount {lacking[0]}, which the client has, so tasks could take "
+            f"it for an empty folder. {views.ADVICE}"
+        )
+
+
 def look(question: Look) -> bytes:
     """For another worker. Nothing if it is not seen."""
-    if question.before is None:
-        return b"/" * os.path.exists(question.path)
-    with contextlib.suppress(OSError, ValueError), os.scandir(question.path) as entries:
-        names = (entry.name for entry in itertools.islice(entries, _MOST_LISTED))
-        return b"/".join(name for name in names if name != HOME.encode())
-    return b""
+    return b"/" * os.path.exists(question.path)
 
 
 def ask(

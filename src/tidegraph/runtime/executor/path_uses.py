@@ -32,7 +32,7 @@ _TOP: Final = re.compile(r"/\w+/?")
 _LISTERS: Final = frozenset({"ls", "find", "du"})
 _SEARCHERS: Final = (
     *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
-    *(f"{__package__}.{name}" for name in ("foresight", "mounts", "module")),
+    *(f"{__package__}.{name}" for name in ("mounts", "module")),
     "tidegraph.graph.recipes.sources",
 )
 _GO_BETWEENS: Final = sys.stdlib_module_names | {"tidegraph", "zipp"}

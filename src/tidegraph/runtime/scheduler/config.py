@@ -24,6 +24,7 @@ class SchedulerConfig:
     copies: Sequence[str] = ()  # set at the start: the real paths of mirrors and former states
     client_wait: float = 3600.0  # seconds, for one that may be cut off or asleep
     shared: Sequence[str] = ()  # folders without which a worker takes no task
+    compares_mounts: bool = False  # as in ``Welcome``
     standby: bool = False  # wait for the scheduler that has the state, rather than refuse to start
     direct_connections: int = 64  # with more workers than this, new ones go to the multiplexer
 

@@ -15,6 +15,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
+from tidegraph.graph.mounts import mount_table
 from tidegraph.net.spawn import working_folder
 from tidegraph.runtime.confinement import TEMPORARY, Policy
 from tidegraph.runtime.confinement.paths import (
@@ -22,7 +23,6 @@ from tidegraph.runtime.confinement.paths import (
     folders_above,
     is_within,
     links_in,
-    mount_table,
     real_path,
     seeming_names,
 )

@@ -59,6 +59,7 @@ from tidegraph.runtime.worker.graphs import Blobs, TooBig
 from tidegraph.runtime.worker.handover import Handover
 from tidegraph.runtime.worker.kernels import Kernels
 from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
+from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.recorders import RecorderLink
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
 from tidegraph.runtime.worker.warming import Script
@@ -180,7 +181,7 @@ class Executor:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
             self._graphs.add(graph)
-            self.send(OpenGraph(graph, preamble, owner))
+            self.send(OpenGraph(graph, preamble, owner, self._pool.mounts.view))
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:
@@ -299,8 +300,7 @@ class Executor:
         )
 
     def _ask_others(self, look: Look) -> None:
-        graph, task = look.before or (self.graph, 0)
-        if len(look.path) > LONGEST_PATH or graph != self.graph or task >> 31:
+        if len(look.path) > LONGEST_PATH:
             raise ValueError("an impossible look")
         self.awaits_blob = True
         self._pool.blobs.looks.ask(look, lambda names: self._give(names or "no"))
@@ -437,7 +437,7 @@ class ExecutorPool:
         self._scripts: dict[int, Script] = {}  # by client
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
-        self.doubts: list[str] = []  # as in ``Doubts``
+        self.mounts = Comparison(spill_dir, lambda _: None)
         self.has_folders: Callable[[], bool] = lambda: True  # as in ``SharedFolders.check``
         self.is_roomy = False  # idle executors take well under what they may
         self.closed = False

@@ -51,6 +51,7 @@ from tidegraph.runtime.worker.executors import ExecutorPool
 from tidegraph.runtime.worker.graphs import Blobs, Graph
 from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
+from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.profiler import profile
 from tidegraph.runtime.worker.remains import Remains
 from tidegraph.runtime.worker.shared_folders import SharedFolders
@@ -189,8 +190,11 @@ class Incarnation:
         self._counters: dict[str, int] = {}
         self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
         self._shared = SharedFolders(self._folders_changed)
-        self._executors.has_folders = self._shared.check
+        self._spill_dir = config.spill_dir
+        self._executors.has_folders = lambda: self._shared.check() and self._compared.check()
+        self._executors.mounts = self._compared = Comparison(self._spill_dir, self._mounts_changed)
         self._shared.declare(welcome.shared)
+        self._compared.begin(welcome.compares_mounts)
         if remains:
             self.post(io.Offering(True))
 
@@ -203,6 +207,7 @@ class Incarnation:
                 pending.cancel()
         self._fetches.clear()
         self._shared.close()
+        self._compared.close()
         self._direct.close()
         self._hedged.close()
         self._bequeather.close()
@@ -242,6 +247,7 @@ class Incarnation:
             self._send(upload)
         self._stimuli.insert(0, io.Rejoined())
         self._shared.declare(welcome.shared)
+        self._compared.begin(welcome.compares_mounts)
         self._step()
         self._blobs.ask_again()
         self._report_mounts(clock())
@@ -322,8 +328,8 @@ class Incarnation:
                 self._lookout.look(message)
             case wire.Look():
                 self._blobs.looks.answered(message)
-            case wire.Doubts():
-                self._executors.doubts = message.points
+            case wire.OthersMounts():
+                self._compared.hear(message.views)
             case wire.CacheWrites():
                 self._blobs.cache_news.answered(message)
             case wire.BlobPiece():
@@ -695,16 +701,20 @@ class Incarnation:
 
     def _report_mounts(self, now: float) -> None:
         self._mounts_at = now
-        mounts = wire.Mounts(own_mounts.describe() or self._mounts.table, self._shared.lacking)
+        view = own_mounts.describe(self._spill_dir) or self._mounts.table
+        mounts = wire.Mounts(view, self._shared.lacking | self._compared.lacking)
         if mounts != self._mounts:
             self._mounts = mounts
             self._send(mounts)
 
     def _folders_changed(self) -> None:
-        if not self._shared.are_there:
+        self._mounts_changed(self._shared.are_there)
+
+    def _mounts_changed(self, may_have_gained: bool) -> None:
+        if not self._shared.are_there or self._compared.has_lost:
             for slot in self._slots:
                 slot.void()
-        else:
+        if may_have_gained:
             self._executors.retire_all()  # a confined one keeps the mounts that it began with
         self._sample_memory()
         if self._dialer.connected:
@@ -740,11 +750,12 @@ class Incarnation:
         room = free - int(_RESERVED_SHARE * self._limit)
         overhead += self._executors.shrink_to(int(_IDLE_EXECUTORS_SHARE * free), room)
         generations = [slot.generation for slot in self._slots]
+        lacks_folders = bool(self._compared.lacking) or not self._shared.are_there
         sample = io.MemorySampled(
             overhead,
             executors,
             generations,
-            any(x.stalled for x in self._slots) or not self._shared.are_there,
+            any(x.stalled for x in self._slots) or lacks_folders,
             self._store.free_disk,
             spares,
         )
@@ -788,7 +799,7 @@ _NOTED: Final = frozenset(
         wire.ProfileWanted,
         wire.Draw,
         wire.Look,
-        wire.Doubts,
+        wire.OthersMounts,
         wire.CacheWrites,
         begun.FileNewsHeard,
         begun.Heirs,

@@ -294,7 +294,7 @@ class _Worker:
             library_versions(),
             config.label,
             config.resources,
-            own_mounts.describe(),
+            own_mounts.describe(config.spill_dir),
         )
 
     def joined(self, welcome: Welcome) -> None:

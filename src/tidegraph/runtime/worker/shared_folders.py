@@ -14,13 +14,14 @@ from collections.abc import Callable, Iterable
 from typing import Final
 
 from tidegraph.graph import homes
+from tidegraph.graph.mounts import mount_table
 from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.confinement.paths import is_within, mount_table
+from tidegraph.runtime.confinement.paths import is_within
+from tidegraph.runtime.worker import own_mounts
 
 logger = logging.getLogger(__name__)
 
-_TABLE: Final = "/proc/self/mountinfo"
 _AGAIN_SECONDS: Final = 2.0
 _SILENT: Final = "it does not answer"
 _OF_THIS_PROCESS: Final = errno.EMFILE, errno.ENFILE, errno.ENOMEM
@@ -46,7 +47,7 @@ class SharedFolders:
             self.close()
             self._declared = folders
             if folders:
-                self._watch_mounts()
+                self._changes = own_mounts.watch(self._opened, self.check)
                 self._doubt()
             else:
                 self._conclude({})
@@ -67,15 +68,6 @@ class SharedFolders:
         self._opened.close()
         if self._looker is not None:
             self._looker.cancel()
-
-    def _watch_mounts(self) -> None:
-        """Each descriptor tells of a change once, so the loop must not use up that of ``check``."""
-        self._changes, waker = select.poll(), self._opened.enter_context(select.epoll())
-        for watcher in self._changes, waker:
-            self._opened.callback(os.close, table := os.open(_TABLE, os.O_RDONLY))
-            watcher.register(table, select.POLLPRI)
-        self._loop.add_reader(waker.fileno(), self.check)
-        self._opened.callback(self._loop.remove_reader, waker.fileno())
 
     def _doubt(self) -> None:
         """Take them for absent until they have been looked at."""
@@ -146,7 +138,7 @@ def _why_lacking(folder: str) -> str:
 
 
 def _read_table() -> list[bytes]:
-    with open(_TABLE, "rb") as file:
+    with open(own_mounts.TABLE, "rb") as file:
         return file.read().splitlines()
 
 

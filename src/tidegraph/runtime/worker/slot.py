@@ -161,7 +161,7 @@ class Slot:
         if execute.generation != self.generation or executor is None or executor.child.dying:
             return  # the core is about to hear that this generation is over
         assert self._out is None, "a slot runs one batch at a time"
-        if not self._pool.has_folders():
+        if not self._pool.has_folders() or self._pool.mounts.lacking:
             executor.child.kill()  # so the core takes the batch back
             return
         graph, assignments, inputs = execute.graph, execute.assignments, execute.inputs
@@ -193,7 +193,6 @@ class Slot:
             submitted=submitted,
             retried=execute.retried,
             is_known=is_known,
-            doubts=self._pool.doubts,
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))

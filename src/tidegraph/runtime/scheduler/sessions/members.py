@@ -207,8 +207,9 @@ class Members:
             {*map(str, self._context.shelves.inherited), *self._config.copies} - {packs}
         )
         first = epoch, number, lease, logs, user, *private, packs, preloaded
-        wait, shared = self._config.client_wait, list(self._config.shared)
-        return Welcome(*first, origin, state, heard, setting, former, wait, shared)
+        shared = list(self._config.shared), self._config.compares_mounts
+        wait = self._config.client_wait
+        return Welcome(*first, origin, state, heard, setting, former, wait, *shared)
 
     def _reread_users(self, restored: bool = False) -> None:
         cluster_file = self._config.cluster_file

@@ -8,6 +8,7 @@ from tidegraph.core.scheduler import views
 from tidegraph.net.auth.credentials import Role
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.reports import Explanation, History, JobReport
+from tidegraph.protocol.resources import covers
 from tidegraph.protocol.scheduler_io import CancelRequested, KillRequested
 from tidegraph.protocol.views import GraphView, Stops, TaskView
 from tidegraph.protocol.wire import (
@@ -262,8 +263,13 @@ def _stops(context: Context, client: Party, query: AskStopping) -> Stops:
 def _lacking(context: Context) -> list[str]:
     """Why workers take no task, unless others like them do."""
     core, mounts = context.core, context.mounts
-    kinds = {core.workers[x].environment for x in mounts.lacking if x in core.workers}
-    is_missed = kinds and kinds - {w.environment for w in core.accepting.values()}
+    is_missed = mounts.lacking and any(
+        not any(
+            w.environment == own.environment and covers(w.resources, own.resources)
+            for w in core.accepting.values()
+        )
+        for own in filter(None, map(core.workers.get, mounts.lacking))
+    )
     return mounts.sentences() if is_missed else []
 
 

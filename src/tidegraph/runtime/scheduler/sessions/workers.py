@@ -50,11 +50,11 @@ from tidegraph.protocol.wire import (
     BlobPiece,
     CacheWrites,
     ClientEnded,
-    Doubts,
     Draw,
     IfKilled,
     Look,
     Mounts,
+    OthersMounts,
     Preloaded,
     Printed,
     Profiled,
@@ -140,9 +140,7 @@ class WorkerSession(Party):
         )
         self._looking: asyncio.Task[None] | None = None
         self._disk_wait = DiskWait(context.graphs, self._refuse)
-        # As it was last told, unless that was by a predecessor.
-        self._doubts: list[str] | None = None if self.id in context.core.returning else []
-        context.mounts.note(self.id, hello.mounts)
+        self._note_mounts(hello.mounts)
 
     def is_draining(self) -> bool:
         """The core may not have heard yet."""
@@ -202,7 +200,7 @@ class WorkerSession(Party):
             case Writable():
                 self._context.writable.note(self.id, message, self._context.workers)
             case Mounts():
-                self._context.mounts.note(self.id, message.table, message.lacking)
+                self._note_mounts(message.table, message.lacking)
             case Preloaded():
                 self._context.preloaded = max(self._context.preloaded, message.libraries, key=len)
             case Activity() | Profiled():
@@ -302,10 +300,17 @@ class WorkerSession(Party):
         self._postponed.clear()
         self.room_made()
         self._context.relay.holder_lost(self.id)
-        self._context.mounts.note(self.id, {})
+        self._note_mounts({})
         self._remove(self.id)
         if not self._dismissed:
             self._context.inbox.post(WorkerExited(self.id))
+
+    def _note_mounts(self, view: dict[str, str], lacking: dict[str, str] | None = None) -> None:
+        mounts = self._context.mounts
+        concerned = mounts.note(self.id, view, lacking)
+        for number in concerned if self.welcome.compares_mounts else ():
+            if worker := self if number == self.id else self._context.workers.get(number):
+                worker.send([OthersMounts(mounts.others(number))])
 
     # From the core.
 
@@ -352,10 +357,6 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    doubts = self._context.mounts.suspects(self.id)
-                    if doubts != self._doubts and (doubts or not self._context.core.returning):
-                        self._doubts = doubts
-                        outgoing.append(Doubts(doubts))
                     outgoing += self._context.files.heirs_in(message, data.user)
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
