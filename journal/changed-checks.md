@@ -1865,4 +1865,5 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | A doubted worker serves other graphs, what need not move, and what only it can run (three tests) | Replaced by a test that it serves all once the cluster has `--no-compare-mounts` | **Weaker by design:** with no flag it now serves nothing. The changelog has the step |
 | The table of doubts | A minority's mount now counts, and there are more cases | It demands more |
 | `test_missing_mounts.py`, and the restart in `test_shared_folders.py` | Their schedulers have `--no-compare-mounts` | Otherwise no read would fail there. The demands are the same |
+| `join_while_it_hangs` in `test_admitted_waits.py`, and nine scripts in `tests/bugs/operating/` (`hung_home_folder_`, `hung_mirror_sticks_`, `storage_away_`, `drained_values_`), and `icechunk_chunks_go_to_a_workers_own_disk.py` | The same flag | They imitate storage that hangs or is away by a mount on one worker alone, which must go on taking tasks. The demands are the same |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |

@@ -31,7 +31,7 @@ _NO_DATA: Final = re.compile(
 
 
 def own(private: tuple[str, ...] = ()) -> View:
-    """Empty if there is no descriptor to spare. Local mounts at those folders count as unused."""
+    """Empty if there is no descriptor to spare. Mounts at those folders count as unused."""
     try:
         return _described(mount_table(), private)
     except OSError:
@@ -138,11 +138,13 @@ def _described(mounts: tuple[Mount, ...], private: tuple[str, ...]) -> View:
     def storage(x: Mount) -> str:
         if f"{x.point}/" in automatic:
             return _AUTOMATIC
-        if x.point.startswith(automatic) or is_crossed(x) or x.owner not in (None, os.geteuid()):
+        if x.point in private or x.point.startswith(automatic):
+            return _UNUSED
+        if is_crossed(x) or x.owner not in (None, os.geteuid()):
             return _UNUSED
         if x.is_remote and x.point != "/":
             return _REMOTE + x.kind.replace("nfs4", "nfs") + " nested" * x.point.startswith(shared)
-        return _UNUSED if x.point in private else f"{x.kind} {x.device} {ascii(x.root)[1:-1]}"
+        return f"{x.kind} {x.device} {ascii(x.root)[1:-1]}"
 
     kept = (x for x in mounts if x.point.isprintable() and not _NO_DATA.match(x.point))
     view = {x.point: storage(x) for x in kept}
