@@ -60,7 +60,8 @@ class Reader:
             case ast.Name(name) if given := self._lookup(name):
                 if all(isinstance(x, ast.expr) for x in given):
                     return [y for x in given for y in self._values(x)]
-                return [self._named[name]] if all(type(x) is tuple for x in given) else _unknown()
+                if all(type(x) is tuple for x in given):  # it is imported
+                    return [self._named[name]]
             case ast.Name("__file__"):
                 return [self._named["__file__"]]
             case ast.Name("str"):
@@ -88,15 +89,11 @@ class Reader:
                 return ["".join(str(self._one(x)) for x in parts)]
             case ast.FormattedValue(value, -1, None):
                 return self._values(value)
-        return _unknown()
+        raise UnknownText
 
     def _one(self, node: Any) -> Any:
         (value,) = self._values(node)
         return value
-
-
-def _unknown() -> Any:
-    raise UnknownText
 
 
 def _contents(path: Any) -> str:
