@@ -1,4 +1,4 @@
-# V150: a set-up that no line of its module shows is lost
+# V150: a set-up that no line of its module shows is lost (partly open)
 
 **How it shows.** A module runs `exec` on text that sets a library up. Or it keeps the result of a call, and the library changes a setting some calls further in. Tasks run without that change, and nothing raises.
 
@@ -6,4 +6,8 @@
 
 **Cause.** Only the state behind suspect lines is compared: see `set-ups.md`. To suspect every call would refuse modules for the tables that libraries fill on first use, and to suspect every `exec` would refuse those that read their configuration so.
 
-**Test.** `test_a_hidden_set_up_is_right_or_raises` in `tests/client/test_set_ups.py` is expected to fail.
+**Fix.** Every call is now judged by [the variables that its library's source may set](set-ups.md#what-a-call-may-set), and [what `exec` runs](set-ups.md#texts-that-are-run) is read or observed.
+
+**Still open** where reading cannot tell: see [what it misses](set-ups.md#what-it-misses). To refuse those would refuse every call of compiled code, and every memo.
+
+**Test.** `test_a_hidden_set_up_is_right_or_raises` in `tests/client/test_set_ups.py`, and the other cases of `lab` there. Its case of a store that looks like a memo is expected to fail.

@@ -30,9 +30,35 @@ One pattern says to look less: a function named for writing, such as `save`, is 
 
 What is common and has a getter is carried in the settings: options by convention, Python's own limits, and logging's levels and clock.
 
+## What a call may set
+
+At first a call whose result is kept was judged only by the lines of that one function, and NumPy and its like were trusted. That gave V150 and V161.
+`library_writes` now follows a function's source through its package, with what each value may be and which parameters it came from. It lists the variables that the call may store in, and the new process says whether they differ.
+
+A cache and a setting look alike as state, but not as code. A store is a *memo* if the variable is tested on the way, and the value comes from no parameter that the key does not. Counters, and what a `with` or a `finally` puts back, are left out too.
+
+| Option | Result |
+|---|---|
+| Compare all of each library that a module calls | 95 variables of 15 libraries differed after an ordinary script, from process ids, clocks, the order of sets and first use. It also costs every script its imports again |
+| Run the module again in a new process | It cannot be made harmless, and it would load the data again |
+| Follow bytecode | Built. It took about 1.5 ms a function, nearly half of it in `dis`, and needed a model of each version's stack |
+| Read a function again for each table that it is given | `re.match` took 3.7 s. A parameter now stands for itself, and the caller fills it in: 0.09 s |
+| Follow without a limit | SymPy did not end in nine minutes. A call now reads 150 functions, the nearest first, and 12 calls deep |
+| Follow the usual libraries as far | 0.3 to 1 s for `open_dataset`, `read_csv` or `DataFrame`, and they name variables that then need the new process |
+
+So the usual libraries are read one call deep, and only where the result is dropped, the name is a setter's, or the call is a method of an object that the library holds. The setters that turned up in reading the top-level functions of NumPy, pandas, xarray, Dask, Matplotlib, seaborn and Zarr 20 calls deep all have such a form.
+
+Of 78 variants that set a library up, 7 were missed at first. Of 37 ordinary modules, 3 were refused: for what `mimetypes.guess_type`, `multiprocessing.Value` and `psutil.virtual_memory` keep. All are mended, so those figures are the better guide to unseen programs.
+
+## Texts that are run
+
+`run_texts` works out what `exec`, `eval` or `run_path` was given, if that is a literal or a file whose path is made of plain steps. The text is then judged as if it stood at that line.
+
+For any other, each text and file that the module names is judged as a branch that may not have been taken. It also has each library within its reach compared whole with a new process's: those that the module imports or holds, and those imported by files that it names. A difference counts if it holds own code, if a function of its module can set it, or if it is public and no memo. A second process, with every library imported, rules out what no two imports agree on.
+
 ## What failed
 
-- The first version passed nearly all of the first 85 programs, which shared its author's blind spots. A second batch used a library whose names say nothing, and flags of more shapes: 24 of 68 were missed. They led to `assigned_by`, which asks where a function stores its *arguments*, and to treating any conditional statement in a function with a memory as a suspect.
+- The first version passed nearly all of the first 85 programs, which shared its author's blind spots. A second batch used a library whose names say nothing, and flags of more shapes: 24 of 68 were missed. They led to asking where a function stores its *arguments*, and to treating any conditional statement in a function with a memory as a suspect.
 - Asking only whether a function binds a global refused `sympy.lambdify` for its counter.
 - A closure that a module makes travels by value, so its task never imported the module and was not refused. Only the test on a real cluster showed that.
 - Taking twelve installed packages for own modules found two endless searches, and refusals of `socket.inet_aton(x)` and the like. Compiled code that is given a local variable is now taken to work on that.
@@ -47,5 +73,6 @@ Library-heavy code is slower: xclim's 39,000 lines, taken for own modules, took 
 
 ## What it misses
 
-A set-up in the script itself, or in `exec`. One that is a side effect of a call whose result is used, unless the function plainly stores its argument. Those two were right before, and are V150. One whose line is edited out of the file between the import and the first submission.
+A set-up in the script itself. One whose line is edited out of the file between the import and the first submission.
+Behind a call whose result is kept and whose name is no setter's: state that the library keeps in its own compiled code, a store that looks like a memo, and one beyond the limits of reading or in a method of an argument. In a text that cannot be known: compiled state, and a library that leaves no trace in the module. Those were right before, and are what is left of V150.
 A few right programs are refused, such as a compiled setter in a branch at the module's top that was not taken. The comment `# tidegraph: script only` is for those.

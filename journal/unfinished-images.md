@@ -23,8 +23,7 @@ Never run with the image: most of `tests/faults` and `tests/cli`, the other bug 
 
 ## Programs that were right, and are now silently wrong
 
-- V150: a library's set-up inside `exec`, or deep inside a call whose result is kept.
-- V161: some set-ups of NumPy.
+- What is left of V150: a set-up behind a kept result that is in compiled code, or looks like a memo.
 
 ## Slow
 

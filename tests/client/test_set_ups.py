@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.support.shell import start_script
 from tidegraph import LocalCluster
 
@@ -310,6 +311,7 @@ MEMO, COUNT, SIZE = {}, 0, None
 def square(x):
     if x not in MEMO: merge(MEMO, {x: x * x})
     return MEMO[x]
+def enrol(x): return TABLE.setdefault(x, [])
 def number():
     global COUNT
     COUNT += 1
@@ -422,7 +424,10 @@ def test_a_packages_set_up_raises_in_tasks_of_its_modules(tmp_path, cluster):
     assert "__init__.py:2:" in run(tmp_path, cluster, "from kit.part import get")[1]
 
 
-@pytest.mark.parametrize("line", ["exec('lab.remember(2)')", "X = lab.far(2)"])
+LIKE_A_MEMO = pytest.param("X = lab.enrol(2)", marks=open_bug("V150: it looks like a memo"))
+
+
+@pytest.mark.parametrize("line", ["exec('lab.remember(2)')", "X = lab.far(2)", LIKE_A_MEMO])
 def test_a_hidden_set_up_is_right_or_raises(tmp_path, cluster, line):
     shown = run(tmp_path, cluster, f"{L}{line}\ndef get(): return lab.TABLE")[1]
-    assert shown == "right" or "__tidegraph_setup__" in shown, shown
+    expect(shown == "right" or "__tidegraph_setup__" in shown, shown)

@@ -29,18 +29,18 @@ _TEMPORARY: Final = re.compile(r"[a-z0-9_]{8}")
 _DEEPEST, _MOST_VALUES, _MOST_NAMES, _LONGEST = 5, 5000, 200, 4096
 
 
-def pattern(sources: Iterable[Source]) -> str:
-    """For a search of a path. It is empty if these modules have drawn nothing."""
+def patterns(sources: Iterable[Source]) -> tuple[tuple[str, str], ...]:
+    """For a search of a path, each with a global that holds it."""
     every = list(sources)
     drawers = {f"{x.module.__name__}.": kinds for x in every if (kinds := _kinds(x.text))}
-    found: dict[str, None] = {}
+    found: dict[str, str] = {}
     for source in every if drawers else ():
-        near = (
-            y for name, y in drawers.items() if any(x.startswith(name) for x in source.imported)
-        )
+        near = (y for k, y in drawers.items() if any(x.startswith(k) for x in source.imported))
         if kinds := _kinds(source.text).union(*near):
-            found |= dict.fromkeys(y for x in _held(source) for y in _drawn(x, kinds, source.text))
-    return "|".join(list(found)[:_MOST_NAMES])
+            for name, text in _held(source):
+                for pattern in _drawn(text, kinds, source.text):
+                    found.setdefault(pattern, f"{source.module.__name__}.{name}")
+    return tuple(found.items())[:_MOST_NAMES]
 
 
 @functools.lru_cache(maxsize=4096)
@@ -48,21 +48,22 @@ def _kinds(text: str) -> frozenset[str | None]:
     return frozenset(x.lastgroup for x in _DRAWS.finditer(text))
 
 
-def _held(source: Source) -> Iterator[str]:
+def _held(source: Source) -> Iterator[tuple[str, str]]:
     """As text, the paths and ids among its globals, with what their defaults and caches hold."""
     named, ids = vars(source.module), getattr(sys.modules.get("uuid"), "UUID", PurePath)
-    level, seen = [x for name, x in named.copy().items() if str(name)[:2] != "__"], {id(named)}
+    level, seen = [x for x in named.copy().items() if str(x[0])[:2] != "__"], {id(named)}
     for _ in range(_DEEPEST):
         inner: list[Any] = []
-        for value in level:
+        for name, value in level:
             if (kind := type(value)) is str or issubclass(kind, (PurePath, ids)):
                 if len(text := str(value)) < _LONGEST:
-                    yield text
+                    yield name, text
             elif kind is int and value == os.getpid():
-                yield str(value)
+                yield name, str(value)
             elif id(value) not in seen and not issubclass(kind, ModuleType):
                 seen.add(id(value))
-                inner += _within(value, source.module.__name__)[: _MOST_VALUES - len(inner)]
+                parts = _within(value, source.module.__name__)[: _MOST_VALUES - len(inner)]
+                inner += ((name, x) for x in parts)
         level = inner
 
 

@@ -176,7 +176,10 @@ class _Description:
         name = self._text(kind, depth)
         if kind is functools._lru_cache_wrapper and not depth:
             return f"{name} {value.cache_info().currsize}"
-        is_shared = issubclass(kind, (ModuleType, *_WEAK)) or kind.__module__ == "logging"
+        is_shared = issubclass(kind, (ModuleType, *_WEAK)) or kind.__module__ in (
+            "logging",
+            "typing",
+        )
         if depth >= _DEEPEST or self._left < 0 or is_shared:
             return name
         parts = [self._text(x, depth + 1) for x in _parts(value)]

@@ -190,7 +190,7 @@ def cells(function: Thing) -> dict[str, Thing]:
 
 def is_held(path: Path) -> bool:
     """Whether a library has an object there that can be changed."""
-    found = thing(at(path), path)
+    found = thing(at(path) if path else MISSING, path)
     return (
         found.is_held and found.obj is not MISSING and bool(found.places(None) or found.places(""))
     )

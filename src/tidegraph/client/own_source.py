@@ -37,7 +37,7 @@ _INDIRECT: Final = re.compile(  # what may matter with any library, or without n
 )
 _DOTTED: Final = re.compile(r"((?:^|[:;]) *)?(?<![\w.])([A-Za-z_][\w.]*)(\()?", re.MULTILINE)
 _INNER_IMPORT: Final = re.compile(r"^ +(from +[\w.]+ +)?import ", re.MULTILINE)
-_LONGEST: Final = 6
+_LONGEST, _MOST_NESTED = 6, 4
 _NEVER_IMPORTED: Final = "__name__ == '__main__'", "'__main__' == __name__"
 
 
@@ -245,20 +245,23 @@ class Source:
         return Scope(tree, None, self)
 
     def run_by(self, call: ast.Call, scope: Scope) -> tuple[list[Scope], set[str]]:
-        """The texts that it runs, at its own line, or else the modules within their reach."""
+        """The texts that it may run, at its own line, and the modules in reach of any others."""
         if call not in self.run:
-            reader = run_texts.Reader(lambda x: [y for y, _ in scope.lookup(x)], vars(self.module))
+            named, reached, trees = vars(self.module), set[str](), []
+            reader = run_texts.Reader(lambda x: [y for y, _ in scope.lookup(x)], named)
             try:
                 trees = list(map(_parsed, reader.texts(call, _last_names(call.func)[0])))
             except (run_texts.UnknownText, SyntaxError, ValueError):
-                files = run_texts.named_files(self.top.node, vars(self.module))
-                found = self.imported.union(*map(self._imports, files))
-                self.run[call] = [], {x[:-1] for x in found} | run_texts.held(vars(self.module))
-            else:
-                for node in (y for x in trees for y in ast.walk(x)):
-                    ast.copy_location(node, call)
-                depth = sum(type(x.node) is ast.Module for x in scope.lineage())
-                self.run[call] = [Scope(x, scope, self) for x in trees if depth < _LONGEST], set()
+                reached = {x[:-1] for x in self.imported} | run_texts.held(named)
+                for text in run_texts.at_hand(self.top.node, named):
+                    with contextlib.suppress(SyntaxError, ValueError):
+                        trees.append(tree := _parsed(text))
+                        tree.body = [ast.If(ast.Constant(None), tree.body, [])]
+                        reached.update(x[:-1] for x in self._imports(text))
+            for node in (y for x in trees for y in ast.walk(x)):
+                ast.copy_location(node, call)
+            depth = sum(type(x.node) is ast.Module for x in scope.lineage())
+            self.run[call] = [Scope(x, scope, self) for x in trees if depth < _MOST_NESTED], reached
         return self.run[call]
 
     def _set_aside(self, function: re.Match[str]) -> str:
@@ -448,7 +451,9 @@ class Program:
             ):
                 paths = (x for x in self.meanings(manager, scope) if type(x) is tuple)
                 yield from (((*x, "__enter__"), Use.EFFECT) for x in paths)
-            case ast.Call(callee) if run_texts.is_a_runner(callee):
+            case ast.Call(callee) if run_texts.is_a_runner(callee) and not self._is_own_code(
+                callee, scope
+            ):
                 texts, reached = scope.source.run_by(node, scope)
                 yield from ((x, Use.VALUE) for x in texts)
                 tops = {x.partition(".")[0] for x in reached if x not in self.sources}

@@ -112,12 +112,13 @@ def held(named: dict[str, Any]) -> set[str]:
     return {x.__name__ for x in values if type(x) is ModuleType}
 
 
-def named_files(tree: ast.AST, named: dict[str, Any]) -> Iterator[str]:
-    """The contents of the files that a module names, of which it may have run any."""
-    words = [x.value for x in ast.walk(tree) if type(x) is ast.Constant and type(x.value) is str]
-    words += [os.environ.get(x, "") for x in words if x.isidentifier()]
-    words += [str(x) for x in named.copy().values() if issubclass(type(x), str | pathlib.Path)]
+def at_hand(tree: ast.AST, named: dict[str, Any]) -> Iterator[str]:
+    """The texts that a module holds and the files that it names, of which it may have run any."""
+    words = {x.value for x in ast.walk(tree) if type(x) is ast.Constant and type(x.value) is str}
+    words |= {os.environ.get(x, "") for x in words if x.isidentifier()}
+    words |= {str(x) for x in named.copy().values() if issubclass(type(x), str | pathlib.Path)}
+    yield from sorted(x.strip() for x in words if "(" in x or "=" in x)
     folders = "", os.path.dirname(own := str(named.get("__file__")))
-    for path in {os.path.join(x, word) for x in folders for word in words if word} - {own}:
+    for path in {os.path.abspath(os.path.join(x, word)) for x in folders for word in words} - {own}:
         with contextlib.suppress(UnknownText, OSError, SyntaxError, ValueError):
             yield _contents(path)

@@ -16,7 +16,14 @@ from xxhash import xxh3_64_intdigest
 from tidegraph.protocol.begun import BegunFile, Event, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import file_uses, file_watch, recording, remote_files, store_uses
+from tidegraph.runtime.executor import (
+    file_uses,
+    file_watch,
+    recording,
+    remote_files,
+    scratch_files,
+    store_uses,
+)
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.file_news import Teller
@@ -38,7 +45,7 @@ class ContestedFile(RuntimeError):
             f"another task has written {self.args[0]} while this one ran, so this one may not "
             "rely on it. Give each task a file of its own, as by naming it in the function, or "
             "have them call tidegraph.keep_files(path) once they are done with it"
-        )
+        ) + "".join(self.args[1:])
 
 
 class BegunFiles:
@@ -151,7 +158,7 @@ class BegunFiles:
         with self._at_work():
             account = self._take_account(has_returned=True)
             if account.contested:
-                raise ContestedFile(os.fsdecode(account.contested))
+                raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
             self._end(Event.RETURNED)
@@ -167,7 +174,7 @@ class BegunFiles:
                 if refusal := account.misread and UnfinishedFile(os.fsdecode(account.misread)):
                     error = _caused_by(refusal, error)
                 elif account.contested:
-                    error = _caused_by(ContestedFile(os.fsdecode(account.contested)), error)
+                    error = _caused_by(_contested(account), error)
             unfinished = [*account.written, *(file.path for file in self._unfinished())]
             if isinstance(error, UnfinishedFile):
                 self.left.named(error)
@@ -273,6 +280,11 @@ class BegunFiles:
         self._deferred.clear()
         self._inheritance.forget()
         self._own, self.left = OwnFiles(self._teller), LeftFiles(self._teller, self._watched)
+
+
+def _contested(account: Account) -> ContestedFile:
+    path = os.fsdecode(account.contested)
+    return ContestedFile(path, scratch_files.explained(path))
 
 
 def _cache() -> str:

@@ -9,10 +9,19 @@ from tidegraph.runtime.executor import programs, recording
 drawn = ""
 """The pattern of those names, for the running graph."""
 
+_holders: tuple[tuple[str, str], ...] = ()  # as ``Image.drawn``
+
 
 def switch(image: Image | None) -> None:
-    global drawn
-    drawn = image.drawn if image and recording.is_on else ""
+    global drawn, _holders
+    _holders = image.drawn if image and recording.is_on else ()
+    drawn = "|".join(pattern for pattern, _ in _holders)
+
+
+def explained(path: str) -> str:
+    """The end of an error about that file, or nothing."""
+    holder = next((name for pattern, name in _holders if re.search(pattern, path)), "")
+    return holder and f". It is named after {holder}, which is the script's in every task"
 
 
 def start_run(*, may_have_open: bool) -> None:
