@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 _MODULES = {
+    "lab_night": ["lab-night", "lab-machine", "lab-table"],
     "compare": ["compare", "round-trip"],
     "scale": ["efficiency", "busy", "growth", "stalls"],
     "scheduler_alone": ["messages", "uploads", "detection"],
