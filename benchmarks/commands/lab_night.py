@@ -18,13 +18,13 @@ from typing import Any
 import click
 
 from benchmarks.support import account, analysts, gauges, options
+from benchmarks.support.cache import cache_folder
 from benchmarks.support.clusters import add_user
 from benchmarks.support.crowd import small_graphs
 from benchmarks.support.fleets import dask_options
 from benchmarks.support.gauges import Watched, note
 from benchmarks.support.night_notes import Night
 from benchmarks.support.processes import SPAWN, Child
-from benchmarks.support.references import cache_folder
 from benchmarks.support.report import Row
 from benchmarks.support.trials import deadline
 from benchmarks.workloads.lab import KINDS, Job, deal
@@ -64,7 +64,7 @@ def _run(jobs: list[Job], users: list[Child[Row]], plan: analysts.Plan, file: Pa
 @options.one("--total", options.size, "80GB", "Size of all the users' data together.")
 @options.one("--users", click.IntRange(1), "60", "Each has a process and credentials.")
 @options.many("--kinds", click.Choice(KINDS), ",".join(KINDS), "The analyses to deal.")
-@options.one("--seed", click.IntRange(0), "0", "Deals the kinds and dtypes, and draws the data.")
+@options.one("--seed", click.IntRange(0), "2", "Deals the kinds and dtypes, and draws the data.")
 @options.many("--chunks", options.size, "32MB,4MB", "The usual size of chunk, and the small one.")
 @options.one("--rows", click.IntRange(6), "360", "Of a map, which has twice as many columns.")
 @click.option("--storage", type=Path, help="A folder for Zarr that all see. Default: the cache.")

@@ -166,7 +166,9 @@ def _timeline(night: Night) -> list[Row]:
         amounts = {"compute%": _used(night, "executors"), "idle%": sum(waits)}
         amounts |= {"of it assigned": waits[0], "worker%": _used(night, "worker")}
         row: Row = {"to s": round(float(span[1]), 1)}
-        row |= {k: round(100 * a[steps].sum() / seconds / _slots(night)) for k, a in amounts.items()}
+        row |= {
+            k: round(100 * a[steps].sum() / seconds / _slots(night)) for k, a in amounts.items()
+        }
         if night.workers[0].alone:
             sent = [worker.used["sent"][steps].sum() / seconds / 1e6 for worker in night.workers]
             row |= {"MB/s": round(statistics.mean(sent)), "most": round(max(sent))}
@@ -200,7 +202,10 @@ def _last_machines(night: Night) -> list[Row]:
     last = sorted(rows, key=lambda worker: -rows[worker]["finished"])[:_LAST]
     usual = {name: statistics.median(row[name] for row in rows.values()) for name in rows[last[0]]}
     return [
-        *({"machine": worker.name, **rows[worker], "ended on": last_job(worker)} for worker in last),
+        *(
+            {"machine": worker.name, **rows[worker], "ended on": last_job(worker)}
+            for worker in last
+        ),
         {"machine": "median", **usual, "ended on": ""},
     ]
 
@@ -217,7 +222,9 @@ def _last_jobs(night: Night) -> list[Row]:
 def _counts(night: Night) -> list[Row]:
     row: Row = {f"clients {n} s": sum(j[n] for j in night.jobs) for n in ("building", "compiling")}
     if night.scheduler:
-        row["scheduler s"] = float(sum(night.scheduler.used[n].sum() for n in ("worker", "executors")))
+        row["scheduler s"] = float(
+            sum(night.scheduler.used[n].sum() for n in ("worker", "executors"))
+        )
     if seen := [status for status in night.statuses if status["time"] < night.seconds + 1]:
         row |= {"tasks": seen[-1]["finished"] - seen[0]["finished"]}
         row |= {"fetched GB": (seen[-1]["fetched"] - seen[0]["fetched"]) / 1e9}

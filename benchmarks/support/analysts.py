@@ -17,8 +17,8 @@ import dask
 import numpy as np
 import xarray as xr
 
+from benchmarks.support.cache import cache_folder, version, writing
 from benchmarks.support.crowd import connect
-from benchmarks.support.references import cache_folder, version, writing
 from benchmarks.support.report import Row
 from benchmarks.support.trials import WrongAnswerError
 from benchmarks.workloads.fields import land

@@ -81,7 +81,9 @@ class Night:
                 (ticks[line["name"]] if line["is"] == "tick" else notes[line["is"]]).append(line)
         began = min(start["time"] for start in notes["start"])
         for line in [*notes["job"], *notes["status"]]:
-            line |= {key: line[key] - began for key in ("time", "submitted", "answered") & line.keys()}
+            line |= {
+                key: line[key] - began for key in ("time", "submitted", "answered") & line.keys()
+            }
         jobs = sorted(notes["job"], key=lambda job: job["answered"])
         seconds = jobs[-1]["answered"]
         moments = np.append(np.arange(0, seconds, PERIOD), seconds)

@@ -2,20 +2,15 @@
 
 # mypy: allow-untyped-calls
 
-import fcntl
-import hashlib
 import os
 import pickle
-import shutil
 import tempfile
 import time
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
-from importlib import metadata
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +20,7 @@ import numpy as np
 import xarray as xr
 from dask.callbacks import Callback
 
-from benchmarks import workloads
+from benchmarks.support.cache import cache_folder, version, writing
 from benchmarks.support.processes import SPAWN
 from benchmarks.support.trials import WrongAnswerError, require_right
 from benchmarks.workloads.analyses import Analysis
@@ -40,34 +35,6 @@ _COMPRESSED = 0.45  # at worst
 _SERIAL_RUNS_AT_ONCE = max(1, (os.cpu_count() or 1) // 4)
 # Engines run the same graph, so only the last bit of a float32 may differ.
 _TOLERANCE = {"rtol": 1e-6, "atol": 1e-9}
-
-
-def cache_folder() -> Path:
-    folder = Path(os.environ.get("BENCHMARK_CACHE") or Path.home() / ".cache/tidegraph-benchmarks")
-    folder.mkdir(parents=True, exist_ok=True)
-    return folder
-
-
-def version(*modules: str) -> str:
-    """Changes with these workload modules, and with the libraries that build their graphs."""
-    sources = [Path(workloads.__file__).with_name(f"{name}.py").read_text() for name in modules]
-    libraries = [metadata.version(name) for name in ("dask", "flox", "numpy", "xarray")]
-    return hashlib.sha256(repr((sources, libraries)).encode()).hexdigest()[:8]
-
-
-@contextmanager
-def writing(path: Path) -> Iterator[Path | None]:
-    """Where to write ``path``, or None if it exists. Other runs wait, and never see half of it."""
-    path.parent.mkdir(exist_ok=True)
-    with path.with_name(f"{path.name}.lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if path.exists():
-            yield None
-            return
-        draft = path.with_name(f"{path.name}.draft")
-        shutil.rmtree(draft, ignore_errors=True)
-        yield draft
-        draft.rename(path)
 
 
 def stored(inputs: Inputs) -> Inputs:

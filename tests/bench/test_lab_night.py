@@ -47,7 +47,10 @@ def test_a_seed_deals_its_own_night_with_every_kind_in_both_dtypes() -> None:
 
 @pytest.mark.parametrize(
     "kind",
-    [pytest.param(k, marks=[pytest.mark.slow] * (k in ("anomaly", "monthly", "quantiles"))) for k in KINDS],
+    [
+        pytest.param(k, marks=[pytest.mark.slow] * (k in ("anomaly", "monthly", "quantiles")))
+        for k in KINDS
+    ],
 )
 def test_an_answer_is_right_unless_one_chunk_stands_in_for_another(
     kind: str, monkeypatch: pytest.MonkeyPatch
@@ -64,7 +67,10 @@ def test_an_answer_is_right_unless_one_chunk_stands_in_for_another(
 
 def test_idle_slots_are_put_down_to_what_the_scheduler_had_at_the_time(tmp_path: Path) -> None:
     """Of two machines of two slots, one computes for 10 s. The other does for 2, and then idles."""
-    notes, rates = tmp_path / "notes", dict.fromkeys(["read", "write", "compress", "decompress"], 1e9)
+    notes, rates = (
+        tmp_path / "notes",
+        dict.fromkeys(["read", "write", "compress", "decompress"], 1e9),
+    )
     note(notes, "start", time=100, engine="tidegraph", seed=0, whole=False)
     job = {"name": "one", "kind": "anomaly", "bytes": 4e9, "reads": False, "writes": False}
     note(notes, "job", **job, submitted=100, answered=110)
@@ -72,7 +78,9 @@ def test_idle_slots_are_put_down_to_what_the_scheduler_had_at_the_time(tmp_path:
         note(notes, "machine", name=name, pid=1, slots=2, alone=True, addresses=[name], rates=rates)
         for second in range(11):
             used = 2 * min(second, busy)
-            note(notes, "tick", name=name, time=100 + second, stacks=[], executors=used, sent=second)
+            note(
+                notes, "tick", name=name, time=100 + second, stacks=[], executors=used, sent=second
+            )
     for second in range(10):
         workers = [["a", 1, 50, "active"], ["b", 1, 2 * (second < 5), "active"]]
         note(notes, "status", time=100.5 + second, workers=workers, ready=0)
@@ -88,10 +96,14 @@ def test_idle_slots_are_put_down_to_what_the_scheduler_had_at_the_time(tmp_path:
 
 
 @pytest.mark.slow
-def test_a_small_night_with_zarr_is_right_and_its_notes_give_the_same_tables(tmp_path: Path) -> None:
+def test_a_small_night_with_zarr_is_right_and_its_notes_give_the_same_tables(
+    tmp_path: Path,
+) -> None:
     sizes = "--users=5 --total=200MB --chunks=2MB --rows=90 --workers=1 --slots=2 --cold --profile"
     notes = str(tmp_path / "notes")
-    night = CliRunner().invoke(lab_night, [*sizes.split(), "--kinds=index", "--whole", "--notes", notes])
+    night = CliRunner().invoke(
+        lab_night, [*sizes.split(), "--kinds=index", "--whole", "--notes", notes]
+    )
     assert night.exit_code == 0, night.exception
     assert "5 answers right, whole" in night.output
     assert any(job["reads"] and job["writes"] for job in Night.read([Path(notes)]).jobs)
