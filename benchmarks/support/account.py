@@ -301,9 +301,10 @@ def _headline(night: Night) -> str:
         f" digest {hashlib.sha256(digests.encode()).hexdigest()[:12]}"
     ]
     if waits := [wait for wait in night.small_graphs if wait is not None]:
+        median, slow = statistics.median(waits), percentile(waits, 99)
         lines.append(
-            f"small graphs: median {statistics.median(waits):.3f} s, p99 {percentile(waits, 99):.3f}"
-            f" s, of {len(waits)}; {len(night.small_graphs) - len(waits)} refused"
+            f"small graphs: median {median:.3f} s, p99 {slow:.3f} s, of {len(waits)};"
+            f" {len(night.small_graphs) - len(waits)} refused"
         )
     size = sum(job["bytes"] for job in night.jobs) / 1e9
     result = f"{night.start['engine']}, seed {night.start['seed']}, {size:.3g} GB:"

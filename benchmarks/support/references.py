@@ -106,8 +106,8 @@ class Case:
     def path(self, kind: str = "serial") -> Path:
         inputs = self.inputs
         source = "read" if inputs.folder else "generated"
-        version = version("inputs", "analyses", "climate", "exchanges", "products")
-        folder = cache_folder() / f"answers-{version}"
+        sources = version("inputs", "analyses", "climate", "exchanges", "products")
+        folder = cache_folder() / f"answers-{sources}"
         return folder / f"{self.name}-{inputs.name}-{inputs.share:g}-{source}.{kind}"
 
     def reference(self) -> Reference:

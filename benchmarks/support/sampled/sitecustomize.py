@@ -56,7 +56,7 @@ def _sample(_: int, frame: FrameType | None) -> None:
 
 
 def _begin() -> None:
-    if "tidegraph.runtime.executor.main" in sys.modules:
+    if sys._getframe(1).f_code.co_filename.endswith("executor/fork_server.py"):
         _used[:] = 0, 0
         signal.signal(signal.SIGPROF, _sample)
         signal.siginterrupt(signal.SIGPROF, False)
