@@ -102,7 +102,7 @@ def test_a_small_night_with_zarr_is_right_and_its_notes_give_the_same_tables(
     sizes = "--users=5 --total=200MB --chunks=2MB --rows=90 --workers=1 --slots=2 --cold --profile"
     notes = str(tmp_path / "notes")
     night = CliRunner().invoke(
-        lab_night, [*sizes.split(), "--kinds=index", "--whole", "--notes", notes]
+        lab_night, [*sizes.split(), "--kinds=index", "--seed=0", "--whole", "--notes", notes]
     )
     assert night.exit_code == 0, night.exception
     assert "5 answers right, whole" in night.output
