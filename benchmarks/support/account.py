@@ -264,6 +264,9 @@ def _kinds(night: Night) -> list[Row]:
             | {"kernel": round(sum(stack.kernel for stack in theirs))}
             | {name: round(seconds[name]) for name in activities}
         )
+    if rows:  # fork servers, and the processes that compile kernels
+        missed = _used(night, "executors").sum() - sum(stack.seconds for stack in stacks)
+        rows.append(dict.fromkeys(rows[0], "") | {"kind": "unsampled", "s": round(missed)})
     return sorted(rows, key=lambda row: -row["s"])
 
 

@@ -56,10 +56,15 @@ def _serial(job: Job, whole: bool) -> Any:
     return answer.isel(lat=np.searchsorted(rows, lines[0]), lon=np.searchsorted(columns, lines[1]))
 
 
+def _one_by_one(graph: Any, keys: Any, **_: object) -> Any:
+    """Dask's synchronous scheduler is quadratic in the literals of a large anomaly's graph."""
+    return dask.core.get(dict(graph.__dask_graph__()), keys)
+
+
 def expected(job: Job, whole: bool = False) -> Any:
-    """The answer on Dask's synchronous scheduler: all of it, or a sample of its cells or days."""
+    """The answer of a serial run by Dask: all of it, or a sample of its cells or days."""
     path = _answer_path(job, whole)
-    with writing(path) as draft, dask.config.set(scheduler="sync"):
+    with writing(path) as draft, dask.config.set(scheduler=_one_by_one):
         if draft:
             draft.write_bytes(pickle.dumps(_serial(job, whole)))
     return pickle.loads(path.read_bytes())

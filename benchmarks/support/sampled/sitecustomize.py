@@ -39,7 +39,7 @@ def _describe(frame: FrameType | None) -> tuple[str, str]:
     file, name = next(inner, stack[0])
     files = " ".join(file for file, _ in stack)
     is_ours = "/tidegraph/" in file and _CALLS_TASKS not in file
-    usual = "the executor's own" if is_ours else "arithmetic"
+    usual = "executor" if is_ours else "arithmetic"
     activity = next((found for sign, found in _ACTIVITIES.items() if sign in files), usual)
     return activity, f"{'/'.join(file.removesuffix('.py').split('/')[-2:])}:{name}"
 
