@@ -5,6 +5,7 @@ incarnation ends, so do its executors, connections and operations. Its values be
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import math
@@ -13,6 +14,8 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from pathlib import Path
 from typing import Any, Final
+
+from msgspec.structs import replace
 
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.memory import graph_of, room_before_spilling
@@ -38,10 +41,11 @@ from tidegraph.protocol.names import (
 )
 from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.checkpoints.bequests import first_pack_of
+from tidegraph.runtime.checkpoints.refuge import RefugeRequests
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.executor.messages import Start, Variant
+from tidegraph.runtime.executor.messages import Variant
 from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
 from tidegraph.runtime.worker.bequeathing import Bequeather
@@ -51,6 +55,7 @@ from tidegraph.runtime.worker.executors import ExecutorPool
 from tidegraph.runtime.worker.graphs import Blobs, Graph
 from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
+from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.profiler import profile
 from tidegraph.runtime.worker.remains import Remains
 from tidegraph.runtime.worker.shared_folders import SharedFolders
@@ -144,6 +149,7 @@ class Incarnation:
             welcome.libraries,
             config.spill_dir,
             config.slots,
+            config.machine_variables,
         )
         self._lookout = Lookout(self.worker, self._executors, self._send)
         self._preloaded = self._executors.server.libraries
@@ -177,6 +183,7 @@ class Incarnation:
         keys = dialer.cluster.seals.packs
         self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, keys)
         self._has_storage = bool(welcome.checkpoint_dir)
+        self._refuge = RefugeRequests(self._send)
         means = itertools.count(first_pack_of(self.worker)), self._packs, dialer
         self._bequeather = Bequeather(*means, self._kept, store.pieces_of, self._must_bequeath)
         # These are saved even if a scheduler answers, since it may not take them back in time.
@@ -189,8 +196,11 @@ class Incarnation:
         self._counters: dict[str, int] = {}
         self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
         self._shared = SharedFolders(self._folders_changed)
-        self._executors.has_folders = self._shared.check
+        self._spill_dir = config.spill_dir
+        self._executors.has_folders = lambda: self._shared.check() and self._compared.check()
+        self._executors.mounts = self._compared = Comparison(self._spill_dir, self._mounts_changed)
         self._shared.declare(welcome.shared)
+        self._compared.begin(welcome.compares_mounts)
         if remains:
             self.post(io.Offering(True))
 
@@ -203,6 +213,7 @@ class Incarnation:
                 pending.cancel()
         self._fetches.clear()
         self._shared.close()
+        self._compared.close()
         self._direct.close()
         self._hedged.close()
         self._bequeather.close()
@@ -242,13 +253,15 @@ class Incarnation:
             self._send(upload)
         self._stimuli.insert(0, io.Rejoined())
         self._shared.declare(welcome.shared)
+        self._compared.begin(welcome.compares_mounts)
         self._step()
         self._blobs.ask_again()
+        self._refuge.give_up()
         self._report_mounts(clock())
 
     def replace_executors(self, policy: Policy | None = None) -> None:
         if policy is not None:
-            self._executors.start = Start(self.epoch, policy)
+            self._executors.start = replace(self._executors.start, policy=policy)
         self._executors.retire_all()
 
     def notice(self, grace: float) -> None:
@@ -322,14 +335,16 @@ class Incarnation:
                 self._lookout.look(message)
             case wire.Look():
                 self._blobs.looks.answered(message)
-            case wire.Doubts():
-                self._executors.doubts = message.points
+            case wire.OthersMounts():
+                self._compared.hear(message.views)
             case wire.CacheWrites():
                 self._blobs.cache_news.answered(message)
             case wire.BlobPiece():
                 self._blobs.received(message)
             case wire.RelayPiece() | wire.RelayRefused():
                 self._relay.answered(message)
+            case wire.PackKept():
+                self._refuge.answered(message)
             case wire.RelayPull():
                 self._start(self._answer_relay(message))
             case control.Replicate():
@@ -434,7 +449,7 @@ class Incarnation:
         if fetch.peer.worker == -REMAINS:
             return self._remains.restore(fetch.values, self._store.pool)
         if fetch.peer.worker < 0:
-            return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
+            return self._restore(fetch)
         # A slow neighbour on this machine is only busy, and asking twice would make it busier.
         hedge = fetch.size <= HEDGED_BYTES and fetch.peer.host != self._host
         if fetch.slice is not None and fetch.peer.worker == self.worker:
@@ -443,6 +458,14 @@ class Incarnation:
             return self._hedged.fetch(fetch.peer, fetch.values, fetch.patience)
         fetcher = self._relay if fetch.relay else self._direct
         return fetcher.fetch(fetch.peer, fetch.values, fetch.patience, fetch.slice)
+
+    async def _restore(self, fetch: io.Fetch) -> dict[int, Stored]:
+        """A pack that is not on storage may be from before the cluster had any."""
+        with contextlib.suppress(FileNotFoundError):
+            if self._has_storage:
+                graph, pack = int(fetch.peer.address), -fetch.peer.worker
+                return await self._packs.restore(graph, pack, fetch.values)
+        return await self._relay.fetch(fetch.peer, fetch.values, fetch.patience)
 
     def _fetch_ended(self, fetch: int, future: asyncio.Future[dict[int, Stored]]) -> None:
         if future.cancelled():
@@ -495,12 +518,17 @@ class Incarnation:
 
     def _save(self, store: io.Store) -> None:
         async def save() -> None:
-            if store.unless and await self._packs.has(store.graph, store.unless, store.values):
+            if not self._has_storage:
+                held = filter(None, map(self._core.core.values.get, store.values))
+                sizes = {x.name: x.size for x in held if x.state >= MEMORY and x.size}
+                saved = await self._refuge.save(store.graph, store.pack, sizes)
+            elif store.unless and await self._packs.has(store.graph, store.unless, store.values):
                 self.post(io.Stored(store.graph, store.pack, False, needless=True))
                 return
-            saved = await self._packs.save(
-                store.graph, store.pack, store.values, self._store.pieces_of
-            )
+            else:
+                saved = await self._packs.save(
+                    store.graph, store.pack, store.values, self._store.pieces_of
+                )
             left_out = tuple(x for x in store.values if x not in saved) if saved else ()
             self.post(io.Stored(store.graph, store.pack, bool(saved), left_out))
 
@@ -695,16 +723,20 @@ class Incarnation:
 
     def _report_mounts(self, now: float) -> None:
         self._mounts_at = now
-        mounts = wire.Mounts(own_mounts.describe() or self._mounts.table, self._shared.lacking)
+        view = own_mounts.describe(self._spill_dir) or self._mounts.table
+        mounts = wire.Mounts(view, self._shared.lacking | self._compared.lacking)
         if mounts != self._mounts:
             self._mounts = mounts
             self._send(mounts)
 
     def _folders_changed(self) -> None:
-        if not self._shared.are_there:
+        self._mounts_changed(self._shared.are_there)
+
+    def _mounts_changed(self, may_have_gained: bool) -> None:
+        if not self._shared.are_there or self._compared.has_lost:
             for slot in self._slots:
                 slot.void()
-        else:
+        if may_have_gained:
             self._executors.retire_all()  # a confined one keeps the mounts that it began with
         self._sample_memory()
         if self._dialer.connected:
@@ -740,11 +772,12 @@ class Incarnation:
         room = free - int(_RESERVED_SHARE * self._limit)
         overhead += self._executors.shrink_to(int(_IDLE_EXECUTORS_SHARE * free), room)
         generations = [slot.generation for slot in self._slots]
+        lacks_folders = bool(self._compared.lacking) or not self._shared.are_there
         sample = io.MemorySampled(
             overhead,
             executors,
             generations,
-            any(x.stalled for x in self._slots) or not self._shared.are_there,
+            any(x.stalled for x in self._slots) or lacks_folders,
             self._store.free_disk,
             spares,
         )
@@ -788,7 +821,7 @@ _NOTED: Final = frozenset(
         wire.ProfileWanted,
         wire.Draw,
         wire.Look,
-        wire.Doubts,
+        wire.OthersMounts,
         wire.CacheWrites,
         begun.FileNewsHeard,
         begun.Heirs,
@@ -797,6 +830,7 @@ _NOTED: Final = frozenset(
         wire.RelayPiece,
         wire.RelayRefused,
         wire.RelayPull,
+        wire.PackKept,
         control.Replicate,
         control.DropGraph,
         control.Drain,
