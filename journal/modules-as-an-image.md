@@ -43,6 +43,7 @@ A graph of only libraries' code takes no image, so its cost does not depend on t
 - **A broad `except` turned a refusal into a default.** The executor now notes each refusal, and fails the run at its end.
 - **An independent tester found 8 of 52 new programs silently wrong:** attributes that a library's pickle drops, Matplotlib's epoch and color maps, SQLite's pragmas and functions, and a read-only array that had been thawed. Each is now carried or raises.
 - **A graph outlived its copy of the modules.** An executor kept three images, and none of 0.3.0's. A graph that came back after others still had its functions from the dropped copy, so `x is MISSING` was false, and an enumeration was pickled by value. That showed only as a stored dataset that could not be made again, in two runs of five. An open graph now holds its copy.
+- **A `jitclass` cannot be pickled,** nor can a compiled function that names one. The image makes it again from its base and its fields. Its objects, and one that is another's field, still raise.
 - **SQLite's `detect_types`** has no attribute. The first draft read it at a fixed offset. A probe connection now shows where it is.
 
 ## Jobs that 0.3.0 saved

@@ -276,6 +276,28 @@ def test_a_compiled_function_never_has_a_globals_later_value(run, load, name):
 
 
 @pytest.mark.slow
+def test_a_jitclass_works_and_never_has_a_globals_later_value(run, load):
+    helper = load("""
+        import numba
+        from numba.experimental import jitclass
+        K = 2
+        @jitclass([("x", numba.int64)])
+        class Box:
+            def __init__(self, x): self.x = x
+            @property
+            def scaled(self): return K * self.x
+        @numba.njit
+        def within(box): return box.scaled + Box(1).x
+        def get(): return Box(3).scaled, within(Box(4))
+        def other(): return K
+    """)
+    assert run(helper.get) == helper.get()
+    helper.K = 5
+    assert run(helper.other) == 5
+    with pytest.raises(GraphError, match="K has changed since numba compiled"):
+        run(helper.get)
+
+
 def test_a_compiled_function_keeps_its_cache_on_disk(run, load):
     helper = load("import numba\n@numba.njit(cache=True)\ndef get(): return 7")
     assert run(lambda: helper.get()) == 7

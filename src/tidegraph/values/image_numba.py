@@ -1,12 +1,17 @@
 """What numba's own pickles leave out of an image, or would carry as an address."""
 
 import contextlib
+import copyreg
 import functools
+import pickle
 import sys
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Final
 
 from tidegraph.values import compiled
+from tidegraph.values.image_loading import is_refused
+
+_JITCLASS: Final = "numba.experimental.jitclass.base.JitClassType"
 
 
 def amended(obj: Any, reduced: Any) -> Any:
@@ -47,6 +52,48 @@ def _empty(kind: Any, maker: str, *types: Any) -> Any:
 def reduce_stencil(stencil: Any) -> Any:
     make = functools.partial(sys.modules["numba"].stencil, **stencil.options)
     return make, (stencil.kernel_ir.func_id.func,)
+
+
+def reduce_definition(wrapped: Any) -> Any:
+    """Numba pickles a compiled function apart, and fails if that names a jitclass."""
+    try:
+        return copyreg.dispatch_table[type(wrapped)](wrapped)
+    except pickle.PicklingError:
+        return type(wrapped), (wrapped.ctor, wrapped.states)
+
+
+def is_jitclass(kind: type) -> bool:
+    return f"{type(kind).__module__}.{type(kind).__name__}" == _JITCLASS
+
+
+def reduce_jitclass(kind: Any) -> Any:
+    made = kind.class_type
+    if any(x in str(made.struct).lower() for x in ("jitclass", "deferred")):
+        raise TypeError("one of its fields is another jitclass")
+    methods = [*made.jit_methods.values(), *made.jit_static_methods.values()]
+    methods += (x for accessors in made.jit_props.values() for x in accessors.values())
+    return _jitclass, (list(made.struct.items()), kind.__base__, _Checked(methods))
+
+
+class _Checked:
+    """Arrives as nothing, or is refused if a global that these have compiled in has changed."""
+
+    __slots__ = ("_methods",)
+
+    def __init__(self, methods: list[Any]) -> None:
+        self._methods = methods
+
+    def __reduce__(self) -> Any:
+        for method in self._methods:
+            compiled.check(method)
+        return tuple, ()
+
+
+def _jitclass(fields: list[Any], *parts: Any) -> Any:
+    from numba.experimental import jitclass
+
+    refused = list(filter(is_refused, parts))
+    return refused[0] if refused else jitclass(parts[0], fields)
 
 
 def overloads_by(module: str) -> Iterator[tuple[Any, ...]]:
