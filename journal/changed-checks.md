@@ -1722,6 +1722,8 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 |---|---|---|
 | `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
 | `test_clocks_that_jump` names each process's shift in `CLOCK_SHIFT_FILE` | The same, in `LD_SHIFT_FILE`. Its faults, timing and assertions are unchanged | The test names that variable, so tasks were sent the client's and lost their worker's clock. `LD_*` are each machine's own |
+| `test_cli_inherited_variables.py`: own code reads `ONLY_THERE`, which only the worker has | The same, from a worker that names it in `--machine-variables`. For one that is not named, new cases demand the serial answer | V142 |
+| The outside checker's workers have `OUTSIDE_PROCESS` | They name it in `--machine-variables` | Its tasks record their machine by it, and were being sent the analyst's |
 
 ## Partitions whose ends are unknown
 
@@ -1730,6 +1732,8 @@ The reviewer then read the changed and removed lines of the tests, scenarios, ch
 | A loop over all partitions of a sort in doubt is not refused (three tests in `test_admitted_differences.py`, one of them open, and one in `test_call_sites.py`) | Such loops raise, and ask for `divisions=` (`test_unknown_ends.py`) | They see where partitions end, which was a silent difference |
 | `map_partitions(len)` after such a sort gives the serial lengths (open) | It raises (`test_unknown_ends.py`) | The serial ends cannot be known |
 | V114's script: the sample is the serial one (open) | It is that, or is refused with `npartitions=`. Its control must not be refused | The same |
+| `test_every_row_can_be_written` after a cut in doubt | Writing a file for each partition raises and leaves nothing, and a single file is the serial one. After a sort it is unchanged | The files ended elsewhere than serially, with no error |
+| `persist` raises for an unknown index or order (two cases in `test_unknown_ends.py`) | Computing the persisted frame raises the same | The doubt now passes through `persist` |
 ## With the newest libraries
 
 | Old demand | New demand | Why |
@@ -1772,6 +1776,9 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | A task raises if an unwatched write of its own changes its scratch file, which stood for another machine; with no patience, the first of two tasks raises; a file that was read first or under a lock takes no turn (`test_module_values.py`, V86) | Two workers' tasks get their own contents, for four kinds of writer, and if they read first. `test_undoing.py` has deadlocks, updates under both kinds of lock, and an update whose file changes as it waits | Turns are the scheduler's, and no write is unwatched |
 | `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
 | Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |
+| In chaos, tasks append to the history and lock their GPU's file; the outside checker's `flaky` makes a folder for each try; `test_lasting_writes.py` notes each sync; a task marks that it has looked while its worker is suspended (`test_admitted_gaps.py`) | The same, unrecorded or kept | As above. A second user of the GPU would have waited for its turn, and hidden the clash |
+| `test_begun_core.py` excuses a reader that races a rewriter only if the file was there as that was granted, and it lived to hear so (seeds 489 and 929) | If it was granted after the file's writer was | The scheduler cannot tell a dead run's late request from a live one's. The first condition leaves a gap between a grant and its write, and the second was a slip of the port |
+| Its runs ask that a new file be set aside if they are lost (`NEW`) | They begin it as executors now do (`MADE`). At a restart, the record of a file that its run did make becomes `NEW`, as in an earlier release's state. All assertions and seeds stay, and 3,874 files are set aside | No executor asks that any more. With it, a dead run's late request had another's whole file set aside (seed 1422, and seed 5449 on the code before) |
 
 ## Cancelling
 
@@ -1861,3 +1868,11 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 |---|---|---|
 | T190's test in `test_hidden_folders.py` | Its task removes the folder under `unrecorded()` | It stands for another machine, whose calls no recorder sees. A graph's own task may remove its files. The demand is the same |
 | T211's test in `test_lasting_folder.py` | The other account also searches the whole home | It demands more |
+| `test_foreseen_mounts.py`, now `test_compared_mounts.py`: fifteen jobs go elsewhere with no retry | They share one cluster, with one or three lacking workers, and compiled code joins them | The same answers, and the lacking workers must finish no task at all |
+| Its task that reads its path from a file, with or without retries, and its lone worker | Both expected failures now pass: the first as the compiled job, with no retry | They demand more |
+| A task that cannot move raises, however it looks | It does not start, warns with the reason, and is right once the mount is there | No way of looking can find the folder empty |
+| A doubted worker serves other graphs, what need not move, and what only it can run (three tests) | Replaced by a test that it serves all once the cluster has `--no-compare-mounts` | **Weaker by design:** with no flag it now serves nothing. The changelog has the step |
+| The table of doubts | A minority's mount now counts, and there are more cases | It demands more |
+| `test_missing_mounts.py`, and the restart in `test_shared_folders.py` | Their schedulers have `--no-compare-mounts` | Otherwise no read would fail there. The demands are the same |
+| `join_while_it_hangs` in `test_admitted_waits.py`, and nine scripts in `tests/bugs/operating/` (`hung_home_folder_`, `hung_mirror_sticks_`, `storage_away_`, `drained_values_`), and `icechunk_chunks_go_to_a_workers_own_disk.py` | The same flag | They imitate storage that hangs or is away by a mount on one worker alone, which must go on taking tasks. The demands are the same |
+| `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
