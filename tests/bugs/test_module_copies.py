@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.support.shell import start_script
 from tidegraph import LocalCluster
 
