@@ -7,7 +7,7 @@
 **Cause.** All tasks now have the script's name, which brings these programs within V86. No turn is taken at a file that only C code names, or that a run reads first.
 
 **Fix.** [The kernel's record](kernel-records-what-a-run-wrote.md) gives turns at any file that is emptied. Now it also gives them for an update in place or a rename, if the path holds a name that a module drew.
-`client/drawn_names.py` finds those among the module's values: the script's process id, a private file or folder that is newer than the script, or hexadecimal digits that are not in its source. It looks only if the source names a function that draws them. A wrong find costs turns, and never an answer.
+`client/drawn_names.py` finds those among the module's values: the script's process id, a private file or folder that is newer than the script, or hexadecimal digits that are not in its source or environment. It looks only if the source names a function that draws them. A wrong find costs turns, and never an answer.
 
 | Option | Why not |
 |---|---|

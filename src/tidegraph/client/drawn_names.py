@@ -19,6 +19,7 @@ from typing import Any, Final
 import psutil
 
 from tidegraph.client.own_source import Source
+from tidegraph.graph.writes.abandoned import birth_time
 
 _DRAWS: Final = re.compile(
     r"\b(?:(?P<process>getpid|pid)|(?P<hex>uuid[1-8]|token_hex|urandom)|(?P<name>mktemp)"
@@ -26,6 +27,7 @@ _DRAWS: Final = re.compile(
 )
 _HEX: Final = re.compile(r"([0-9a-f]{6})[0-9a-f]*")
 _TEMPORARY: Final = re.compile(r"[a-z0-9_]{8}")
+_SLACK_SECONDS: Final = 60  # since a file server has a clock of its own
 _DEEPEST, _MOST_VALUES, _MOST_NAMES, _LONGEST = 5, 5000, 200, 4096
 
 
@@ -37,10 +39,17 @@ def patterns(sources: Iterable[Source]) -> tuple[tuple[str, str], ...]:
     for source in every if drawers else ():
         near = (y for k, y in drawers.items() if any(x.startswith(k) for x in source.imported))
         if kinds := _kinds(source.text).union(*near):
+            given = f"{source.text} {vars(source.module).get('__file__')} {_inherited()}"
             for name, text in _held(source):
-                for pattern in _drawn(text, kinds, source.text):
+                for pattern in _drawn(text, kinds, given):
                     found.setdefault(pattern, f"{source.module.__name__}.{name}")
     return tuple(found.items())[:_MOST_NAMES]
+
+
+@functools.cache
+def _inherited() -> str:
+    """The variables that the script began with, such as its home and its temporary folder."""
+    return " ".join(psutil.Process().environ().values())
 
 
 @functools.lru_cache(maxsize=4096)
@@ -76,13 +85,14 @@ def _within(value: Any, module: str) -> list[Any]:
     return gc.get_referents(value)
 
 
-def _drawn(text: str, kinds: frozenset[str | None], source: str) -> Iterator[str]:
+def _drawn(text: str, kinds: frozenset[str | None], given: str) -> Iterator[str]:
+    """What is ``given`` would be the same in any process."""
     if "process" in kinds and re.search(number := rf"(?<!\d){os.getpid()}(?!\d)", text):
         yield number
     if "hex" in kinds:
-        yield from (x for x in _HEX.findall(text) if x not in source)
+        yield from (x for x in _HEX.findall(text) if x not in given)
     for path in (PurePath(text), *PurePath(text).parents) if "/" in text else ():
-        if _TEMPORARY.search(path.name) and path.name not in source:
+        if _TEMPORARY.search(path.name) and path.name not in given:
             is_unmade = "name" in kinds and path == PurePath(text)
             if is_unmade or ("file" in kinds and _is_temporary(path)):
                 yield re.escape(path.name)
@@ -92,5 +102,6 @@ def _is_temporary(path: PurePath) -> bool:
     """``tempfile`` makes each for its user alone."""
     with contextlib.suppress(OSError, ValueError):
         found = os.stat(path)
-        return not found.st_mode & 0o077 and found.st_ctime > psutil.Process().create_time() - 2
+        made = birth_time(str(path)) or found.st_ctime
+        return not found.st_mode & 0o077 and made > psutil.Process().create_time() - _SLACK_SECONDS
     return False
