@@ -2,6 +2,7 @@
 
 import os
 import signal
+from collections import Counter
 from collections.abc import Hashable, Sequence
 
 from dask.utils import format_bytes
@@ -129,6 +130,23 @@ def with_files(error: Exception, failed: GraphFailed, paths: list[bytes]) -> Exc
         paths[_MOST_FILES:]
     )
     return TaskError(error.key, f"{error.reason}. Its files are as it left them: {names}")
+
+
+def with_hot_key(error: Exception, failed: GraphFailed, seen: list[tuple[str, int]]) -> Exception:
+    """``seen`` has the keys that the job's splits have found hot, with their rows."""
+    is_of_memory = failed.ending in (Ending.OUT_OF_MEMORY, Ending.TOO_BIG)
+    if not (seen and is_of_memory and isinstance(error, TaskError)):
+        return error
+    totals = Counter[str]()
+    for key, rows in seen:
+        totals[key] += rows
+    ((key, rows),) = totals.most_common(1)
+    return TaskError(
+        error.key,
+        f"{error.reason}. The key {key} is hot in this job: a shuffle sends its rows, of which "
+        f"there are about {int(float(f'{rows:.2g}')):,} or more, to one task. Select fewer columns "
+        "first, treat that key's rows apart, or merge with broadcast=True if one table is small",
+    )
 
 
 def together(errors: list[Exception]) -> Exception:

@@ -14,7 +14,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, together, with_files
+from tidegraph.client.endings import explain, together, with_files, with_hot_key
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -415,6 +415,7 @@ class Job:
         exception = None if blob is None else bytes(blob)
         once = failed.task in self._plan.at_most_once
         error = explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
+        error = with_hot_key(error, failed, list(self._remote.hot_keys.values()))
         return with_files(error, failed, self._remote.session.files_left(failed))
 
     def _source(self, graph: int) -> "Job | None":

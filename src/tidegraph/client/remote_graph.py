@@ -38,6 +38,7 @@ from tidegraph.protocol.jobs import (
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import Answer, AskProgress, AskSaved, Description, Printed, Uploaded
+from tidegraph.values import hot_keys
 
 logger = logging.getLogger(__name__)
 
@@ -83,6 +84,7 @@ class RemoteGraph:
         self.refusal: ClusterError | None = None  # to keep a detached one, even if it has settled
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
+        self.hot_keys: dict[int, tuple[str, int]] = {}  # by split, each with its rows
         self.view: GraphView | None = None
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
         self.work = forerunners.Work()
@@ -231,6 +233,9 @@ class RemoteGraph:
             self.blobs.update(zip(message.assignments, message.values, strict=True))
         elif isinstance(message, Outputs):
             self._announced(message)
+        elif isinstance(message, Printed) and message.stream == hot_keys.STREAM:
+            if message.category.isdecimal():
+                self.hot_keys[message.task] = message.text, int(message.category[:18])
         elif isinstance(message, Printed):
             self.notices.append(message)
         elif isinstance(message, Admitted):

@@ -319,7 +319,7 @@ class Printed(Record):
 
     graph: int
     task: int
-    stream: str  # "stdout", "stderr", "warning" or "log"; or "worker" for news for its page
+    stream: str  # "stdout", "stderr", "warning", "log" or "hot key"; or "worker" for its page
     text: str
     category: str = ""  # a warning's class, or the fields of a log record as JSON
 

@@ -129,6 +129,12 @@ def _map(fd: int, size: int, flags: int, owner: object = None) -> memoryview:
     return memoryview(mapping).cast("B")[_HEADER : _HEADER + size]
 
 
+def map_new_file(fd: int, size: int) -> memoryview:
+    """Its space is taken now, since a write to a mapping that finds none kills the process."""
+    os.posix_fallocate(fd, 0, _extent(size))
+    return _map(fd, size, mmap.MAP_SHARED, owner=fd)
+
+
 def is_private_mapping(thing: object) -> bool:
     """Whether this is the memory behind a buffer that ``read_opened`` gave."""
     return type(thing) is _Mapping and thing.owner is None

@@ -348,6 +348,10 @@ SPEEDUPS: Final = (
         'the shuffle method "p2p"',
         _each("dask.", "get_specified_shuffle FrameBase.shuffle Merge._lower"),
     ),
+    Speedup(
+        "merging an oversized partition in pieces",
+        ("dask.merge_chunk", *_each("pandas.", "get_join_indexers _take_nd_ndarray")),
+    ),
     Speedup("building large reductions", ("dask.partial_reduce",)),
     Speedup(
         "building flox's reductions",

@@ -55,6 +55,7 @@ class Start(Record):
     ready: "Ready | None" = None  # which it fills in
     variables: dict[bytes, bytes] = msgspec.field(default_factory=lambda: dict(os.environb))
     machine_variables: tuple[str, ...] = ()  # as in ``WorkerConfig``
+    memory_limit: int = 0  # the worker's
 
 
 class Descriptors(NamedTuple):

@@ -63,6 +63,7 @@ from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.recorders import RecorderLink
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
 from tidegraph.runtime.worker.warming import Script
+from tidegraph.values import hot_keys
 from tidegraph.values.segments import HUGE, Segment, SegmentPool, Stored
 
 NO_CLIENT: Final = -1
@@ -83,7 +84,7 @@ _RECORDER_BYTES: Final = 4 << 20  # of its own, whereas its size counts the fork
 _MOST_OUTPUT: Final = 2000
 _LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and within the next
 _PRINTS: Final = 20_000, 2000  # at once, and then each second
-_STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log"})
+_STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log", hot_keys.STREAM})
 _REST_SECONDS: Final = 0.25
 _TURN_SECONDS: Final = 5.0  # instead, while it has a graph open and memory is plentiful
 _STALE_SECONDS: Final = 2.0
@@ -427,7 +428,9 @@ class ExecutorPool:
     ) -> None:
         self._slots = slots
         self.folder = os.path.realpath(spill_dir or tempfile.gettempdir())
-        self.start = Start(segments.epoch, policy, machine_variables=machine_variables)
+        self.start = Start(
+            segments.epoch, policy, machine_variables=machine_variables, memory_limit=memory_limit
+        )
         self.segments = segments
         self.blobs = blobs
         self.printed = printed

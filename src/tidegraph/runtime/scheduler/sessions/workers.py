@@ -80,6 +80,7 @@ from tidegraph.runtime.scheduler.sessions.probe import Pace, Probe
 from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.ledger import Drew
 from tidegraph.runtime.scheduler.storage.spools import missing_piece
+from tidegraph.values import hot_keys
 
 logger = logging.getLogger(__name__)
 
@@ -207,7 +208,8 @@ class WorkerSession(Party):
             case Activity() | Profiled():
                 self._context.jobs.heard(self.id, message)
             case Printed():
-                self._context.jobs.heard(self.id, message)
+                if message.stream != hot_keys.STREAM:
+                    self._context.jobs.heard(self.id, message)
                 delivery = self._context.outbox.deliveries.get(message.graph)
                 wanted = message.stream != "worker"
                 if wanted and delivery and delivery.client.stream.backlog < WINDOW:
