@@ -1,0 +1,199 @@
+"""Undoing a lost run takes nothing away on which another task, the script or a library relies."""
+
+import logging
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+import tarfile
+import time
+from contextlib import closing
+
+import pytest
+
+from tests.bugs.marks import expect, open_bug
+from tests.faults import half_writers
+from tests.faults.rig import PATIENCE
+from tests.support.tasks import Gate
+from tests.support.waiting import eventually
+from tidegraph import Client, LocalCluster
+
+pytestmark = pytest.mark.slow
+crash, in_place = half_writers.crash, half_writers.in_place
+
+
+@pytest.fixture
+def gate(tmp_path_factory):
+    return Gate(tmp_path_factory.mktemp("gate"))
+
+
+def kill_at(gate):
+    """The next run passes it."""
+    os.kill(executor := gate.executor(), signal.SIGKILL)
+    eventually(lambda: not os.path.exists(f"/proc/{executor}"), PATIENCE)
+    gate.open()
+
+
+def query(path, text):
+    with closing(sqlite3.connect(path, isolation_level=None)) as database:
+        return database.execute(text).fetchall()
+
+
+@open_bug("T220: its journal is set aside")
+def test_a_transaction_on_a_cached_connection_is_rolled_back(tmp_path, crash):
+    def scale(factor):
+        if not hasattr(sys, "lab_database"):  # as ``functools.cache`` would keep it
+            sys.lab_database = sqlite3.connect(path, check_same_thread=False)
+            sys.lab_database.execute("pragma cache_size = 10")
+        with sys.lab_database as database:
+            database.execute("update t set n = n * ?", [factor])
+            if factor > 1:
+                crash()
+
+    rows = "with s(i) as (select 1 union all select i + 1 from s limit 2000) select i from s"
+    query(path := tmp_path / "db", f"create table t as select 1 n, zeroblob(200) from ({rows})")
+    with LocalCluster(1) as cluster, Client(cluster) as client:
+        client.submit(scale, 1).result(PATIENCE)
+        client.submit(scale, 10).exception(PATIENCE)
+    found = query(path, "select distinct n from t")
+    expect(found in ([(1,)], [(10,)]), f"the rows hold {found}")
+
+
+@open_bug("T221: the write-ahead log is set aside")
+def test_a_lost_reader_takes_no_rows_that_the_script_has_committed(client, tmp_path, gate):
+    def read():
+        with closing(sqlite3.connect(path)) as database:
+            database.execute("select * from t").fetchall()
+            gate()
+
+    query(path := tmp_path / "db", "pragma journal_mode = wal")
+    query(path, "create table t(n)")
+    future = client.submit(read)
+    gate.executor()
+    query(path, "insert into t values (1)")
+    kill_at(gate)
+    future.exception(PATIENCE)
+    expect(query(path, "select * from t") == [(1,)], "the row has gone")
+
+
+@open_bug("T222: the output is put back, and the stamp's date is not")
+def test_an_output_is_not_left_stale_behind_a_new_stamp(client, tmp_path, crash):
+    def make():
+        if stamp.stat().st_mtime < began - 60:
+            out.write_text("new")
+            stamp.touch()
+        crash()
+
+    began, out, stamp = time.time(), tmp_path / "out", tmp_path / "stamp"
+    out.write_text("old")
+    stamp.touch()
+    os.utime(stamp, (0, 0))
+    error = client.submit(make).exception(PATIENCE)
+    expect(error or out.read_text() == "new", "it has its old contents")
+
+
+CHANGES = {
+    "rewritten": (lambda path: path.write_text("new"), ["new"]),
+    "added to": (lambda path: path.open("a").write(" new"), ["old new"]),
+    "removed": (lambda path: path.unlink(), []),
+}
+
+
+@open_bug("T222: an old file that is put back is not owed")
+@pytest.mark.parametrize("how", CHANGES)
+def test_nor_behind_a_line_in_a_log(client, tmp_path, crash, how):
+    def correct():
+        with closing(logging.FileHandler(log)) as handler:
+            if not log.read_text():
+                change(out)
+                handler.emit(logging.makeLogRecord({"msg": "done"}))
+        crash()
+
+    (change, serial), out, log = CHANGES[how], tmp_path / "day.txt", tmp_path / "log"
+    out.write_text("old")
+    error = client.submit(correct).exception(PATIENCE)
+    found = [path.read_text() for path in tmp_path.glob("*.txt")]
+    expect(error or found == serial, f"it holds {found}")
+
+
+@open_bug("T224: only its size is compared")
+def test_the_scripts_edit_of_a_closed_file_stays(client, tmp_path, gate):
+    def begin():
+        if not out.exists():
+            out.write_text("000")
+        gate()
+
+    out = tmp_path / "out"
+    future = client.submit(begin)
+    gate.executor()
+    time.sleep(0.2)  # for the file system's clock
+    with out.open("r+") as file:
+        file.write("7")
+    kill_at(gate)
+    future.exception(PATIENCE)
+    expect(out.read_text() == "700", "the edit has gone")
+
+
+@open_bug("T223: the rerun may write over the only copy")
+def test_an_archive_of_deleted_inputs_is_not_written_over(client, tmp_path, crash, in_place):
+    def pack():
+        with tarfile.open(archive, "w") as file:
+            for path in (paths := sorted(inputs.iterdir())):
+                file.add(path, path.name)
+        for path in paths:
+            path.unlink()
+            crash()
+
+    archive, inputs = tmp_path / "all.tar", tmp_path / "in"
+    inputs.mkdir()
+    for name in "ab":
+        (inputs / name).write_text(name)
+    client.submit(in_place, pack).exception(PATIENCE)
+    with tarfile.open(archive) as file:
+        expect({*file.getnames(), *os.listdir(inputs)} == {"a", "b"}, "an input is in neither")
+
+
+@open_bug("V170: a file that another job has skipped is set aside")
+def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path, gate):
+    def convert(midway):
+        if not day.exists():
+            if (tmp_path / "lost").exists():
+                (out / "rerun").touch()
+                time.sleep(3)
+            day.write_text("1")
+        midway()
+
+    (out := tmp_path / "out").mkdir()
+    day = out / "day.txt"
+    first = client.submit(convert, gate)
+    gate.executor()
+    client.submit(convert, bool).result(PATIENCE)
+    (tmp_path / "lost").touch()
+    kill_at(gate)
+    eventually(lambda: first.done() or (out / "rerun").exists(), PATIENCE)
+    count = client.submit(lambda: len([*out.glob("*.txt")]))
+    expect(count.exception(PATIENCE) or count.result() == 1, "its next step found no file")
+    first.exception(PATIENCE)
+
+
+@open_bug("N200: the folder is set aside, and another is made in its place")
+def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_path, gate):
+    def first():
+        out.mkdir(exist_ok=True)
+        gate()
+
+    def second():
+        out.mkdir(exist_ok=True)
+        script = "touch ../began; until [ -e $0 ]; do sleep 0.05; done; echo b > b"
+        subprocess.run(["sh", "-c", script, tmp_path / "go"], cwd=out, check=True)
+
+    out = tmp_path / "out"
+    lost = client.submit(first)
+    gate.executor()
+    healthy = client.submit(second)
+    eventually((tmp_path / "began").exists, PATIENCE)
+    kill_at(gate)
+    lost.result(PATIENCE)
+    (tmp_path / "go").touch()
+    expect(not healthy.exception(PATIENCE) and (out / "b").exists(), "its file was not written")
