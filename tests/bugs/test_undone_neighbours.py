@@ -15,6 +15,7 @@ import pytest
 from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.rig import PATIENCE
+from tests.faults.test_compared_mounts import mounting
 from tests.support.tasks import Gate
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
@@ -197,3 +198,58 @@ def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_pat
     lost.result(PATIENCE)
     (tmp_path / "go").touch()
     expect(not healthy.exception(PATIENCE) and (out / "b").exists(), "its file was not written")
+
+
+@open_bug("T225: it waits for the scheduler between the two steps, and the line is on no record")
+def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
+    def sweep():
+        for path in sorted(inputs.iterdir()):
+            with manifest.open("a") as file:
+                file.write(path.name)
+            path.unlink()
+            gate()
+
+    gate, inputs, manifest = Gate(rig.folder), rig.folder / "in", rig.folder / "manifest"
+    inputs.mkdir()
+    for path in (manifest, inputs / "a", inputs / "b"):
+        path.touch()
+    rig.start(1, 4)
+    future = rig.client.submit(sweep)
+    gate.executor()
+    rig.scheduler.kill()
+    gate.open()
+    time.sleep(1)
+    rig.workers[0].kill()
+    rig.start_scheduler()
+    rig.add_worker()
+    expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
+
+
+ON_A_SMALL_DISK = """
+import os, pathlib, sys, tidegraph
+def replace():
+    (disk / "old").unlink()
+    (disk / "new").write_bytes(bytes(15 << 20))
+def write():
+    (disk / "new").write_bytes(bytes(10 << 20))
+    if not lost.exists():
+        lost.touch()
+        tidegraph.keep_files(lost)
+        os.kill(os.getpid(), 9)
+disk = pathlib.Path(sys.argv[1])
+lost = disk.with_name("lost")
+(disk / "old").write_bytes(bytes(2 << 20))
+with tidegraph.LocalCluster(1) as cluster, tidegraph.Client(cluster, progress=False) as client:
+    print(client.submit(globals()[sys.argv[2]]).exception())
+"""
+
+
+@open_bug("N201: what is kept for undoing, or set aside by it, takes the room")
+@pytest.mark.parametrize("task", ["replace", "write"])
+def test_what_fits_on_its_disk_serially_fits_in_a_task(tmp_path, task):
+    (disk := tmp_path / "disk").mkdir()
+    within = mounting(f"-t tmpfs -o size=16m none {disk}")
+    command = [*within, sys.executable, "-c", ON_A_SMALL_DISK, disk, task]
+    said = subprocess.check_output(command, text=True, timeout=PATIENCE)
+    assert said == "None\n" or "No space left" in said
+    expect(said == "None\n", said)
