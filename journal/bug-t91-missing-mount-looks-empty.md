@@ -1,4 +1,4 @@
-# T91: a missing mount looks empty (partly open)
+# T91: a missing mount looks empty
 
 **Found by:** An independent tester.
 
@@ -19,5 +19,14 @@ systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_sys
 
 **Declared folders.** All of that is closed for [a folder that is declared, and by comparing mounts](declared-folders.md) where none is. The guess, and the questions to other workers, have gone.
 
-**Still open.** A folder that confinement refuses looks empty to C code that ignores the error, and to a program whose arguments do not name it. The recorder could see both, but only by stopping every `open` and `stat` of every task. Until then the words of a command are still read for this, since without them `ls /undeclared | wc -l` would be silent too.
-The test is `test_a_program_does_not_find_a_refused_folder_empty`.
+**A folder that confinement refuses** also looked empty to C code, and to a program whose arguments did not name it. The recorder now judges those (`executor/unseen_paths.py`), and the words of commands are no longer read.
+A confined executor that runs a user's code stops at each `open` of a folder. Once it starts a program it stops at every `open`, since the program inherits its filter. Stopping at all of them from the start would tax each chunk that any task reads.
+
+| Not counted | Why |
+|---|---|
+| An import's listing in the executor | Its hook withdraws it |
+| Another Python's listing of its working folder or search path | It does that at every start |
+| A folder that is opened without being listed | `find` keeps its working folder that way |
+
+So C code inside the executor that opens a refused *file*, and ignores the error, is not seen. Nor is any program where tracing is refused, though its command's words used to be read there.
+The test is `test_no_program_or_compiled_code_finds_a_refused_folder_empty`.

@@ -1,5 +1,7 @@
 """With no folder declared, no task runs on a worker that lacks a mount which another party has."""
 
+import contextlib
+import ctypes
 import glob
 import importlib
 import os
@@ -15,7 +17,6 @@ import pyarrow.fs as arrow
 import pytest
 import xarray as xr
 
-from tests.bugs.marks import expect, open_bug
 from tests.faults.network import require_namespaces
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
@@ -282,16 +283,34 @@ def test_and_what_systemd_was_to(rig):
 
 
 @pytest.mark.slow
-@open_bug("T91: nothing sees a program's refused reads")
-def test_a_program_does_not_find_a_refused_folder_empty(rig):
+def test_no_program_or_compiled_code_finds_a_refused_folder_empty(rig):
+    def by_c():
+        found = ctypes.create_string_buffer(256)
+        return ctypes.CDLL(None).glob(b"/srv/days/*", 0, None, found)
+
+    def run(*call):
+        return rig.client.submit(*call, pure=False).result(PATIENCE)
+
+    def from_there(*command):
+        with contextlib.suppress(ImportError):
+            sys.path.append("/srv/days")
+            importlib.import_module("no_such_module")
+        sys.path.remove("/srv/days")
+        return subprocess.check_output(command, cwd="/srv/days")
+
     data = fill(rig.folder / "data")
     (note := rig.folder / "note").write_text("/srv/days")
     rig.start(0, AMPLE, "--no-compare-mounts")
     rig.add_worker(within=mounting(f"--bind {data} /srv"))
     if "Not confined: tasks can reach all" in rig.messages():
         pytest.skip("this machine cannot confine tasks")
-    call = rig.client.submit(subprocess.getoutput, f"ls $(cat {note}) 2>/dev/null | wc -l")
-    expect(call.exception(PATIENCE) or call.result() == "9", "it found nothing")
+    commands = f"ls $(cat {note}) | wc -l", f"cat $(cat {note})/0.npy | wc", "cd /srv; echo */*"
+    for call in (by_c,), *((subprocess.getoutput, x) for x in commands):
+        with pytest.raises(RuntimeError, match="went on without /srv"):
+            run(*call)
+    assert run(subprocess.getoutput, "echo /srv/days; cat /srv/nothing 2>&-") == "/srv/days"
+    assert run(from_there, sys.executable, "-c", "import json; print(1)") == b"1\n"
+    assert run(from_there, "find", str(note), "-printf", "1") == b"1"
 
 
 def machine(kernel, *entries):

@@ -12,6 +12,7 @@ from tests.faults.test_compared_mounts import DAYS, count, fill, in_its_namespac
 from tests.support.waiting import eventually
 from tidegraph import TaskError, UnmetResourcesWarning, at_most_once
 from tidegraph.protocol.wire import AskWhy
+from tidegraph.runtime.executor.recording import unrecorded
 from tidegraph.runtime.worker import shared_folders
 
 pytestmark = pytest.mark.slow
@@ -94,7 +95,8 @@ def test_nor_is_one_that_ended_before_its_worker_could_notice(rig, data):
     def look(diary, note):
         diary.wait("gone")
         found = count(note)
-        diary.open("looked")
+        with unrecorded():  # or it would wait for its worker
+            diary.open("looked")
         return found
 
     worker = rig.add_worker("--no-confine", within=mounting(f"--bind {data} {data}"))

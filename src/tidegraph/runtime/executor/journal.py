@@ -49,12 +49,13 @@ _NOTICE_AT: Final = 192
 _NOTICED_AT: Final = 200
 _RUN_AT: Final = 208
 
-GRAPH, TASK, RUNNING, CHANGING, ACTING, NOTED, STOPPING, LEAVE, OUTLETS = range(9)
+GRAPH, TASK, RUNNING, CHANGING, ACTING, NOTED, STOPPING, LEAVE, OUTLETS, UNSEEN = range(10)
 """The words of ``Journal.run``. From the third to the seventh they are assignments, or else 0.
 
 The executor says which run is under way. Its ``recorder`` says which was the last to change a path
 and to act in any way, each before that happens, and of which it has an account to give. The worker
-says which it is killing, and whether the batch has leave to act. See ``outlets`` for the last.
+says which it is killing, and whether the batch has leave to act. See ``outlets`` and ``unseen_paths``
+for the last two.
 """
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)

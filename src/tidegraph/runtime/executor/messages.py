@@ -77,6 +77,7 @@ class OpenGraph(Record):
     preamble: bytes
     owner: str = ""  # as in ``Preamble``
     view: dict[str, str] = {}  # the worker's, if it is to be compared with the client's
+    former: dict[str, str] = {}  # that as this executor began, if it has changed since
 
 
 class CloseGraph(Record):

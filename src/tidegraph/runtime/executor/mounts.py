@@ -13,8 +13,10 @@ import traceback
 from collections.abc import Callable
 from typing import Final
 
+from tidegraph.errors import PythonMismatch
 from tidegraph.graph import views
 from tidegraph.graph.recipes.anchors import HOME
+from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.wire import Look
@@ -43,6 +45,14 @@ def require(ours: views.View, clients: views.View) -> None:
             f"this worker lacks the mount {lacking[0]}, which the client has, so tasks could take "
             f"it for an empty folder. {views.ADVICE}"
         )
+
+
+def is_too_old(former: views.View, preamble: bytes) -> bool:
+    """Whether this executor began without a mount of that graph's client."""
+    with contextlib.suppress(PythonMismatch):
+        clients = dict(unpack_preamble(preamble)[1].mounts)
+        return bool(views.lacking_for_client(former, clients, lambda _: True))
+    return False
 
 
 def look(question: Look) -> bytes:

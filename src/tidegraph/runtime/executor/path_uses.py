@@ -1,4 +1,4 @@
-"""See which paths a task looks for, lists, or gives to a program, and what came of it."""
+"""See which paths a task looks for or lists, and what came of it."""
 
 import builtins
 import contextlib
@@ -7,12 +7,11 @@ import functools
 import glob
 import os
 import posix
-import re
 import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any, Final
 
 
@@ -20,16 +19,11 @@ class Outcome(enum.Enum):
     MISSING = enum.auto()
     REFUSED = enum.auto()  # to a reader
     LISTED = enum.auto()
-    GIVEN = enum.auto()  # to a program, which may have met any of those
     MADE = enum.auto()  # or is about to be
 
 
 Watcher = Callable[[str, Outcome], None]
 
-_WORD: Final = re.compile(r"""[^\s'"=;|&<>()]+""")
-_PATTERN: Final = re.compile(r"[^/]*[*?\[].*")
-_TOP: Final = re.compile(r"/\w+/?")
-_LISTERS: Final = frozenset({"ls", "find", "du"})
 _SEARCHERS: Final = (
     *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
     *(f"{__package__}.{name}" for name in ("mounts", "module")),
@@ -37,10 +31,12 @@ _SEARCHERS: Final = (
 )
 _GO_BETWEENS: Final = sys.stdlib_module_names | {"tidegraph", "zipp"}
 
+_LISTDIR: Final = posix.listdir
+
 _busy: Final = threading.local()
 
 
-def watch(watcher: Watcher) -> None:
+def watch(watcher: Watcher, before_program: Callable[[], None]) -> None:
     """The watcher may raise. Call this before ``file_uses.watch``, which goes by its callers."""
     builtins.open = _wrapped(open, watcher, lambda mode="r", *_, **__: "r" not in str(mode))
     _replace("open", watcher, lambda flags=0, *_, **__: flags & os.O_ACCMODE)
@@ -49,19 +45,23 @@ def watch(watcher: Watcher) -> None:
     start, system = subprocess.Popen.__init__, os.system
 
     @functools.wraps(start)
-    def starting(process: Any, args: Any, *rest: Any, **named: Any) -> None:
-        _tell_of_command(
-            watcher, args if isinstance(args, list | tuple) else [args], named.get("cwd")
-        )
-        start(process, args, *rest, **named)
+    def starting(*args: Any, **named: Any) -> None:
+        before_program()
+        start(*args, **named)
 
     @functools.wraps(system)
     def running(command: Any) -> int:
-        _tell_of_command(watcher, [command], None)
+        before_program()
         return system(command)
 
     running.__module__ = "os"
-    subprocess.Popen.__init__, os.system = starting, running  # type: ignore[method-assign, assignment]
+    subprocess.Popen.__init__, os.system = starting, running  # type: ignore[method-assign]
+
+
+def watch_imports(watcher: Watcher) -> None:
+    """They list folders by this name."""
+    if posix.listdir is _LISTDIR:
+        posix.listdir = _wrapped(_LISTDIR, watcher, None)
 
 
 def watch_closely(watcher: Watcher) -> None:
@@ -112,19 +112,6 @@ def _wrapped(original: Any, watcher: Watcher, writes: Callable[..., object] | No
         return result
 
     return wrapper
-
-
-def _tell_of_command(watcher: Watcher, arguments: Iterable[Any], cwd: Any) -> None:
-    texts = [os.fsdecode(x) for x in arguments if isinstance(x, str | bytes | os.PathLike)]
-    words = [*_WORD.findall(os.path.expandvars(" ".join(texts))), *texts[1:]]
-    is_listing = not _LISTERS.isdisjoint(words) and not any("/" in x for x in words)
-    if _LISTERS.isdisjoint(words):  # as in ``df /home``, or a pattern of ``sed``
-        words[1:] = [x for x in words[1:] if not _TOP.fullmatch(x)]
-    for word in dict.fromkeys(words[1:] + ["."] * is_listing):
-        if len(word) > 1 or word in ("*", "."):
-            path = os.path.expanduser(_PATTERN.sub("", word))
-            if path or word.startswith("*"):
-                _tell(watcher, os.path.join(os.fsdecode(cwd or "."), path), Outcome.GIVEN)
 
 
 def _tell(watcher: Watcher, path: Any, outcome: Outcome) -> None:

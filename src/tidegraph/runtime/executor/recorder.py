@@ -40,6 +40,7 @@ from tidegraph.runtime.executor.journal import (
     RUNNING,
     STOPPING,
     TASK,
+    UNSEEN,
     Journal,
     clock,
 )
@@ -57,12 +58,14 @@ from tidegraph.runtime.executor.recording import (
     Missed,
     Near,
     Report,
+    Unseen,
     Updates,
     Watch,
 )
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
 from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
+from tidegraph.runtime.executor.unseen_paths import Reads
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
 _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
@@ -149,6 +152,7 @@ class _Recorder:
         self._witnesses = witnesses.Excuses({})
         self._executor, self._missed = executor, ""
         self._near: Near | None = None
+        self._reads = Reads(executor)
         self._steps, self._stepped_at = float(_STEPS), 0.0
         self._run = Run(0, 0, 0)
         self._log = RunLog(Payments(), b"")
@@ -249,6 +253,9 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
+        if is_a_look and kind is Kind.OPEN and self._reads.minds(stop.thread, flags):
+            opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
+            self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
         if is_a_look and self._near and not self._missed:
             self._judge(self._near, stop, shape)
         if is_a_look and not (self._left.watched or self._minds_news):
@@ -479,6 +486,10 @@ class _Recorder:
                 holding.discard(self._log.kept.folders)
             case Near():
                 self._near = request if request.lacking or request.copies else None
+            case Unseen():
+                unseen = self._reads.take(request.path)
+                self._words[UNSEEN] = bool(self._reads.noted)
+                return Account(unseen=unseen)
             case Missed():
                 missed, self._missed = self._missed, ""
                 return Account(misread=os.fsencode(missed))

@@ -89,6 +89,12 @@ class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
 
+class Unseen(Record):
+    """Gives the reads that ``unseen_paths`` has noted. With a path, only withdraws one of those."""
+
+    path: bytes = b""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -99,11 +105,11 @@ class Account(Record):
     has_log: bool = False
     has_kept: bool = False
     has_unclosed: bool = False
+    unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
 
 
-Request = (
-    Exempt | Watch | Fenced | Updates | Locks | Keep | Report | Discard | HasOutlets | Near | Missed
-)
+_OfPlaces = Fenced | Near | Missed | Unseen
+Request = Exempt | Watch | Updates | Locks | Keep | Report | Discard | HasOutlets | _OfPlaces
 
 
 class _Thread(threading.local):

@@ -161,3 +161,17 @@ def stop_at_requests() -> None:
 @functools.cache
 def stop_at(*, looks: bool) -> None:
     privileges.install(program(machine(), for_looks=looks), _ALL_THREADS)
+
+
+@functools.cache
+def stop_at_reads(*, only_folders: bool) -> None:
+    """Each ``open`` that could be refused, or else only those with which a listing begins."""
+    lines: list[tuple[int, ...]] = [(_LOAD, _CALL_AT)]
+    for number, shape in shapes(machine()).items():
+        if shape.kind is Kind.OPEN:
+            at = len(lines)
+            lines += [(_IF_EQUAL, number, at + 1, at + 6), (_LOAD, _ARGUMENTS_AT + 8 * shape.flags)]
+            lines += [(_IF_SET, os.O_PATH, at + 5, at + 3)]
+            lines += [(_IF_SET, os.O_DIRECTORY, at + 4, at + 4 + only_folders)]
+            lines += [(_RETURN, _TRACE), (_RETURN, _ALLOW)]
+    privileges.install([*lines, (_RETURN, _ALLOW)], _ALL_THREADS)

@@ -20,6 +20,7 @@ from typing import Any, Final, Protocol
 import msgspec
 
 from tidegraph.errors import PythonMismatch
+from tidegraph.graph import views
 from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
@@ -121,6 +122,7 @@ class Executor:
     def __init__(self, pool: "ExecutorPool", holder: Holder, variant: Variant = USUAL) -> None:
         self.client = NO_CLIENT
         self.variant = variant
+        self._view = pool.mounts.now()  # a confined one keeps the mounts that it began with
         self.graph = 0  # of its latest batch
         self.holder = holder
         self.retired = False  # it will end once it is idle, as when its client has
@@ -181,7 +183,9 @@ class Executor:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
             self._graphs.add(graph)
-            self.send(OpenGraph(graph, preamble, owner, self._pool.mounts.view))
+            view = self._pool.mounts.view
+            former = self._view if view and views.used(view) != views.used(self._view) else {}
+            self.send(OpenGraph(graph, preamble, owner, view, former))
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:

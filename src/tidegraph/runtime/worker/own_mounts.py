@@ -39,7 +39,7 @@ def watch(opened: contextlib.ExitStack, wake: Callable[[], object]) -> select.po
 
 class Comparison:
     def __init__(self, spill_dir: Path | None, changed: Callable[[bool], None]) -> None:
-        """That is told whether the change is in this worker's own mounts."""
+        """That is told whether this worker has gained a mount that it lacked."""
         self.view: View = {}  # empty unless the cluster compares them
         self.lacking: dict[str, str] = {}  # with why
         self.has_lost = False  # one of those, since its runs began
@@ -61,6 +61,9 @@ class Comparison:
         self._opened.close()
         self._changes = select.poll()
 
+    def now(self) -> View:
+        return describe(self._spill_dir)
+
     def hear(self, others: list[View]) -> None:
         self.check()
         self._others = others
@@ -73,7 +76,7 @@ class Comparison:
         return not self.has_lost
 
     def _look(self) -> None:
-        old, self.view = self.view, describe(self._spill_dir) or self.view
+        old, self.view = self.view, self.now() or self.view
         if old and views.likeness(old) != views.likeness(self.view):
             self._conclude(is_own=True)
 
@@ -85,5 +88,5 @@ class Comparison:
             logger.info("This worker lacks no other's mount, so it takes tasks")
         if is_own or lacking != self.lacking:
             self.has_lost = bool(lacking and (self.has_lost or (is_own and fresh)))
-            self.lacking = lacking
-            self._changed(is_own)
+            has_gained, self.lacking = is_own and bool(self.lacking.keys() - lacking), lacking
+            self._changed(has_gained)
