@@ -20,7 +20,8 @@ systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_sys
 **Declared folders.** All of that is closed for [a folder that is declared, and by comparing mounts](declared-folders.md) where none is. The guess, and the questions to other workers, have gone.
 
 **A folder that confinement refuses** also looked empty to C code, and to a program whose arguments did not name it. The recorder now judges those (`executor/unseen_paths.py`), and the words of commands are no longer read.
-A confined executor that runs a user's code stops at each `open` of a folder. Once it starts a program it stops at every `open`, since the program inherits its filter. Stopping at all of them from the start would tax each chunk that any task reads.
+A confined executor that runs a user's code stops at each `open` of a folder. Its programs stop at every `open`: the filter tells them from the executor by the address from which the call comes. Stopping at all of them would tax each chunk that any task reads. That was tried from the first program on, and took an `open` from 4 µs to 470 µs on a busy machine.
+There, on a confined worker against an unconfined one, a task's `open` takes 4 µs on both, a listing 170 to 620 µs against 11, and starting Python 90 ms against 45.
 
 | Not counted | Why |
 |---|---|

@@ -54,8 +54,8 @@ GRAPH, TASK, RUNNING, CHANGING, ACTING, NOTED, STOPPING, LEAVE, OUTLETS, UNSEEN 
 
 The executor says which run is under way. Its ``recorder`` says which was the last to change a path
 and to act in any way, each before that happens, and of which it has an account to give. The worker
-says which it is killing, and whether the batch has leave to act. See ``outlets`` and ``unseen_paths``
-for the last two.
+says which it is killing, and whether the batch has leave to act. See ``outlets`` and
+``unseen_paths`` for the last two.
 """
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)

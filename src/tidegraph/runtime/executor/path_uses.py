@@ -7,7 +7,6 @@ import functools
 import glob
 import os
 import posix
-import subprocess
 import sys
 import threading
 import traceback
@@ -36,26 +35,12 @@ _LISTDIR: Final = posix.listdir
 _busy: Final = threading.local()
 
 
-def watch(watcher: Watcher, before_program: Callable[[], None]) -> None:
+def watch(watcher: Watcher) -> None:
     """The watcher may raise. Call this before ``file_uses.watch``, which goes by its callers."""
     builtins.open = _wrapped(open, watcher, lambda mode="r", *_, **__: "r" not in str(mode))
     _replace("open", watcher, lambda flags=0, *_, **__: flags & os.O_ACCMODE)
     for name in ("listdir", "access"):
         _replace(name, watcher)
-    start, system = subprocess.Popen.__init__, os.system
-
-    @functools.wraps(start)
-    def starting(*args: Any, **named: Any) -> None:
-        before_program()
-        start(*args, **named)
-
-    @functools.wraps(system)
-    def running(command: Any) -> int:
-        before_program()
-        return system(command)
-
-    running.__module__ = "os"
-    subprocess.Popen.__init__, os.system = starting, running  # type: ignore[method-assign]
 
 
 def watch_imports(watcher: Watcher) -> None:

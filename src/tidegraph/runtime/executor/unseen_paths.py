@@ -40,7 +40,7 @@ class UnseenPaths:
         self._is_watching_closely = self._is_tracing = False
         self._due: list[str] = []
         self._words, self._lacking_cwd = words, lacking_cwd
-        path_uses.watch(self._judge, self._before_program)
+        path_uses.watch(self._judge)
         os.register_at_fork(after_in_child=self.end_batch)
 
     def start_batch(self, *, is_known: bool) -> None:
@@ -51,7 +51,7 @@ class UnseenPaths:
         if not (is_known or self._is_tracing) and recording.is_on and _may_be_any():
             self._is_tracing = True
             path_uses.watch_imports(self._judge)
-            stop_at_reads(only_folders=True)
+            stop_at_reads()
 
     def end_batch(self) -> None:
         self._due = []
@@ -65,11 +65,6 @@ class UnseenPaths:
             if not (is_pythons and any(_is_at(x, path) for x in searched)):
                 reason = reason or _refused(path) or _lacked(path, due_mounts.lacking())
         return reason
-
-    def _before_program(self) -> None:
-        """It inherits the filter, and this executor's own reads are slower from then on."""
-        if self._is_tracing:
-            stop_at_reads(only_folders=False)
 
     def _judge(self, named: str, outcome: Outcome) -> None:
         if not (outcome is Outcome.REFUSED or self._due):
