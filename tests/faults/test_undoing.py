@@ -694,3 +694,18 @@ def test_a_program_that_left_the_group_ends_with_its_run(client, tmp_path, crash
 
     client.submit(start).result(PATIENCE)
     eventually(lambda: not os.path.exists(f"/proc/{(tmp_path / 'pid').read_text()}"), PATIENCE)
+
+
+def test_what_such_a_program_writes_to_the_last_is_its_runs(client, tmp_path, crash):
+    def convert():
+        if not path.exists():
+            script = f"exec > {path}; while :; do echo 1; done"
+            with subprocess.Popen(["sh", "-c", script], start_new_session=True) as program:
+                eventually(lambda: path.exists() and path.stat().st_size, PATIENCE)
+                crash()
+                program.kill()
+            path.write_text("whole")
+
+    path = tmp_path / "day"
+    client.submit(convert).result(PATIENCE)
+    assert path.read_text() == "whole"

@@ -211,11 +211,13 @@ class RunLog:
         was_emptied = path in self._emptied and bool(flags & os.O_APPEND) and not is_afresh
         holds = (is_afresh or was_emptied) and not path.startswith(self._cache)
         self._payments.wrote(path, is_afresh=is_afresh)
+        was_cleared = path in self._emptied
         self._emptied.discard(path)
         if file and (found or file.opening) and not (empties and file.change.how is How.EDIT):
             self._reopen(file, empties=empties, holds=holds)
         elif found is None or path in self._listed:
-            adds = not (empties or (is_exclusive and flags & os.O_WRONLY))  # as HDF5's mode "a" may
+            # HDF5's mode "a" makes its file exclusively, but would have added to an old one.
+            adds = not (empties or was_cleared or (is_exclusive and flags & os.O_WRONLY))
             turn = {"holds": holds, "wants_turn": holds and not is_exclusive}
             mode = stat.S_IFREG | call.mode
             file = self._new(path, mode, is_new=not found, is_afresh=is_afresh, adds=adds, **turn)

@@ -74,6 +74,7 @@ class Child:
         self.garbled = False
         self.queued = self.sent = 0  # bytes, so far
         self.pid = 0  # until it has said
+        self.recorder = 0  # likewise
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             self._socket, far_end = socket.socketpair()
             ours.callback(self._socket.close)
@@ -146,6 +147,11 @@ class Child:
                 return os.EX_OSERR  # it was never forked
             self._signal()
             return None
+        # Programs that have left the group are killed only as the recorder ends. Until then they
+        # may write, and that would pass for somebody else's work.
+        with contextlib.suppress(ChildProcessError):
+            if self.recorder and not os.waitid(os.P_PID, self.recorder, _PEEK):
+                return None
         try:
             pid, status = os.waitpid(self.pid, os.WNOHANG)
         except ChildProcessError:  # not adopted yet, or reaped before we knew that it was ours

@@ -135,7 +135,6 @@ class Executor:
         self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
-        self.recorder = 0  # its pid
         self._writer: Run | None = None  # the latest run of its batch to have had files
         self._sources = NewsSource(), NewsSource()  # itself and its recorder
         self._acts: list[Waiter] = []  # that await leave
@@ -217,7 +216,8 @@ class Executor:
             self._inherited = min(resident, self._pool.server.private_bytes())
         is_active = self.is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
-        return max(resident - self._inherited, 0) + others + _RECORDER_BYTES * bool(self.recorder)
+        others += _RECORDER_BYTES * bool(self.child.recorder)
+        return max(resident - self._inherited, 0) + others
 
     def idle_bytes(self, now: float) -> int:
         """Like ``private_bytes``, but there may be hundreds to add up at every sample."""
@@ -257,8 +257,9 @@ class Executor:
             self._tell_of_file(message, self._sources[0], unanswered, self._pass_on)
             self.awaits_blob |= self._sources[0].is_waiting
         elif isinstance(message, Ready):
+            if not self.ready:  # so no task has had a say
+                self.child.recorder = message.recorder
             self.is_entering, self.ready = not self.ready and self.variant != USUAL, True
-            self.recorder = message.recorder
             self._pool.note_watching(message.unwatched)
         elif isinstance(message, Imported):
             self._pool.note_imports(self, message)
@@ -446,7 +447,7 @@ class ExecutorPool:
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
         self._census = Census(
-            lambda: [self.server.pid, *self.pids(), *(x.recorder for x in self._living)]
+            lambda: [self.server.pid, *self.pids(), *(x.child.recorder for x in self._living)]
         )
         self.descendants = Descendants(lambda: [executor.child.pid for executor in self._living])
         self._orphans_bytes = int(_ORPHANS_SHARE * memory_limit)
