@@ -599,6 +599,26 @@ def test_the_turn_at_a_file_that_is_updated_under_a_lock_ends_with_that(
     assert future.exception(PATIENCE) is None and path.read_text() == "2"
 
 
+@pytest.mark.parametrize("take", [Path.mkdir, lambda path: path.touch(exist_ok=False)])
+def test_a_lock_that_is_freed_just_as_it_is_tried_ends_a_turn_too(client, tmp_path, take):
+    def count():
+        for _ in range(30):
+            while not is_taken():
+                pass
+            path.write_text(str(int(path.read_text()) + 1))
+            lock.rmdir() if lock.is_dir() else lock.unlink()
+
+    def is_taken():
+        with contextlib.suppress(FileExistsError):
+            return not take(lock)
+
+    lock = tmp_path / "lock"
+    (path := tmp_path / "count").write_text("0")
+    for future in [client.submit(count, pure=False) for _ in range(3)]:
+        future.result(PATIENCE)
+    assert path.read_text() == "90"
+
+
 def test_an_update_raises_if_the_file_changes_as_it_awaits_its_turn(client, tmp_path, pause):
     def first():
         path.write_text("1"), pause(False), path.write_text("2")

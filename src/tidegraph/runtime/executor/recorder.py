@@ -184,6 +184,7 @@ class _Recorder:
         self._payments, self._log = payments, RunLog(payments, self._cache)
         self._left = LeftFiles(self._teller, self._watched, is_the_kernels=True)
         self._plans: dict[int, Plan] = {}  # by the thread that is in that call
+        self._long_shots: dict[int, Call] = {}  # likewise: they succeed if a path goes meanwhile
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
         self._minds_news = payments.since < math.inf
@@ -335,6 +336,8 @@ class _Recorder:
                     plan.done(True)
                 elif plan:
                     self._plans[stop.thread] = plan
+                elif call.only_makes and not self._log.is_own(call.path):
+                    self._long_shots[stop.thread] = call
                 if error and (plan or call.kind is Kind.NEW_ROOT):
                     self._tracer.answer(stop, -error)
                 self._await_lease()
@@ -374,13 +377,17 @@ class _Recorder:
             now, self._following = time.monotonic(), {}
             self._steps += min(_STEPS, (now - self._stepped_at) * _STEPS_A_SECOND)
             self._stepped_at = now
-        follow = stop.thread in self._plans or stop.thread in self._following
+        follow = any(stop.thread in x for x in (self._plans, self._long_shots, self._following))
         self._tracer.release(stop, follow=follow)
 
     def _returned(self, stop: Stop) -> None:
         assert stop.result is not None
         thread, result = stop.thread, stop.result
-        if plan := self._plans.pop(thread, None):
+        plan, call = self._plans.pop(thread, None), self._long_shots.pop(thread, None)
+        if call and result >= 0 and self._words[RUNNING]:  # as when another frees a lock
+            plan = self._log.plan(call, has_made=True)
+            self._act()
+        if plan:
             plan.done(result >= 0)
             shape = self._shapes[stop.number]
             if plan.opens and result >= 0 and shape.kind in (Kind.OPEN, Kind.CREAT):
@@ -429,6 +436,7 @@ class _Recorder:
     def _note_end(self, thread: int, was_killed: bool) -> None:
         self._exempt.discard(thread)
         self._following.pop(thread, None)
+        self._long_shots.pop(thread, None)
         if plan := self._plans.pop(thread, None):
             plan.done(True)  # for all that we know
         if was_killed:

@@ -40,6 +40,13 @@ class Call(NamedTuple):
     flags: int = 0
     mode: int = 0
 
+    @property
+    def only_makes(self) -> bool:
+        """It fails if anything is there."""
+        if self.kind is Kind.OPEN:
+            return bool(self.flags & os.O_EXCL and self.flags & os.O_CREAT)
+        return self.kind in (Kind.MKDIR, Kind.LINK, Kind.SYMLINK)
+
 
 @dataclass(slots=True, eq=False)
 class Written:
@@ -97,11 +104,11 @@ class RunLog:
         self._news, self._begun, self._finished, self.must_wait = {}, {}, [], False
         return news
 
-    def plan(self, call: Call) -> Plan | None:
+    def plan(self, call: Call, *, has_made: bool = False) -> Plan | None:
         """None if it changes nothing that matters."""
         if self.is_blind:
             return None
-        found = _look(call.path)
+        found = None if has_made else _look(call.path)
         match call.kind:
             case Kind.OPEN:
                 return self._open(call, found)
@@ -202,12 +209,11 @@ class RunLog:
     # Each kind of call.
 
     def _open(self, call: Call, found: os.stat_result | None) -> Plan | None:
-        path, flags = call.path, call.flags
-        is_exclusive = flags & os.O_EXCL and flags & os.O_CREAT
+        path, flags, is_exclusive = call.path, call.flags, call.only_makes
         if (not flags & os.O_CREAT) if found is None else is_exclusive or not _is_file(found):
             return None
         empties, file = bool(flags & os.O_TRUNC), self.files.get(path)
-        is_afresh = empties or bool(is_exclusive)
+        is_afresh = empties or is_exclusive
         was_emptied = path in self._emptied and bool(flags & os.O_APPEND) and not is_afresh
         holds = (is_afresh or was_emptied) and not path.startswith(self._cache)
         self._payments.wrote(path, is_afresh=is_afresh)
@@ -280,7 +286,7 @@ class RunLog:
     def _link(self, call: Call) -> Plan | None:
         """Whatever is later done through another name for an old file is done to that file."""
         plan = self._make(call.path, stat.S_IFLNK | 0o777, source=call.source or call.path)
-        if plan is None or not call.source or self._is_own(call.source):
+        if plan is None or not call.source or self.is_own(call.source):
             return plan
 
         def done(has_succeeded: bool) -> None:
@@ -292,7 +298,7 @@ class RunLog:
 
     def _unlink(self, path: bytes, found: os.stat_result) -> Plan | None:
         self._payments.wrote(path, is_afresh=True)
-        is_own, file = self._is_own(path), self.files.get(path)
+        is_own, file = self.is_own(path), self.files.get(path)
         if not (is_own or _is_data(found)):
             return None
         wants_turn = not (stat.S_ISDIR(found.st_mode) or path.startswith(self._cache))
@@ -317,10 +323,10 @@ class RunLog:
         self._payments.wrote(source, is_afresh=True)
         self._payments.wrote(path, is_afresh=True)
         mover, target, changes = self.files.get(source), self.files.get(path), []
-        if found and not self._is_own(path):
+        if found and not self.is_own(path):
             changes.append(self._old(How.REMOVE, path, found))
         arrival = None
-        if self._is_own(source) and not stat.S_ISDIR(moved.st_mode):
+        if self.is_own(source) and not stat.S_ISDIR(moved.st_mode):
             is_closed = mover is None or mover not in self.unclosed
             after = half_files.as_sight(moved) if is_closed else None
             both: dict[str, Any] = {"before": found and half_files.as_sight(found), "after": after}
@@ -397,7 +403,7 @@ class RunLog:
         for own in [x for x in self._listings if x == source or x.startswith(inner)]:
             self._listings[own] = self._listings[own][0], -1  # its list has the former names
 
-    def _is_own(self, path: bytes) -> bool:
+    def is_own(self, path: bytes) -> bool:
         return path in self._listed or (path in self.files and self.files[path].is_own)
 
     def _new(self, path: bytes, mode: int, *, is_new: bool = True, **more: Any) -> Written | None:
