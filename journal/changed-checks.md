@@ -1777,6 +1777,9 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
 | Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |
 | In chaos, tasks append to the history and lock their GPU's file; the outside checker's `flaky` makes a folder for each try; `test_lasting_writes.py` notes each sync; a task marks that it has looked while its worker is suspended (`test_admitted_gaps.py`) | The same, unrecorded or kept | As above. A second user of the GPU would have waited for its turn, and hidden the clash |
+| The passing errors of T124's and T134's scripts, and the death in `test_a_new_file_that_is_open_for_adding_is_written_again`, leave a kept mark | They leave an unrecorded one. The answers must still be whole | A kept mark is news from outside, and then a new HDF5 file is refused: see the design's price |
+| A process that a task leaves behind cannot see a restarted scheduler's file | The same, on a worker where tracing is refused | Elsewhere that process ends with its executor |
+| A `LocalCluster` sets a half file aside as it closes, after its client has closed | After its client has closed by force | Otherwise the writer is left to finish |
 | `test_begun_core.py` excuses a reader that races a rewriter only if the file was there as that was granted, and it lived to hear so (seeds 489 and 929) | If it was granted after the file's writer was | The scheduler cannot tell a dead run's late request from a live one's. The first condition leaves a gap between a grant and its write, and the second was a slip of the port |
 | Its runs ask that a new file be set aside if they are lost (`NEW`) | They begin it as executors now do (`MADE`). At a restart, the record of a file that its run did make becomes `NEW`, as in an earlier release's state. All assertions and seeds stay, and 3,874 files are set aside | No executor asks that any more. With it, a dead run's late request had another's whole file set aside (seed 1422, and seed 5449 on the code before) |
 

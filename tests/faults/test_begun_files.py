@@ -62,10 +62,15 @@ def test_skipping_a_store_that_cannot_be_undone_is_an_error(
 
 
 @pytest.mark.slow
-def test_a_new_file_that_is_open_for_adding_is_written_again(client, tmp_path, crash):
-    path = tmp_path / "day"
+def test_a_new_file_that_is_open_for_adding_is_written_again(client, tmp_path, tmp_path_factory):
+    def crash():
+        with contextlib.suppress(FileExistsError):
+            os.mkfifo(marker)  # which is not recorded, and is no news from outside
+            os._exit(1)
+
+    path, marker = tmp_path / "day", tmp_path_factory.mktemp("crash") / "marker"
     client.submit(lambda: path.exists() or by_h5py(path, crash, "a")).result(PATIENCE)
-    assert values(by_h5py, path) == [1, 1] and os.listdir(tmp_path) == ["day"]
+    assert values(by_h5py, path) == [1, 1] and os.listdir(tmp_path) == ["day"] and marker.exists()
 
 
 @pytest.mark.parametrize("write", [text, mapped])
@@ -308,6 +313,7 @@ def test_a_file_that_another_task_has_added_to_is_not_set_aside(client, tmp_path
 def test_a_local_cluster_sets_files_aside_as_it_closes(tmp_path):
     with LocalCluster(workers=1) as cluster, Client(cluster) as client:
         _kept = begin(client, tmp_path / "day")
+        client.close(force=True)
     assert os.listdir(tmp_path) == [".day.incomplete"]
 
 

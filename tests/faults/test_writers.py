@@ -374,7 +374,8 @@ class Mine:
 
     def __str__(self):
         if not self.marker.exists():
-            self.marker.write_text(str(os.getpid()))
+            with unrecorded():
+                self.marker.write_text(str(os.getpid()))
             self.action()
         return "mine"
 

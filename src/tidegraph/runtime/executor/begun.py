@@ -25,7 +25,14 @@ from tidegraph.runtime.executor.inheritance import Inheritance
 from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
-from tidegraph.runtime.executor.recording import Account, Discard, HasOutlets, Report, Watch
+from tidegraph.runtime.executor.recording import (
+    Account,
+    Discard,
+    HasOutlets,
+    HasUnclosed,
+    Report,
+    Watch,
+)
 from tidegraph.runtime.executor.shards import Cell
 from tidegraph.runtime.executor.system_calls import stop_at
 
@@ -145,7 +152,9 @@ class BegunFiles:
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
         with self._at_work():
-            has_unclosed = self._own.has_unclosed()
+            has_unclosed = self._own.has_unclosed() or (
+                recording.is_on and recording.ask(HasUnclosed())
+            )
         if has_unclosed:  # it may be garbage, which a serial run would close as it exits
             gc.collect()
         with self._at_work():

@@ -52,6 +52,7 @@ from tidegraph.runtime.executor.recording import (
     Exempt,
     Fenced,
     HasOutlets,
+    HasUnclosed,
     Keep,
     Locks,
     Missed,
@@ -493,6 +494,9 @@ class _Recorder:
             case HasOutlets():
                 self._words[OUTLETS] = has_outlets = self._outlets.are_open()
                 return has_outlets
+            case HasUnclosed():
+                self._note_open()
+                return bool(self._log.unclosed)
         return True
 
     def _keep(self, paths: list[bytes]) -> bool:

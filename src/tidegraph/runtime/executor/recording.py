@@ -89,6 +89,10 @@ class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
 
+class HasUnclosed(Record):
+    """Whether a file that the run has opened for writing is still open."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -102,7 +106,18 @@ class Account(Record):
 
 
 Request = (
-    Exempt | Watch | Fenced | Updates | Locks | Keep | Report | Discard | HasOutlets | Near | Missed
+    Exempt
+    | Watch
+    | Fenced
+    | Updates
+    | Locks
+    | Keep
+    | Report
+    | Discard
+    | HasOutlets
+    | HasUnclosed
+    | Near
+    | Missed
 )
 
 
