@@ -101,6 +101,10 @@ class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
 
+class HasUnclosed(Record):
+    """Whether a file that the run has opened for writing is still open."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -125,6 +129,7 @@ Request = (
     | Report
     | Discard
     | HasOutlets
+    | HasUnclosed
     | Near
     | Missed
 )
