@@ -24,6 +24,7 @@ from tidegraph.cli.settings import (
     setting,
     settings,
     size,
+    variable_names,
 )
 from tidegraph.net import shape
 
@@ -129,6 +130,12 @@ _scheduler = settings(
         help="Folders that every worker must have. One that lacks any takes no task. Mark each "
         "with `tidegraph share`, unless it is itself a network's mount.",
     ),
+    setting(
+        "--compare-mounts/--no-compare-mounts",
+        default=True,
+        help="Without --shared, run nothing on a worker that lacks a mount which the client or "
+        "another worker has. Turn it off if tasks need no shared folder.",
+    ),
     setting("--state/--no-state", default=True, help="Keep what a restart needs to resume graphs."),
     setting(
         "--state-dir",
@@ -174,6 +181,14 @@ _worker = settings(
         type=resources,
         metavar="NAME=N[,NAME=N...]",
         help="What each worker has for the tasks that ask for it, such as GPU=1.",
+    ),
+    setting(
+        "--machine-variables",
+        cls=Several,
+        type=variable_names,
+        metavar="NAME[,NAME...]",
+        help="Environment variables that tasks' own code takes from the worker, such as "
+        "SCRATCH or AWS_*.",
     ),
     setting("--spill-dir", type=FOLDER, help="Where values overflow to.  [default: $TMPDIR]"),
     setting(
@@ -335,6 +350,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         tls=options["tls"],
         client_wait=options["client_wait"],
         shared=[os.path.abspath(x) for x in options["shared"] or ()],
+        compares_mounts=options["compare_mounts"] and not options["shared"],
         settings=SchedulerSettings(
             lease=options["lease"],
             memory_budget=options["memory_budget"],
@@ -381,6 +397,7 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         machine=options.get("machine") or "",
         label=options.get("label") or "",
         resources=dict(options["resources"]),
+        machine_variables=options["machine_variables"],
         spill_dir=spill_dir,
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],
