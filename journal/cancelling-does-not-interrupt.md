@@ -55,6 +55,7 @@ The scheduler takes those off the cap, so a worker leaves them out of its allotm
 ## Dropping
 
 `del data` waits in the finalizer, which the earlier fix had thought impossible. A collection can run a finalizer while its thread has a lock that the client's loop needs, so it first checks that the loop answers.
+At first each finalizer had its own patience, so dropping the last of a loop's 30 steps in an outage took over ten minutes. They now share it.
 `x = persist(...)` submits before it drops. Matching by functions' names is gone. Any persist with unknown code now starts 0.25 s late beside another unfinished one that it does not read, and the scheduler counts from that start.
 
 ## Exiting

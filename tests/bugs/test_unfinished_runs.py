@@ -14,6 +14,7 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.tasks import Gate
 from tests.support.waiting import eventually
 from tidegraph import StillRunning
+from tidegraph.client import finishing
 
 pytestmark = pytest.mark.slow
 
@@ -62,6 +63,21 @@ def test_closing_in_a_long_outage_raises_and_names_the_job(rig):
         client.close()
     assert out.exists() and "closed" in repr(client)
     rig.scheduler.thaw()
+
+
+def test_all_that_is_dropped_in_one_outage_shares_one_wait(rig, monkeypatch, capsys):
+    monkeypatch.setattr(sys, "unraisablehook", (errors := []).append)
+    monkeypatch.setattr(finishing, "_RESTART_SECONDS", 0.0)
+    rig.start(1, 3)
+    data = dask.delayed(gate := Gate(rig.folder))()
+    for _ in range(5):
+        data = rig.client.persist(dask.delayed(abs)(data), wait=False)
+    gate.executor()
+    rig.scheduler.freeze()
+    del data
+    rig.scheduler.thaw()
+    assert {type(error.exc_value) for error in errors} == {StillRunning}
+    assert capsys.readouterr().err.count("Waiting for") == 1
 
 
 EXITS = """

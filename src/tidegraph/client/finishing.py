@@ -72,7 +72,10 @@ class Wait:
         timeout: float = math.inf,
         outage: float = math.inf,
     ) -> None:
-        """``work`` is to call ``watch``. ``outage`` is for how long the scheduler may be silent."""
+        """``work`` is to call ``watch``. ``outage`` is for how long the scheduler may be silent.
+
+        That includes what earlier waits have spent, since one statement can drop many graphs.
+        """
         connection, tasks = self._connection, list[asyncio.Task[None]]()
         over = threading.Event()
 
@@ -107,7 +110,7 @@ class Wait:
             if not (self._doubted or self._stops):
                 if silence > _QUIET_SECONDS or (silence > 0 and not dialer.connected):
                     return
-            elif silence > outage or self._session.ended is not None:
+            elif now > self._session.silent_since + outage or self._session.ended is not None:
                 return
             elif now > began + timeout and (self._stops or silence > _QUIET_SECONDS):
                 raise StillRunning(self._doubt(f"it has not ended after {timeout:g} s"))
@@ -129,6 +132,7 @@ class Wait:
         self._doubted = [x for x in asked if session.unconfirmed.get(x, _NOTHING).has_effects]
         while True:
             workers, self._asked_at = [stop.worker for stop in self._stops], time.monotonic()
+            session.silent_since = min(session.silent_since, self._asked_at)
             found = (await session.ask(AskStopping, graphs, workers)).result
             assert isinstance(found, Stops)
             self._asked_at = math.inf

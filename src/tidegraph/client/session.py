@@ -9,6 +9,7 @@ Everything here runs on the connection's event loop.
 import asyncio
 import contextlib
 import itertools
+import math
 import weakref
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
@@ -57,6 +58,7 @@ class Session:
         self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
         # The ``Work`` of those that were given up unfinished, until their runs are seen to end.
         self.unconfirmed: dict[int, Any] = {}
+        self.silent_since = math.inf  # when a wait for those asked, if nothing is answered since
         self.persisting: dict[int, Any] = {}  # unfinished graphs: see ``forerunners``
         self._files_left: deque[FilesLeft] = deque(maxlen=_MOST_FILES_LEFT)
         self.jobs = itertools.count(1)
@@ -170,6 +172,7 @@ class Session:
 
     def received(self, message: SchedulerToClient) -> None:
         if isinstance(message, Answer):
+            self.silent_since = math.inf
             self._unanswered.pop(message.request, None)
             self._asked.pop(message.request)(message)
         elif isinstance(message, wire.Synced):
