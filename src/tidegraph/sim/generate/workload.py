@@ -343,6 +343,18 @@ class Workload:
         tasks = min(_MOST_SLOW_TASKS, self._rng.randint(slots + 1, 2 * slots + 2))
         self._submit_extra(world, tasks, 0.1, _SLOW_SECONDS)
 
+    def cancel_slow_writers(self, world: World) -> None:
+        """Faults seldom cancel a long run that has acted. Another client's graph comes after."""
+        rng, slots = self._rng, sum([worker.machine.slots for worker in world.living_workers()])
+        for name in "stopped", "beside":
+            count = min(_MOST_SLOW_TASKS, rng.randint(slots, 2 * slots))
+            seconds = [rng.choice((0.1, _SLOW_SECONDS * rng.random())) for _ in range(count)]
+            plan = Plan(name, [[]] * count, seconds, [8] * count, [0] * count, harmless=False)
+            job = (client := self._add_client(world, "ada")).submit(plan)
+            if name == "stopped":
+                world.run_for(_SLOW_SECONDS * rng.random() / 2)
+                client.close(job)
+
     def _submit_extra(self, world: World, tasks: int, shortest: float, longest: float) -> None:
         rng, client = self._rng, self._owner
         shape = rng.choice(shapes.SHAPES)(rng, tasks)
