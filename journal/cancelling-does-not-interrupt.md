@@ -36,7 +36,7 @@ No call says whether bytes on a socket are a query or an update. Hooks on fsspec
 The first plan kept the old table of tickets by user, and removed the graph at once. But a finishing run may still pull a blob, its writer's turn must last, and `status` and `--force` need its name.
 A failed graph already stayed for its runs, so a cancelled one now does the same. That deleted the difference between dropped and cancelled data, `cancel_with_reader`, and closing's special wait after a failure.
 The cost is that dropped data behind a cancelled reader is stopped only once that reader's writers have finished.
-Dropped data that a job still reads goes on whole, until its last reader ends. A closed graph that was failing, and is kept for its readers, is only halted, unless it is forced.
+Dropped data that a job still reads goes on whole, until its last reader ends. A closed graph that was failing, and is kept for its readers, is only halted. Closing waits for those of its runs that no reader wants, and force kills only those.
 
 Later graphs with effects wait, as before, but that can now take hours. So only those of the same client do, or all the user's once that client has gone: a script that is killed and run again must not meet its own writer.
 

@@ -210,7 +210,7 @@ class Rig(contextlib.ExitStack):
 
     def audit(self) -> None:
         """What must hold after any fault: nothing is left over, and no process met a bug."""
-        self.client.close(force=True)
+        close_for_good(self.client)
         self.client = self.connect()
         eventually(lambda: holds_nothing(self.client))
 

@@ -253,7 +253,8 @@ def stops(s: Cluster, graphs: list[int], workers: list[int]) -> Stops:
 
 
 def _stops_of(s: Cluster, g: Graph) -> list[StopView]:
-    is_ending = (g.repairs.pruning or g.is_kept_for_readers) and stopping.has_effects_under_way(g)
+    is_halted = g.is_kept_for_readers and bool(g.repairs.stopping or stopping.unread_runs(g))
+    is_ending = (g.repairs.pruning or is_halted) and stopping.has_effects_under_way(g)
     has_strays = (g.is_unwanted or g.submit.separate) and stopping.may_have_strays(g)
     known = [(worker, stop.tasks) for worker, stop in g.repairs.stops.items()]
     if g.submit.separate:  # a call may be cancelled while an earlier run of it is finishing

@@ -147,15 +147,15 @@ class Witness:
         graphs = self._scheduler.ledgers[worker].runs.values()
         return sum([self.user(self.histories[graph]) == user for graph in graphs])
 
-    def slots_of(self, user: str, workers: Iterable[int]) -> int:
+    def slots_of(self, user: str, workers: Iterable[int], at_once: bool = True) -> int:
         """How many of these workers' slots a user's runs could fill, or hold as they finish."""
         machines = self._scheduler.workers
         most = {x: self._allotted.get((user, x)) or machines[x].machine.slots for x in workers}
-        own = [
-            x for x in self._finishing if x[0] in most and self.user(self.histories[x[1]]) == user
-        ]
-        finishing = sum([self._finishing[x] for x in own])
-        return finishing + sum([min(self.runs_of(user, x), slots) for x, slots in most.items()])
+        taken = Counter({x: min(self.runs_of(user, x), slots) for x, slots in most.items()})
+        for (worker, graph), slots in self._finishing.items():
+            if worker in most and self.user(self.histories[graph]) == user:
+                taken[worker] += slots
+        return sum([min(n, machines[x].machine.slots) if at_once else n for x, n in taken.items()])
 
     def bytes_of(self, histories: Iterable[History], living: bool) -> int:
         """What these graphs hold, counting each value once; if ``living``, not on the dead."""

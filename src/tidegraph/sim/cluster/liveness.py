@@ -206,7 +206,7 @@ def _check_no_slot_idles(
 def _has_no_slot_left(world: World, job: Job) -> bool:
     witness, cap = world.scheduler.witness, world.conditions.slot_cap
     user = witness.user(witness.histories[job.graph])
-    return 0 < cap <= witness.slots_of(user, world.scheduler.ledgers)
+    return 0 < cap <= witness.slots_of(user, world.scheduler.ledgers, at_once=False)
 
 
 def _suits(world: World, job: Job, worker: Worker) -> bool:

@@ -65,18 +65,24 @@ def on_pause(s: Cluster, g: Graph, _: Pause) -> None:
     halt(s, g)
 
 
-def _runs_by_worker(s: Cluster, g: Graph) -> dict[int, list[int]]:
+def unread_runs(g: Graph) -> list[int]:
+    """Of a halted graph: the tasks under way that no importer waits for."""
+    return [task for task in _assigned(g).tolist() if not g.lending.claims.get(task)]
+
+
+def _runs_by_worker(s: Cluster, g: Graph, tasks: list[int]) -> dict[int, list[int]]:
     runs: dict[int, list[int]] = {}
-    for task in _assigned(g).tolist():
+    for task in tasks:
         if g.holder[task] in s.workers:
             runs.setdefault(g.holder[task], []).append(g.assignment[task])
     return runs
 
 
 def cancel_runs(s: Cluster, g: Graph, manner: Manner) -> None:
-    for worker, runs in _runs_by_worker(s, g).items():
+    tasks = unread_runs(g) if g.is_kept_for_readers else _assigned(g).tolist()
+    for worker, runs in _runs_by_worker(s, g, tasks).items():
         s.cancel(worker, g, runs, manner)
-    for task in _assigned(g).tolist():
+    for task in tasks:
         if manner == Manner.STOP and g.holder[task] in s.workers:
             g.repairs.stops[g.holder[task]].tasks.add(task)
         repair.unassign(s, g, task)
