@@ -17,9 +17,7 @@ Not yet run with the image: the mutants, the fleet's benchmarks, fuzzing, Dask's
 
 ## Programs that were right, and are now silently wrong
 
-- V150: a library's set-up inside `exec`, or deep inside a call whose result is kept.
-- V164: a name from `getpid` or `mkdtemp` was each process's own. Tasks now [take turns](unfinished-files.md) at a file that they empty, which is slower and raises after two minutes. They collide if they update it in place.
-- V161: some set-ups of NumPy.
+- What is left of V150: a set-up behind a kept result that is in compiled code, or looks like a memo.
 
 ## Slow
 

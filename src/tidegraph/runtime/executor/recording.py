@@ -58,6 +58,18 @@ class Locks(Record):
     path: bytes
 
 
+class Drawn(Record):
+    """The paths in which this pattern is found may be the run's scratch files."""
+
+    pattern: bytes
+
+
+class ReadsBack(Record):
+    """The run is about to read one of those, which it may have added to."""
+
+    path: bytes
+
+
 class Keep(Record):
     paths: list[bytes]  # or else all
 
@@ -102,7 +114,19 @@ class Account(Record):
 
 
 Request = (
-    Exempt | Watch | Fenced | Updates | Locks | Keep | Report | Discard | HasOutlets | Near | Missed
+    Exempt
+    | Watch
+    | Fenced
+    | Updates
+    | Locks
+    | Drawn
+    | ReadsBack
+    | Keep
+    | Report
+    | Discard
+    | HasOutlets
+    | Near
+    | Missed
 )
 
 
