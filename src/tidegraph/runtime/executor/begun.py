@@ -16,7 +16,14 @@ from xxhash import xxh3_64_intdigest
 from tidegraph.protocol.begun import BegunFile, Event, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import file_uses, file_watch, recording, remote_files, store_uses
+from tidegraph.runtime.executor import (
+    file_uses,
+    file_watch,
+    recording,
+    remote_files,
+    scratch_files,
+    store_uses,
+)
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.file_news import Teller
@@ -25,7 +32,14 @@ from tidegraph.runtime.executor.inheritance import Inheritance
 from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
-from tidegraph.runtime.executor.recording import Account, Discard, HasOutlets, Report, Watch
+from tidegraph.runtime.executor.recording import (
+    Account,
+    Discard,
+    HasOutlets,
+    HasUnclosed,
+    Report,
+    Watch,
+)
 from tidegraph.runtime.executor.shards import Cell
 from tidegraph.runtime.executor.system_calls import stop_at
 
@@ -36,9 +50,9 @@ class ContestedFile(RuntimeError):
     def __str__(self) -> str:
         return (
             f"another task has written {self.args[0]} while this one ran, so this one may not "
-            "empty or remove it. Give each task a file of its own, or have them call "
-            "tidegraph.keep_files(path) once they are done with it"
-        )
+            "rely on it. Give each task a file of its own, as by naming it in the function, or "
+            "have them call tidegraph.keep_files(path) once they are done with it"
+        ) + "".join(self.args[1:])
 
 
 class BegunFiles:
@@ -145,13 +159,15 @@ class BegunFiles:
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
         with self._at_work():
-            has_unclosed = self._own.has_unclosed()
+            has_unclosed = self._own.has_unclosed() or (
+                recording.is_on and recording.ask(HasUnclosed())
+            )
         if has_unclosed:  # it may be garbage, which a serial run would close as it exits
             gc.collect()
         with self._at_work():
             account = self._take_account(has_returned=True)
             if account.contested:
-                raise ContestedFile(os.fsdecode(account.contested))
+                raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
             self._end(Event.RETURNED)
@@ -167,7 +183,7 @@ class BegunFiles:
                 if refusal := account.misread and UnfinishedFile(os.fsdecode(account.misread)):
                     error = _caused_by(refusal, error)
                 elif account.contested:
-                    error = _caused_by(ContestedFile(os.fsdecode(account.contested)), error)
+                    error = _caused_by(_contested(account), error)
             unfinished = [*account.written, *(file.path for file in self._unfinished())]
             if isinstance(error, UnfinishedFile):
                 self.left.named(error)
@@ -273,6 +289,11 @@ class BegunFiles:
         self._deferred.clear()
         self._inheritance.forget()
         self._own, self.left = OwnFiles(self._teller), LeftFiles(self._teller, self._watched)
+
+
+def _contested(account: Account) -> ContestedFile:
+    path = os.fsdecode(account.contested)
+    return ContestedFile(path, scratch_files.explained(path))
 
 
 def _cache() -> str:

@@ -50,13 +50,16 @@ from tidegraph.runtime.executor.outlets import NETWORK, Outlets, is_a_named_pipe
 from tidegraph.runtime.executor.recording import (
     Account,
     Discard,
+    Drawn,
     Exempt,
     Fenced,
     HasOutlets,
+    HasUnclosed,
     Keep,
     Locks,
     Missed,
     Near,
+    ReadsBack,
     Report,
     Unseen,
     Updates,
@@ -188,6 +191,7 @@ class _Recorder:
         self._payments, self._log = payments, RunLog(payments, self._cache)
         self._left = LeftFiles(self._teller, self._watched, is_the_kernels=True)
         self._plans: dict[int, Plan] = {}  # by the thread that is in that call
+        self._long_shots: dict[int, Call] = {}  # likewise: they succeed if a path goes meanwhile
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
         self._minds_news = payments.since < math.inf
@@ -342,6 +346,8 @@ class _Recorder:
                     plan.done(True)
                 elif plan:
                     self._plans[stop.thread] = plan
+                elif call.only_makes and not self._log.is_own(call.path):
+                    self._long_shots[stop.thread] = call
                 if error and (plan or call.kind is Kind.NEW_ROOT):
                     self._tracer.answer(stop, -error)
                 self._await_lease()
@@ -356,7 +362,11 @@ class _Recorder:
         if call.kind is Kind.NEW_ROOT:
             self._log.lose_sight(call.path.decode())
             return None
-        return self._log.plan(call)
+        plan = self._log.plan(call)
+        change = plan and plan.opens and plan.opens.change
+        if change and change.is_scratch and change.holds and change.wants_turn:
+            self._log.note_locks(call.path, programs.Outputs(self._tracer.processes).locked())
+        return plan
 
     def _send(self, event: Event = Event.CHANGES, news: Changes | None = None) -> int:
         """Gives the error for the calls that waited, if they may not go on."""
@@ -381,13 +391,17 @@ class _Recorder:
             now, self._following = time.monotonic(), {}
             self._steps += min(_STEPS, (now - self._stepped_at) * _STEPS_A_SECOND)
             self._stepped_at = now
-        follow = stop.thread in self._plans or stop.thread in self._following
+        follow = any(stop.thread in x for x in (self._plans, self._long_shots, self._following))
         self._tracer.release(stop, follow=follow)
 
     def _returned(self, stop: Stop) -> None:
         assert stop.result is not None
         thread, result = stop.thread, stop.result
-        if plan := self._plans.pop(thread, None):
+        plan, call = self._plans.pop(thread, None), self._long_shots.pop(thread, None)
+        if call and result >= 0 and self._words[RUNNING]:  # as when another frees a lock
+            plan = self._log.plan(call, has_made=True)
+            self._act()
+        if plan:
             plan.done(result >= 0)
             shape = self._shapes[stop.number]
             if plan.opens and result >= 0 and shape.kind in (Kind.OPEN, Kind.CREAT):
@@ -436,6 +450,7 @@ class _Recorder:
     def _note_end(self, thread: int, was_killed: bool) -> None:
         self._exempt.discard(thread)
         self._following.pop(thread, None)
+        self._long_shots.pop(thread, None)
         if plan := self._plans.pop(thread, None):
             plan.done(True)  # for all that we know
         if was_killed:
@@ -478,6 +493,11 @@ class _Recorder:
                 )
             case Locks():
                 self._log.locking.add(request.path)
+            case Drawn():
+                self._log.drawn = request.pattern
+            case ReadsBack() if self._words[RUNNING]:
+                self._log.read_back(request.path)
+                return not self._send()
             case Keep():
                 return self._keep(request.paths)
             case Report():
@@ -496,6 +516,9 @@ class _Recorder:
             case HasOutlets():
                 self._words[OUTLETS] = has_outlets = self._outlets.are_open()
                 return has_outlets
+            case HasUnclosed():
+                self._note_open()
+                return bool(self._log.unclosed)
         return True
 
     def _keep(self, paths: list[bytes]) -> bool:

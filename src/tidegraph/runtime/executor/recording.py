@@ -58,6 +58,18 @@ class Locks(Record):
     path: bytes
 
 
+class Drawn(Record):
+    """The paths in which this pattern is found may be the run's scratch files."""
+
+    pattern: bytes
+
+
+class ReadsBack(Record):
+    """The run is about to read one of those, which it may have added to."""
+
+    path: bytes
+
+
 class Keep(Record):
     paths: list[bytes]  # or else all
 
@@ -95,6 +107,10 @@ class Unseen(Record):
     path: bytes = b""
 
 
+class HasUnclosed(Record):
+    """Whether a file that the run has opened for writing is still open."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -108,8 +124,23 @@ class Account(Record):
     unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
 
 
-_OfPlaces = Fenced | Near | Missed | Unseen
-Request = Exempt | Watch | Updates | Locks | Keep | Report | Discard | HasOutlets | _OfPlaces
+Request = (
+    Exempt
+    | Watch
+    | Fenced
+    | Updates
+    | Locks
+    | Drawn
+    | ReadsBack
+    | Keep
+    | Report
+    | Discard
+    | HasOutlets
+    | HasUnclosed
+    | Near
+    | Missed
+    | Unseen
+)
 
 
 class _Thread(threading.local):
