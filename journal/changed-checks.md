@@ -1880,4 +1880,5 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `join_while_it_hangs` in `test_admitted_waits.py`, and nine scripts in `tests/bugs/operating/` (`hung_home_folder_`, `hung_mirror_sticks_`, `storage_away_`, `drained_values_`), and `icechunk_chunks_go_to_a_workers_own_disk.py` | The same flag | They imitate storage that hangs or is away by a mount on one worker alone, which must go on taking tasks. The demands are the same |
 | `test_nor_is_one_that_ended_before_its_worker_could_notice` | Its task signals under `unrecorded()` | A recorded change now waits for the frozen worker, so the run could not end. The demand is the same |
 | `worker_without_namespaces` in `test_cli_confinement.py` | Its scheduler has `--no-compare-mounts` | That worker is started inside another cluster's confinement, whose mounts hide folders. The demands are the same |
+| `tests/scheduler/test_doubted_workers.py` | Removed | No worker sends that refusal, and the core's handling of it has gone. `test_compared_mounts.py` tests what replaces it |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |

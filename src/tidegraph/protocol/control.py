@@ -285,7 +285,6 @@ class Unseen(enum.IntEnum):
     BY_A_READER = 2  # of a library's
     ONLY_HERE = 3  # another worker has seen the path, so this one is at fault
     ONLY_HERE_MIDWAY = 4  # likewise, but a rerun might take what this run has left for a result
-    BEFOREHAND = 5  # likewise, and the task has not started
 
 
 class Failed(TaskReport):

@@ -380,9 +380,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         cuts.exposed_seconds(g),
         g.cuts.too_costly,
         g.collecting,
-        unmet_needs=fit_to_show(resources.unmet(s, g))
-        if g.submit.needs and not g.queues.wary_ticks
-        else [],
+        unmet_needs=fit_to_show(resources.unmet(s, g)) if g.submit.needs else [],
         saved=g.shelf.saved,
         unsaved=g.shelf.problem,
         failed_tasks=len(g.setback.failures),
@@ -420,7 +418,7 @@ def _condition(s: Cluster, w: Worker) -> str:
         return "slow"
     if w.status == Status.ACTIVE and w.id in s.pool.unsteady and w.isolated:
         return "unsteady"
-    if w.is_blind and w.status == Status.ACTIVE:
+    if w.blind_ticks and w.status == Status.ACTIVE:
         return "blind"
     if w.isolated and w.status == Status.ACTIVE:
         return "isolated"

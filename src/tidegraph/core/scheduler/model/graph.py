@@ -141,7 +141,6 @@ class Attempts:
     outgrown: set[int] = field(default_factory=set)  # their need is a guess: they ran out of it
     no_room: dict[int, int] = field(default_factory=dict)  # times that full workers handed it back
     unseen_on: dict[int, set[str]] = field(default_factory=dict)  # machines that lacked its data
-    refusers: set[int] = field(default_factory=set)  # doubted workers, until policy has heard
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)

@@ -43,9 +43,8 @@ class Worker:
     linked: bool = True
     isolated: bool = False  # it is given nothing; see ``policy.isolating``
     blind_ticks: int = 0  # for so many more it is given nothing; see ``safety.blindness``
-    blamed_at: float = NEVER  # when it was last found blind, or doubted
+    blamed_at: float = NEVER  # when it was last found blind
     blind_to: int = 0  # the graph whose data it could not see
-    doubted_ticks: int = 0  # likewise, but only by graphs that name what it seems to lack
     silent_ticks: int = 0
     has_answered: bool = False  # a ping, and so has offered whatever it brought back
     is_accounted: bool = False  # it was silent before a restart, and has yet to return
@@ -70,15 +69,6 @@ class Worker:
     retraction: int = 0  # the ticket of an unanswered ``Retract``
     retracted_at: float = -NEVER  # when it answered the last one
     returned_at: float = -NEVER  # when it last handed tasks back
-
-    @property
-    def is_blind(self) -> bool:
-        return bool(self.blind_ticks or self.doubted_ticks)
-
-    @property
-    def company(self) -> int:
-        """Doubted ones with no resources are avoided together, or a small graph would try each."""
-        return self.id if self.resources else -1
 
 
 @dataclass

@@ -47,7 +47,6 @@ class Queues:
     unsuited_ticks: int = 0
     is_inherited: bool = False  # from a release that pooled its workers' lists of libraries
     resumed: int = 0  # the latest of its suspensions after which it has been seen to run
-    wary_ticks: int = 0  # for which it keeps away from doubted workers; see ``policy.pinning``
     split_ticks: int = 0  # in which a task could run only in another
     versions: dict[str, str] | None = None  # of every library that those have
     # The same for each need of resources, by its index. See ``policy.environments``.

@@ -202,14 +202,7 @@ def _must_wait_anyway(s: Cluster, g: Graph) -> bool:
 
 def reconsider(s: Cluster, g: Graph) -> None:
     queues = g.queues
-    wanted = equipped = pinning.environments(s, g)
-    if queues.wary_ticks:
-        others = [w for w in s.pool.members if w.environment in queues.environments]
-        can_do_without = others and not suiting.lacks_worker(g, s.pool.members)
-        queues.wary_ticks = queues.wary_ticks - 1 if can_do_without else 0
-    if queues.wary_ticks:
-        wanted = [x for x in equipped if not pinning.is_doubted(s, x)]
-    _widen(s, g, wanted)
+    _widen(s, g, equipped := pinning.environments(s, g))
     is_idle = not any(load.runs for load in g.loads.values())
     if not is_idle:
         queues.resumed = g.setback.count

@@ -22,7 +22,6 @@ from tidegraph.core.scheduler.policy import (
     links,
     load_control,
     moving,
-    pinning,
     profile,
     replication,
     reserving,
@@ -99,8 +98,6 @@ def choose(s: Cluster, ticking: bool) -> None:
 
 def _take_news(s: Cluster, g: Graph) -> None:
     fairness.settle(s, g)
-    if g.attempts.refusers:
-        pinning.avoid(s, g, commands.take_refusers(g))
     if g.fresh:
         affinity.queue_fresh(s, g)
     if g.copies.exposed:
@@ -116,8 +113,6 @@ def _take_news(s: Cluster, g: Graph) -> None:
 
 def _tick(s: Cluster) -> None:
     moving.tick(s)
-    if s.pool.kinds:
-        pinning.sort_doubted(s)
     lateness.reconsider(s)
     crews.tick(s)
     seats.tick(s)

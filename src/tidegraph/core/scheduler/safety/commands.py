@@ -91,11 +91,6 @@ def take_fresh(g: Graph, most: int) -> list[int]:
     return taken
 
 
-def take_refusers(g: Graph) -> set[int]:
-    refusers, g.attempts.refusers = g.attempts.refusers, set()
-    return refusers
-
-
 def complete_barrier(s: Cluster, g: Graph, task: int) -> None:
     """A barrier is not assigned. Its merges will come through ``fresh``, or else it will again."""
     if g.state[task] == READY and not exchanges.complete(s, g, task):

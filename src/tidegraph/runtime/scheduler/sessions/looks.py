@@ -18,7 +18,7 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
     core = context.core
     others = [w for x, w in core.workers.items() if x != sender.id and x in context.workers]
     others = [w for w in others if core.responsive[w.id] and w.id not in context.mounts.lacking]
-    others = [w for w in others if not w.is_blind] or others
+    others = [w for w in others if not w.blind_ticks] or others
     likeliest = context.mounts.likeliest(sender.id, os.fsdecode(look.path), [w.id for w in others])
     others = [w for w in others if w.id in likeliest]
     others.sort(key=lambda w: w.id < sender.id)  # so that the same few are not asked by all

@@ -43,7 +43,14 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
 }
 """The core's new fields, unless their classes have defaults. Each is given the old attributes."""
 
-DROPPED: Final[set[str]] = {"Setback.lacked_library", "Unwinding", "User.unwinding"}
+DROPPED: Final[set[str]] = {
+    "Attempts.refusers",
+    "Queues.wary_ticks",
+    "Setback.lacked_library",
+    "Unwinding",
+    "User.unwinding",
+    "Worker.doubted_ticks",
+}
 """The core's fields that are gone, as ``Class.field``, and its classes, as ``Class``."""
 
 RECORDS: Final[dict[str, Callable[..., object]]] = {}
