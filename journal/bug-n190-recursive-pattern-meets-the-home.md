@@ -8,6 +8,6 @@
 
 **In 2cd11efb.** It read all eight rows.
 
-**Fix.** It is open. If the marks were folders, an idle home would hold no file.
+**Fix.** The marks are folders, so an idle home holds no file. While another job writes below that top, a pattern still meets its fence.
 
 **Test.** `test_all_that_was_written_below_a_top_can_be_read_back`, in `tests/bugs/test_lasting_folder.py`.

@@ -54,7 +54,6 @@ def test_a_folder_that_is_emptied_midway_is_not_filled_in_part(client, tmp_path)
         expect(target[:].tolist() == [1, 1], f"it succeeded, and left {target[:]}")
 
 
-@open_bug("N190: the pattern matches the mark in .tidegraph/")
 def test_all_that_was_written_below_a_top_can_be_read_back(client, top):
     frame = dd.from_pandas(pd.DataFrame({"n": range(8)}), npartitions=2)
     frame.to_csv(top / "days" / "*.csv")

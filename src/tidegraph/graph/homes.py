@@ -24,7 +24,7 @@ from tidegraph.graph import access
 from tidegraph.graph.recipes.anchors import HOME, OUTERMOST
 
 _ANY_HOME: Final = re.compile(r"\.tidegraph(-of-\d+)?")
-_SHARED: Final = "shared"  # a file in a home
+_SHARED: Final = "shared"  # in a home. Marks are folders, which no pattern takes for data
 _INNER: Final = "in"
 _KEY_LENGTH: Final = 16
 _OUT_OF_REACH: Final = errno.EXDEV, errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOTDIR
@@ -99,7 +99,7 @@ def share(top: str) -> None:
         with contextlib.suppress(OSError):  # some file systems have no modes
             os.chmod(home, stat.S_IMODE(os.stat(home).st_mode) | stat.S_ISVTX | 0o777)
     if not is_shared(top):
-        Path(home, _SHARED).touch()
+        Path(home, _SHARED).mkdir(exist_ok=True)
 
 
 def is_shared(top: str) -> bool:
@@ -153,7 +153,7 @@ def _make_home(top: str, home: str) -> None:
     try:
         _copy_rights(top, draft, also=0o055)  # the top keeps out whoever is to be kept out
         is_nested = any(os.path.lexists(os.path.join(x, HOME)) for x in _outside(top))
-        Path(draft, "nested" if is_nested else OUTERMOST).touch()  # or a rename could replace it
+        Path(draft, "nested" if is_nested else OUTERMOST).mkdir()  # or a rename could replace it
         os.rename(draft, home)
     except OSError:
         shutil.rmtree(draft, ignore_errors=True)

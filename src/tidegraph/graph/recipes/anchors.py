@@ -16,7 +16,7 @@ from tidegraph.kernel import call
 
 HOME: Final = ".tidegraph"
 OUTERMOST: Final = "outermost"
-"""A file in a home whose maker saw none above it, as when only a part of a disk is mounted."""
+"""A mark in a home whose maker saw none above it, as when only a part of a disk is mounted."""
 
 _NOTE: Final = "folder"
 _ITSELF: Final = 0x1000  # AT_EMPTY_PATH
