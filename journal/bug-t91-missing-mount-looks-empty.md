@@ -1,4 +1,4 @@
-# T91: a missing mount looks empty
+# T91: a missing mount looks empty (partly open)
 
 **Found by:** An independent tester.
 
@@ -19,7 +19,7 @@ systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_sys
 
 **Declared folders.** All of that is closed for [a folder that is declared, and by comparing mounts](declared-folders.md) where none is. The guess, and the questions to other workers, have gone.
 
-**A folder that confinement refuses** also looked empty to C code, and to a program whose arguments did not name it. The recorder now judges those (`executor/unseen_paths.py`), and the words of commands are no longer read.
+**A folder that confinement refuses** also looked empty to C code, and to a program whose arguments did not name it. The recorder now judges those (`executor/unseen_paths.py`). The words of commands are read only where tracing is refused.
 A confined executor that runs a user's code stops at each `open` of a folder. Its programs stop at every `open`: the filter tells them from the executor by the address from which the call comes. Stopping at all of them would tax each chunk that any task reads. That was tried from the first program on, and took an `open` from 4 µs to 470 µs on a busy machine.
 There, on a confined worker against an unconfined one, a task's `open` takes 4 µs on both, a listing 170 to 620 µs against 11, and starting Python 90 ms against 45.
 
@@ -29,5 +29,7 @@ There, on a confined worker against an unconfined one, a task's `open` takes 4 �
 | Another Python's listing of its working folder or search path | It does that at every start |
 | A folder that is opened without being listed | `find` keeps its working folder that way |
 
-So C code inside the executor that opens a refused *file*, and ignores the error, is not seen. Nor is any program where tracing is refused, though its command's words used to be read there.
 The test is `test_no_program_or_compiled_code_finds_a_refused_folder_empty`.
+
+**Still open.** C code inside the executor that opens a refused *file*, and ignores the error, is not seen. Its call comes from the same address as Python's. Stopping the opens without `O_CLOEXEC`, which Python always gives, would catch only part of them, and was not tried.
+Where tracing is refused, C code's listings and programs that work out their paths are not seen either. Failing closed there would refuse every program. The test is `test_what_no_recorder_sees_of_a_refused_folder`.

@@ -17,8 +17,10 @@ import pyarrow.fs as arrow
 import pytest
 import xarray as xr
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.network import require_namespaces
 from tests.faults.rig import AMPLE, PATIENCE
+from tests.faults.test_undoing_machines import WITHOUT_PTRACE
 from tests.support.waiting import eventually
 from tidegraph import TaskError, UnmetResourcesWarning, at_most_once
 from tidegraph.graph import mounts, views
@@ -311,6 +313,33 @@ def test_no_program_or_compiled_code_finds_a_refused_folder_empty(rig):
     assert run(subprocess.getoutput, "echo /srv/days; cat /srv/nothing 2>&-") == "/srv/days"
     assert run(from_there, sys.executable, "-c", "import json; print(1)") == b"1\n"
     assert run(from_there, "find", str(note), "-printf", "1") == b"1"
+
+
+def opened_by_c():
+    return ctypes.CDLL(None).open(b"/srv/days/0.npy", os.O_RDONLY) >= 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "command",
+    [
+        "ls /srv/days",
+        pytest.param("cd /; ls sr?/days", marks=open_bug("T91: no word names it")),
+        pytest.param("", marks=open_bug("T91: the executor's own opens are not stopped")),
+    ],
+)
+def test_what_no_recorder_sees_of_a_refused_folder(rig, command):
+    data = fill(rig.folder / "data")
+    untraced = (sys.executable, "-c", WITHOUT_PTRACE) * bool(command)
+    rig.start(0, AMPLE, "--no-compare-mounts")
+    rig.add_worker(within=(*mounting(f"--bind {data} /srv"), *untraced))
+    if "Not confined: tasks can reach all" in rig.messages():
+        pytest.skip("this machine cannot confine tasks")
+    listed = lambda: "0.npy" in subprocess.getoutput(f"{command} 2>&-")  # noqa: E731
+    call = rig.client.submit(listed if command else opened_by_c)
+    error = call.exception(PATIENCE)
+    assert error is None or "went on without" in str(error)
+    expect(error or call.result(), "it found nothing")
 
 
 def machine(kernel, *entries):

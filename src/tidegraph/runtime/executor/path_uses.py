@@ -7,10 +7,12 @@ import functools
 import glob
 import os
 import posix
+import re
+import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Final
 
 
@@ -18,11 +20,16 @@ class Outcome(enum.Enum):
     MISSING = enum.auto()
     REFUSED = enum.auto()  # to a reader
     LISTED = enum.auto()
+    GIVEN = enum.auto()  # to a program, which may have met any of those
     MADE = enum.auto()  # or is about to be
 
 
 Watcher = Callable[[str, Outcome], None]
 
+_WORD: Final = re.compile(r"""[^\s'"=;|&<>()]+""")
+_PATTERN: Final = re.compile(r"[^/]*[*?\[].*")
+_TOP: Final = re.compile(r"/\w+/?")
+_LISTERS: Final = frozenset({"ls", "find", "du"})
 _SEARCHERS: Final = (
     *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
     *(f"{__package__}.{name}" for name in ("mounts", "module")),
@@ -41,6 +48,26 @@ def watch(watcher: Watcher) -> None:
     _replace("open", watcher, lambda flags=0, *_, **__: flags & os.O_ACCMODE)
     for name in ("listdir", "access"):
         _replace(name, watcher)
+
+
+def watch_commands(watcher: Watcher) -> None:
+    """Where no recorder sees what programs open, their words are all that there is to go by."""
+    start, system = subprocess.Popen.__init__, os.system
+
+    @functools.wraps(start)
+    def starting(process: Any, args: Any, *rest: Any, **named: Any) -> None:
+        _tell_of_command(
+            watcher, args if isinstance(args, list | tuple) else [args], named.get("cwd")
+        )
+        start(process, args, *rest, **named)
+
+    @functools.wraps(system)
+    def running(command: Any) -> int:
+        _tell_of_command(watcher, [command], None)
+        return system(command)
+
+    running.__module__ = "os"
+    subprocess.Popen.__init__, os.system = starting, running  # type: ignore[method-assign, assignment]
 
 
 def watch_imports(watcher: Watcher) -> None:
@@ -97,6 +124,19 @@ def _wrapped(original: Any, watcher: Watcher, writes: Callable[..., object] | No
         return result
 
     return wrapper
+
+
+def _tell_of_command(watcher: Watcher, arguments: Iterable[Any], cwd: Any) -> None:
+    texts = [os.fsdecode(x) for x in arguments if isinstance(x, str | bytes | os.PathLike)]
+    words = [*_WORD.findall(os.path.expandvars(" ".join(texts))), *texts[1:]]
+    is_listing = not _LISTERS.isdisjoint(words) and not any("/" in x for x in words)
+    if _LISTERS.isdisjoint(words):  # as in ``df /home``, or a pattern of ``sed``
+        words[1:] = [x for x in words[1:] if not _TOP.fullmatch(x)]
+    for word in dict.fromkeys(words[1:] + ["."] * is_listing):
+        if len(word) > 1 or word in ("*", "."):
+            path = os.path.expanduser(_PATTERN.sub("", word))
+            if path or word.startswith("*"):
+                _tell(watcher, os.path.join(os.fsdecode(cwd or "."), path), Outcome.GIVEN)
 
 
 def _tell(watcher: Watcher, path: Any, outcome: Outcome) -> None:

@@ -41,6 +41,8 @@ class UnseenPaths:
         self._due: list[str] = []
         self._words, self._lacking_cwd = words, lacking_cwd
         path_uses.watch(self._judge)
+        if not recording.is_on:
+            path_uses.watch_commands(self._judge)
         os.register_at_fork(after_in_child=self.end_batch)
 
     def start_batch(self, *, is_known: bool) -> None:
@@ -67,14 +69,15 @@ class UnseenPaths:
         return reason
 
     def _judge(self, named: str, outcome: Outcome) -> None:
-        if not (outcome is Outcome.REFUSED or self._due):
+        may_be_refused = outcome in (Outcome.REFUSED, Outcome.GIVEN)
+        if not (may_be_refused or self._due):
             return
         if not path_uses.is_tasks():
             if self._words[UNSEEN] and outcome in (Outcome.REFUSED, Outcome.MISSING):
                 recording.ask(recording.Unseen(os.fsencode(os.path.realpath(named))))
             return
         path = os.path.realpath(os.path.join(self._lacking_cwd(), named))
-        if outcome is Outcome.REFUSED:
+        if may_be_refused:
             self.reason = _refused(path) or self.reason
         if reason := _lacked(path, self._due):
             self.reason = reason
