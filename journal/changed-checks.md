@@ -1834,6 +1834,7 @@ Tasks now get a copy of a module and no executor imports it, so an edit waits fo
 | N86: a module that registers an Arrow type at its top is not imported again | It registers in the hook, and its import fails if it is repeated | Newly refused without the hook. Stricter, since even a first import in an executor fails |
 | The planted bug `settings-only-on-opening` patches the line that calls the replay | The same bug, in the line that calls the images | As strict |
 | Chaos's attacks hold the C library in a global | In a cached function | A `ctypes` library no longer travels. The attacks are the same |
+| `test_ended_graphs_leave_nothing_in_the_folder` and `test_stored_blobs.py` sent an image of the tests' own modules | They send none, and demand the same | An image's stored blobs go ahead of the graph, are counted, and stay for 10 minutes by design, which `tests/scheduler/test_stored.py` covers |
 | The expected failures of V160 and V88, and V83's `Grid.STEP` | They must pass. V83 has a new expected failure, for a number that a module holds twice | Fixes. Stricter |
 | Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |
 
