@@ -16,6 +16,8 @@
 
 **The price** is that the client keeps a copy of each blob, since it is read after `submit` has returned and the script may then change the original.
 
+**`submit` waits until a small graph has arrived whole,** which takes one more answer but delays no task. At first it returned once the graph was accepted, with the recipes still to follow. A state disk that failed just then stopped a graph that would have run on.
+
 **A power cut** could take a blob that another script has just sent, after ours was told not to send it. So a blob counts as present only once it is durable, or for a client that sent it. Two scripts that start together may therefore both send it, and one copy is dropped.
 
 **A blob's number** comes from its client and the count of that client's messages. The first idea was for the client to choose it, but a number that was used again would have replayed a graph's recipes into a blob, and stopped the next start.

@@ -71,6 +71,7 @@ class Upload:
 
     def __init__(self, session: Session, *, admitted: bool) -> None:
         self.moved = threading.Event()  # something was sent, or nothing more will be
+        self.begun = threading.Event()  # its stored blobs and its first frame have arrived
         self._session = session
         self._queue: deque[Parcel] = deque()
         self._added = 0
@@ -126,7 +127,12 @@ class Upload:
     async def _store(self, graph: int) -> None:
         await storing.store(self._session, graph, self._stored, lambda: not self._stopped)
         self._stored = {}
+        if not self._stopped and (first := self.first_frame()):
+            self._session.send(*first)
+            self.moved.set()
         self.pump()
+        await self._session.ask(wire.AskProgress, graph)
+        self.begun.set()
 
     def admit(self) -> None:
         self._admitted = True
@@ -140,6 +146,7 @@ class Upload:
     def stop(self) -> None:
         self._stopped = True
         self._queue.clear()
+        self.begun.set()
         self.moved.set()
 
     async def _send_all(self) -> None:
