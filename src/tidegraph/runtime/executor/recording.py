@@ -58,6 +58,18 @@ class Locks(Record):
     path: bytes
 
 
+class Drawn(Record):
+    """The paths in which this pattern is found may be the run's scratch files."""
+
+    pattern: bytes
+
+
+class ReadsBack(Record):
+    """The run is about to read one of those, which it may have added to."""
+
+    path: bytes
+
+
 class Keep(Record):
     paths: list[bytes]  # or else all
 
@@ -89,6 +101,16 @@ class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
 
+class Unseen(Record):
+    """Gives the reads that ``unseen_paths`` has noted. With a path, only withdraws one of those."""
+
+    path: bytes = b""
+
+
+class HasUnclosed(Record):
+    """Whether a file that the run has opened for writing is still open."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -99,10 +121,25 @@ class Account(Record):
     has_log: bool = False
     has_kept: bool = False
     has_unclosed: bool = False
+    unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
 
 
 Request = (
-    Exempt | Watch | Fenced | Updates | Locks | Keep | Report | Discard | HasOutlets | Near | Missed
+    Exempt
+    | Watch
+    | Fenced
+    | Updates
+    | Locks
+    | Drawn
+    | ReadsBack
+    | Keep
+    | Report
+    | Discard
+    | HasOutlets
+    | HasUnclosed
+    | Near
+    | Missed
+    | Unseen
 )
 
 
