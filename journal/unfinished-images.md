@@ -11,7 +11,7 @@ Not yet run with the image: the mutants, the fleet's benchmarks, fuzzing, Dask's
 ## Targets that are missed or not shown
 
 - The source is about 900 lines longer, where it was to be 2,000 shorter.
-- A first call with own code still grows with the number of own modules, by about a third as much as before: 0.21 processor seconds with 26, against 0.04 with one. Sending only those that the graph reaches would refuse a task that imports another by name, or unpickles one of its classes. One with only libraries' code does not.
+- A first call with own code still grows with the number of own modules, by about a third as much as before: 0.21 processor seconds with 26, against 0.04 with one. Sending only those that the graph reaches would refuse a task that imports another by name, or unpickles one of its classes. A call with only libraries' code does not grow.
 - Sixty users' night has not been run with the image, calm or under faults.
 - V83 and V106 are narrower, and each has an expected failure for what remains. No independent tester has yet tried to tell the remainders of V83 and V106 from right programs.
 
