@@ -40,6 +40,7 @@ from tidegraph.runtime.executor.journal import (
     RUNNING,
     STOPPING,
     TASK,
+    UNSEEN,
     Journal,
     clock,
 )
@@ -53,18 +54,21 @@ from tidegraph.runtime.executor.recording import (
     Exempt,
     Fenced,
     HasOutlets,
+    HasUnclosed,
     Keep,
     Locks,
     Missed,
     Near,
     ReadsBack,
     Report,
+    Unseen,
     Updates,
     Watch,
 )
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
 from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
+from tidegraph.runtime.executor.unseen_paths import Reads
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
 _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
@@ -151,6 +155,7 @@ class _Recorder:
         self._witnesses = witnesses.Excuses({})
         self._executor, self._missed = executor, ""
         self._near: Near | None = None
+        self._reads = Reads(executor)
         self._steps, self._stepped_at = float(_STEPS), 0.0
         self._run = Run(0, 0, 0)
         self._log = RunLog(Payments(), b"")
@@ -186,6 +191,7 @@ class _Recorder:
         self._payments, self._log = payments, RunLog(payments, self._cache)
         self._left = LeftFiles(self._teller, self._watched, is_the_kernels=True)
         self._plans: dict[int, Plan] = {}  # by the thread that is in that call
+        self._long_shots: dict[int, Call] = {}  # likewise: they succeed if a path goes meanwhile
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
         self._minds_news = payments.since < math.inf
@@ -251,6 +257,9 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
+        if is_a_look and kind is Kind.OPEN and self._reads.minds(stop.thread, flags):
+            opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
+            self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
         if is_a_look and self._near and not self._missed:
             self._judge(self._near, stop, shape)
         if is_a_look and not (self._left.watched or self._minds_news):
@@ -337,6 +346,8 @@ class _Recorder:
                     plan.done(True)
                 elif plan:
                     self._plans[stop.thread] = plan
+                elif call.only_makes and not self._log.is_own(call.path):
+                    self._long_shots[stop.thread] = call
                 if error and (plan or call.kind is Kind.NEW_ROOT):
                     self._tracer.answer(stop, -error)
                 self._await_lease()
@@ -380,13 +391,17 @@ class _Recorder:
             now, self._following = time.monotonic(), {}
             self._steps += min(_STEPS, (now - self._stepped_at) * _STEPS_A_SECOND)
             self._stepped_at = now
-        follow = stop.thread in self._plans or stop.thread in self._following
+        follow = any(stop.thread in x for x in (self._plans, self._long_shots, self._following))
         self._tracer.release(stop, follow=follow)
 
     def _returned(self, stop: Stop) -> None:
         assert stop.result is not None
         thread, result = stop.thread, stop.result
-        if plan := self._plans.pop(thread, None):
+        plan, call = self._plans.pop(thread, None), self._long_shots.pop(thread, None)
+        if call and result >= 0 and self._words[RUNNING]:  # as when another frees a lock
+            plan = self._log.plan(call, has_made=True)
+            self._act()
+        if plan:
             plan.done(result >= 0)
             shape = self._shapes[stop.number]
             if plan.opens and result >= 0 and shape.kind in (Kind.OPEN, Kind.CREAT):
@@ -435,6 +450,7 @@ class _Recorder:
     def _note_end(self, thread: int, was_killed: bool) -> None:
         self._exempt.discard(thread)
         self._following.pop(thread, None)
+        self._long_shots.pop(thread, None)
         if plan := self._plans.pop(thread, None):
             plan.done(True)  # for all that we know
         if was_killed:
@@ -490,12 +506,19 @@ class _Recorder:
                 holding.discard(self._log.kept.folders)
             case Near():
                 self._near = request if request.lacking or request.copies else None
+            case Unseen():
+                unseen = self._reads.take(request.path)
+                self._words[UNSEEN] = bool(self._reads.noted)
+                return Account(unseen=unseen)
             case Missed():
                 missed, self._missed = self._missed, ""
                 return Account(misread=os.fsencode(missed))
             case HasOutlets():
                 self._words[OUTLETS] = has_outlets = self._outlets.are_open()
                 return has_outlets
+            case HasUnclosed():
+                self._note_open()
+                return bool(self._log.unclosed)
         return True
 
     def _keep(self, paths: list[bytes]) -> bool:

@@ -20,6 +20,7 @@ from typing import Any, Final, Protocol
 import msgspec
 
 from tidegraph.errors import PythonMismatch
+from tidegraph.graph import views
 from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
@@ -122,6 +123,7 @@ class Executor:
     def __init__(self, pool: "ExecutorPool", holder: Holder, variant: Variant = USUAL) -> None:
         self.client = NO_CLIENT
         self.variant = variant
+        self._view = pool.mounts.now()  # a confined one keeps the mounts that it began with
         self.graph = 0  # of its latest batch
         self.holder = holder
         self.retired = False  # it will end once it is idle, as when its client has
@@ -137,7 +139,6 @@ class Executor:
         self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
-        self.recorder = 0  # its pid
         self._writer: Run | None = None  # the latest run of its batch to have had files
         self._sources = NewsSource(), NewsSource()  # itself and its recorder
         self._acts: list[Waiter] = []  # that await leave
@@ -182,7 +183,9 @@ class Executor:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
             self._graphs.add(graph)
-            self.send(OpenGraph(graph, preamble, owner, self._pool.mounts.view))
+            view = self._pool.mounts.view
+            former = self._view if view and views.used(view) != views.used(self._view) else {}
+            self.send(OpenGraph(graph, preamble, owner, view, former))
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:
@@ -219,7 +222,8 @@ class Executor:
             self._inherited = min(resident, self._pool.server.private_bytes())
         is_active = self.is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
-        return max(resident - self._inherited, 0) + others + _RECORDER_BYTES * bool(self.recorder)
+        others += _RECORDER_BYTES * bool(self.child.recorder)
+        return max(resident - self._inherited, 0) + others
 
     def idle_bytes(self, now: float) -> int:
         """Like ``private_bytes``, but there may be hundreds to add up at every sample."""
@@ -259,8 +263,9 @@ class Executor:
             self._tell_of_file(message, self._sources[0], unanswered, self._pass_on)
             self.awaits_blob |= self._sources[0].is_waiting
         elif isinstance(message, Ready):
+            if not self.ready:  # so no task has had a say
+                self.child.recorder = message.recorder
             self.is_entering, self.ready = not self.ready and self.variant != USUAL, True
-            self.recorder = message.recorder
             self._pool.note_watching(message.unwatched)
         elif isinstance(message, Imported):
             self._pool.note_imports(self, message)
@@ -450,7 +455,7 @@ class ExecutorPool:
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
         self._census = Census(
-            lambda: [self.server.pid, *self.pids(), *(x.recorder for x in self._living)]
+            lambda: [self.server.pid, *self.pids(), *(x.child.recorder for x in self._living)]
         )
         self.descendants = Descendants(lambda: [executor.child.pid for executor in self._living])
         self._orphans_bytes = int(_ORPHANS_SHARE * memory_limit)
