@@ -13,6 +13,7 @@ from tests.dashboard.chromium import chromium
 from tests.dashboard.watched import HOSTILE
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
+from tidegraph import StillRunning
 from tidegraph.net.auth.users import revoke_user
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs Chromium")
@@ -64,6 +65,8 @@ def test_it_answers_the_four_questions(browser, fresh):
 
         fresh.scheduler.kill()
         shows(browser, "alert", "not answering")
+        with pytest.raises(StillRunning, match=job.id):
+            ada.close(force=True)
 
 
 def test_names_are_only_ever_text(browser, watched):

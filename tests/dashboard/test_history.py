@@ -11,7 +11,7 @@ import pytest
 
 from tests.support.tasks import tree_sum, waits_for
 from tests.support.waiting import eventually
-from tidegraph import TaskError
+from tidegraph import StillRunning, TaskError
 from tidegraph.cli.remote import converse
 from tidegraph.net.auth.users import revoke_user
 from tidegraph.protocol.job_ids import format_job_id, parse_job_id
@@ -85,6 +85,8 @@ def test_history_usage_and_why_outlast_the_job_and_its_scheduler(fresh):
         running = eve.submit({"stuck": (waits_for(fresh.folder / "never"),)}, "stuck", name="long")
         eventually(lambda: fresh.json("/api/job", job=running.id)["summary"]["seconds"] > 7)
         fresh.scheduler.kill()
+        with pytest.raises(StillRunning, match=running.id):
+            eve.close(force=True)
     fresh.scheduler = fresh.start("scheduler", "--no-state")
     eventually(lambda: fresh.run("status").returncode == 0)
 

@@ -153,7 +153,7 @@ def test_a_cancelled_graphs_request_cannot_make_a_chunk_that_is_now_fill(front, 
         with delaying(front, lambda request: "/c/" in request["PATH_INFO"]) as await_request:
             job = client.submit(save(da.ones(4), compute=False))
             await_request()
-            job.cancel()
+            job.cancel(force=True)
             save((da if is_lazy else np).full(4, np.nan))
         assert np.isnan(zarr.open_array(f"{url}/v", mode="r", **bucket.options)[:]).all()
 

@@ -196,7 +196,8 @@ async def test_a_crash_is_blamed_on_the_reader():
 @pytest.mark.parametrize("make", [np.ones, np.ma.ones], ids=["as it is", "copied"])
 async def test_a_lease_that_runs_out_divides_a_unit_and_blames_nobody(make, tmp_path):
     def gated():
-        (tmp_path / "begun").touch()
+        with unrecorded():
+            (tmp_path / "begun").touch()
         while not (tmp_path / "open").exists():
             time.sleep(0.001)
         return make(ITEMS)
