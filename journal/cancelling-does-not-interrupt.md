@@ -80,3 +80,8 @@ Neither can happen now: the lease plays no part, and `DropGraph` follows the run
 
 T123's task moves a table to a backup and writes it again. Killed in the middle, its next run moved the half table over the backup, read it there, and wrote the table afresh, which counted as mending it. Twenty rows were lost with no error.
 Renaming a half-written file now counts as reading it, so that call fails and the backup stays.
+
+## What the planted bugs showed
+
+The simulator's faults seldom cancel a long run that has acted: three bugs planted in leave, and one in the cap, passed its first 240 seeds. Its runs with caps now end by cancelling slow writers, and catch all four by seed 183.
+A bug planted in the executor's wait for its lease survived too, because the recorder held the test's own mark until the lease came back. That mark is now unrecorded.

@@ -1808,7 +1808,7 @@ No run is interrupted any more: one that has acted finishes, and any other is ki
 | Blocked tasks mark their start with a file (`waits_for`, the test of Ctrl-C) | The same, unrecorded | They stand for tasks that have changed nothing |
 | `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
 | The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |
-| A closed graph of unknown code is removed at once, with no word from its workers (`test_gathering.py`, `test_clients_come_and_go.py`) | A harmless one is. The reports of any other count for nothing, and it is removed once its workers have said `Stopped` and nothing else | It stays for its runs |
+| A closed graph of unknown code is removed at once, with no word from its workers (`test_gathering.py`, `test_clients_come_and_go.py`, `test_keeping.py`) | A harmless one is. The reports of any other count for nothing, and it is removed once its workers have said `Stopped` and nothing else | It stays for its runs |
 | Two tests of the dashboard close a client once its scheduler is dead | Closing raises `StillRunning`, and names the unfinished job | The rule |
 | The audit after a fault closes its client with no error | It may get `StillRunning`. A new client must still find that the cluster holds nothing | The first may not yet have met the new scheduler |
 | The tasks of `test_leases.py`, and one of `test_inner_values.py`, mark their start with a file | The same, unrecorded | A recorded change waits for the lease, which hid a planted bug |
