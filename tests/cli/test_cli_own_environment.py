@@ -59,9 +59,9 @@ def test_each_analyst_has_their_own_libraries_on_one_worker(lab, tmp_path):
 
 
 def before_any_task(line):
-    """The filter that stops changes of paths comes with the first."""
+    """The two filters that stop changes of paths, and looks at them, come with the first."""
     name, _, count = line.partition("\t")
-    return f"{name}\t{int(count) - 1}\n" if name == "Seccomp_filters:" else line
+    return f"{name}\t{int(count) - 2}\n" if name == "Seccomp_filters:" else line
 
 
 def test_it_is_confined_from_its_first_line_and_ends_with_its_client(lab, tmp_path):
