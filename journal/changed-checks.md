@@ -1879,3 +1879,10 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `test_missing_mounts.py`, and the restart in `test_shared_folders.py` | Their schedulers have `--no-compare-mounts` | Otherwise no read would fail there. The demands are the same |
 | `join_while_it_hangs` in `test_admitted_waits.py`, and nine scripts in `tests/bugs/operating/` (`hung_home_folder_`, `hung_mirror_sticks_`, `storage_away_`, `drained_values_`), and `icechunk_chunks_go_to_a_workers_own_disk.py` | The same flag | They imitate storage that hangs or is away by a mount on one worker alone, which must go on taking tasks. The demands are the same |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
+
+## Set-ups by unknown libraries
+
+| Before | Now | Why |
+|---|---|---|
+| `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
+| V150, V161, V164 and N183 are expected failures | They must pass | Stricter |

@@ -56,6 +56,22 @@ Of 78 variants that set a library up, 7 were missed at first. Of 37 ordinary mod
 
 For any other, each text and file that the module names is judged as a branch that may not have been taken. It also has each library within its reach compared whole with a new process's: those that the module imports or holds, and those imported by files that it names. A difference counts if it holds own code, if a function of its module can set it, or if it is public and no memo. A second process, with every library imported, rules out what no two imports agree on.
 
+## Libraries that we do not know
+
+Reading missed a setting in compiled code, one that is stored as a memo would be, and one beyond its limits. So reading alone now acquits only the standard library and those in `known_libraries`. A call of any other that has run is in doubt:
+
+- If that library has compiled code, or uses another unknown one that has, the call is refused.
+- Otherwise the library is compared whole with a new process's. Any difference is a refusal, unless every function of the package that names the variable fills it as a memo.
+
+An unknown text is likewise refused if a library in its reach has compiled setters, or if it is a file that the module does not name.
+
+| Sample | Refused |
+|---|---|
+| 282 modules of 13 packages for climate and weather from PyPI, taken for own modules | 3, each for a real set-up of a known library. None for doubt |
+| 9 one-line modules that each use an unknown library in an ordinary way | 2: `cmocean` and `loguru`, which then joined the table |
+
+The first sample calls few unknown libraries, and the second has no compiled one, which would always be refused. The comparison took 0.4 to 5.6 s on a crowded machine, once in a script.
+
 ## What failed
 
 - The first version passed nearly all of the first 85 programs, which shared its author's blind spots. A second batch used a library whose names say nothing, and flags of more shapes: 24 of 68 were missed. They led to asking where a function stores its *arguments*, and to treating any conditional statement in a function with a memory as a suspect.
@@ -74,5 +90,5 @@ Library-heavy code is slower: xclim's 39,000 lines, taken for own modules, took 
 ## What it misses
 
 A set-up in the script itself. One whose line is edited out of the file between the import and the first submission.
-Behind a call whose result is kept and whose name is no setter's: state that the library keeps in its own compiled code, a store that looks like a memo, and one beyond the limits of reading or in a method of an argument. In a text that cannot be known: compiled state, and a library that leaves no trace in the module. Those were right before, and are what is left of V150.
+The table of known libraries rests on their habits, and not on a proof for each function of each release. One of them that sets compiled state behind a kept result, under a name that is no setter's, would be missed. No such function is known.
 A few right programs are refused, such as a compiled setter in a branch at the module's top that was not taken. The comment `# tidegraph: script only` is for those.

@@ -15,10 +15,6 @@ Not yet run with the image: the mutants, the fleet's benchmarks, fuzzing, Dask's
 - Sixty users' night has not been run with the image, calm or under faults.
 - V83 and V106 are narrower, and each has an expected failure for what remains. No independent tester has yet tried to tell the remainders of V83 and V106 from right programs.
 
-## Programs that were right, and are now silently wrong
-
-- What is left of V150: a set-up behind a kept result that is in compiled code, or looks like a memo.
-
 ## Slow
 
 A module whose import makes a set of text has the functions that make sets compiled again, in all own modules, at the first call. With 213 modules that took about 2 s, and the search for set-ups about 12 s.

@@ -9,7 +9,6 @@ import subprocess
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.support.shell import start_script
 from tidegraph import LocalCluster
 
@@ -315,11 +314,11 @@ def enrol(x): return TABLE.setdefault(x, [])
 def number():
     global COUNT
     COUNT += 1
-def measure():
+def size():
     global SIZE
-    SIZE = len(__name__)
+    if SIZE is None: SIZE = len(__name__)
     return SIZE
-def size(): return SIZE or measure()
+def deep(n): return getattr(Model(), "publish"[:n])()
 """
 L, END, SWAP = "import lab\n", "\ndef get(): return lab.mode", "lab.swap(2) #!"
 REFUSED |= {
@@ -330,12 +329,19 @@ REFUSED |= {
         *("lab.Plugin(2)", "X = lab.Plugin(2)", "lab.Plugin.pick(2)", "del lab.Plugin.scale"),
         *("lab.Model().publish()", "lab.One().x = 2", "lab.shared()['a'] = 2", "lab.mode += 1"),
         *("lab.table().update(a=2)", "X = lab.hook(lambda: 1)", "import os; os.putenv('A', 'b')"),
-        *("X = lab.Session(a=2)", "X = lab.switch()", "X = lab.limit(1234)"),
+        *(
+            "X = lab.Session(a=2)",
+            "X = lab.switch()",
+            "X = lab.number()",
+            "X = lab.deep(40)",
+            "X = lab.limit(1234)",
+        ),
         "import numpy; x = numpy.ma.masked_print_option; x.enable(False)",
         "import numpy; numpy.ma.core.default_filler.update(f=1.0)",
         "import matplotlib.cm as c; c.hot.set_gamma(2)",
         "import pathlib as p; p.Path('c').write_text('import calendar as c; c.setfirstweekday(6)'); "
         "exec((p.Path(__file__).parent / 'c').read_text(), {})",
+        "import glob; open('p' + '.txt', 'w').write('A = 1'); [exec(open(x).read(), {}) for x in glob.glob('?.txt')]",
         *("exec(')2(raf.bal'[::-1])", "exec(' = '.join(['lab.Plugin.scale', '2']))"),
     )
 }
@@ -365,7 +371,7 @@ RIGHT |= {
     ),
     "a function that nothing calls": "import tempfile\ndef a(x): tempfile.tempdir = x\ndef get(): return 1",
     "what a library fills by itself": f"{L}X = lab.total(1){END}",
-    "its memos and counters": f"{L}X = lab.square(2), lab.number(), lab.measure(){END}",
+    "its memos": f"{L}X = lab.square(2), lab.size(){END}",
     "a text that only works something out": f"{L}import numpy\nopen('c', 'w').write('A = 1')\nexec(open('c').read())\n"
     f"exec(' = '.join(['B', 'numpy.ones(lab.square(2))'])){END}",
     "a change that is undone": f"{L}old = lab.swap(2)\nlab.swap(old){END}",
@@ -424,10 +430,17 @@ def test_a_packages_set_up_raises_in_tasks_of_its_modules(tmp_path, cluster):
     assert "__init__.py:2:" in run(tmp_path, cluster, "from kit.part import get")[1]
 
 
-LIKE_A_MEMO = pytest.param("X = lab.enrol(2)", marks=open_bug("V150: it looks like a memo"))
-
-
-@pytest.mark.parametrize("line", ["exec('lab.remember(2)')", "X = lab.far(2)", LIKE_A_MEMO])
+@pytest.mark.parametrize("line", ["exec('lab.remember(2)')", "X = lab.far(2)", "X = lab.enrol(2)"])
 def test_a_hidden_set_up_is_right_or_raises(tmp_path, cluster, line):
     shown = run(tmp_path, cluster, f"{L}{line}\ndef get(): return lab.TABLE")[1]
-    expect(shown == "right" or "__tidegraph_setup__" in shown, shown)
+    assert shown == "right" or "__tidegraph_setup__" in shown, shown
+
+
+@pytest.mark.parametrize("comment", ["", "  # tidegraph: script only"])
+def test_any_call_of_an_unknown_library_with_compiled_code_raises(tmp_path, cluster, comment):
+    library = "import ctypes\n__tidegraph_library__ = True\ndef roll(x): return ctypes.CDLL(None).srand(x)"
+    (tmp_path / "dice.py").write_text(library)
+    shown = run(tmp_path, cluster, f"import dice\nX = dice.roll(1){comment}\ndef get(): return 1")[
+        1
+    ]
+    assert shown == "right" if comment else "h.py:2: `X = dice.roll(1)` may have set up" in shown

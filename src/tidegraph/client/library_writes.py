@@ -69,6 +69,7 @@ class _Summary(NamedTuple):
 _NOTHING: Final = _Value()
 _summaries: Final[dict[tuple[Thing, Thing | None], tuple[int, _Summary]]] = {}
 _filled: Final[set[Path]] = set()  # memos and counters
+_memos: Final[dict[FunctionType, set[Path]]] = {}  # of each function that has been read
 
 
 @functools.cache
@@ -95,9 +96,18 @@ def may_be_set(variable: Path) -> bool:
     return is_public and not any(x[: len(variable)] == variable for x in _filled)
 
 
-def _users(variable: Path) -> list[Path]:
-    """The functions of its module that name it, and its own methods."""
-    home, functions = variable[:1], list[Path]()
+def is_only_a_memo(variable: Path) -> bool:
+    """Whether each function of its package that names it would fill it, so that none can tell."""
+    homes = [x for x in list(sys.modules) if package_of(x) == package_of(variable[0])]
+    users = [y for x in homes for y in _users(variable, (x,))]
+    sets = any(y.place[: len(variable)] == variable for x in users for y in _writes(x, 2))
+    filled = (_memos.get(at(x), set()) for x in users)
+    return bool(users) and not sets and all(variable in x for x in filled)
+
+
+def _users(variable: Path, home: Path = ()) -> list[Path]:
+    """The functions of a module that name it, and its own methods."""
+    home, functions = home or variable[:1], list[Path]()
     for name, x in dict(getattr(at(home), "__dict__", ())).items():
         is_class = issubclass(type(x), type)
         if type(x) is FunctionType and x.__module__ == home[0]:
@@ -219,6 +229,7 @@ class _Frame:
         memos |= {x for x in fixed if x.place[:2] in self._tested}
         own = {x for x in fixed if x.place in x.value} if memos.isdisjoint(fixed) else fixed
         _filled.update(x.place for x in memos | own)
+        _memos[function.obj] = {x.place for x in memos if not (x.key and x.place in x.value)}
         read = self._result.sources - _given(self._result.sources)
         kept = (x for x in self._result.things if x.kind is not Kind.ARGUMENT)
         result = _any_of(kept, read if len(read) < _MOST_THINGS else frozenset())

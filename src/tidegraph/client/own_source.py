@@ -40,6 +40,9 @@ _INNER_IMPORT: Final = re.compile(r"^ +(from +[\w.]+ +)?import ", re.MULTILINE)
 _LONGEST, _MOST_NESTED = 6, 4
 _NEVER_IMPORTED: Final = "__name__ == '__main__'", "'__main__' == __name__"
 
+UNTRACED: Final = "builtins", "exec"
+"""The path for a file that is run and cannot be found, which may have imported any library."""
+
 
 class Use(enum.Enum):
     EFFECT = "is called, and its result dropped"
@@ -245,7 +248,10 @@ class Source:
         return Scope(tree, None, self)
 
     def run_by(self, call: ast.Call, scope: Scope) -> tuple[list[Scope], set[str]]:
-        """The texts that it may run, at its own line, and the modules in reach of any others."""
+        """The texts that it may run, at its own line, and the modules in reach of any others.
+
+        A blank name stands for every module.
+        """
         if call not in self.run:
             named, reached, trees = vars(self.module), set[str](), []
             reader = run_texts.Reader(lambda x: [y for y, _ in scope.lookup(x)], named)
@@ -253,7 +259,9 @@ class Source:
                 trees = list(map(_parsed, reader.texts(call, _last_names(call.func)[0])))
             except (run_texts.UnknownText, SyntaxError, ValueError):
                 reached = {x[:-1] for x in self.imported} | run_texts.held(named)
-                for text in run_texts.at_hand(self.top.node, named):
+                texts, files = run_texts.at_hand(self.top.node, named)
+                reached |= {""} if run_texts.reads_a_file(call) and not files else set()
+                for text in texts + files:
                     with contextlib.suppress(SyntaxError, ValueError):
                         trees.append(tree := _parsed(text))
                         tree.body = [ast.If(ast.Constant(None), tree.body, [])]
@@ -457,7 +465,8 @@ class Program:
                 texts, reached = scope.source.run_by(node, scope)
                 yield from ((x, Use.VALUE) for x in texts)
                 tops = {x.partition(".")[0] for x in reached if x not in self.sources}
-                yield from (((x,), Use.HIDDEN) for x in sorted(tops - self.sources.keys()))
+                paths = ((x,) if x else UNTRACED for x in sorted(tops - self.sources.keys()))
+                yield from ((x, Use.HIDDEN) for x in paths)
             case ast.Call(ast.Name("map"), [callee, *_]):
                 yield from (
                     (x, Use.VALUE) for x in self.meanings(callee, scope) if type(x) is tuple

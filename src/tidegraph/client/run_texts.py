@@ -7,7 +7,7 @@ import pathlib
 import sys
 import textwrap
 import tokenize
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from types import ModuleType
 from typing import Any, Final
 
@@ -25,6 +25,11 @@ Lookup = Callable[[str], list[Any]]
 
 class UnknownText(Exception):
     pass
+
+
+def reads_a_file(call: ast.Call) -> bool:
+    names = {getattr(x, "attr", getattr(x, "id", "")) for x in ast.walk(call)}
+    return not names.isdisjoint({"read", "read_text", "read_bytes", *_RUNNERS})
 
 
 def is_a_runner(callee: ast.expr) -> bool:
@@ -112,13 +117,14 @@ def held(named: dict[str, Any]) -> set[str]:
     return {x.__name__ for x in values if type(x) is ModuleType}
 
 
-def at_hand(tree: ast.AST, named: dict[str, Any]) -> Iterator[str]:
+def at_hand(tree: ast.AST, named: dict[str, Any]) -> tuple[list[str], list[str]]:
     """The texts that a module holds and the files that it names, of which it may have run any."""
     words = {x.value for x in ast.walk(tree) if type(x) is ast.Constant and type(x.value) is str}
     words |= {os.environ.get(x, "") for x in words if x.isidentifier()}
     words |= {str(x) for x in named.copy().values() if issubclass(type(x), str | pathlib.Path)}
-    yield from sorted(x.strip() for x in words if "(" in x or "=" in x)
+    files = []
     folders = "", os.path.dirname(own := str(named.get("__file__")))
     for path in {os.path.abspath(os.path.join(x, word)) for x in folders for word in words} - {own}:
         with contextlib.suppress(UnknownText, OSError, SyntaxError, ValueError):
-            yield _contents(path)
+            files.append(_contents(path))
+    return sorted(x.strip() for x in words if "(" in x or "=" in x), files
