@@ -86,6 +86,8 @@ class Reader:
             case ast.Attribute(whole, name):
                 if isinstance(found := self._one(whole), pathlib.Path | type(os)):
                     return [getattr(found, name)]
+            case ast.Subscript(ast.Attribute(path, "parents"), ast.Constant(int(steps))):
+                return [pathlib.Path(self._one(path)).parents[steps]]
             case ast.BinOp(left, ast.Add(), right):
                 return [x + y for x in self._values(left) for y in self._values(right)]
             case ast.BinOp(left, ast.Div(), right):
