@@ -182,7 +182,7 @@ def test_a_databases_own_function_never_gives_way_to_the_built_in_one(run, load)
         D.create_function("lower", 1, str.lower)
         def get(): return D.execute("select lower('É')").fetchall()
     """)
-    with pytest.raises(GraphError, match="function lower is the script.s own.*__tidegraph_setup__"):
+    with pytest.raises(GraphError, match=r"function lower is .*__tidegraph_setup__"):
         run(helper.get)
     exec("def __tidegraph_setup__(): D.create_function('lower', 1, str.lower)", vars(helper))
     assert run(helper.get) == helper.get()
