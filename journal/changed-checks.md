@@ -1888,3 +1888,11 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `worker_without_namespaces` in `test_cli_confinement.py` | Its scheduler has `--no-compare-mounts` | That worker is started inside another cluster's confinement, whose mounts hide folders. The demands are the same |
 | `tests/scheduler/test_doubted_workers.py` | Removed | No worker sends that refusal, and the core's handling of it has gone. `test_compared_mounts.py` tests what replaces it |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
+
+## Set-ups by unknown libraries
+
+| Before | Now | Why |
+|---|---|---|
+| `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
+| V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
+| `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
