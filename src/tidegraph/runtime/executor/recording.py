@@ -101,6 +101,16 @@ class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
 
+class Unseen(Record):
+    """Gives the reads that ``unseen_paths`` has noted. With a path, only withdraws one of those."""
+
+    path: bytes = b""
+
+
+class HasUnclosed(Record):
+    """Whether a file that the run has opened for writing is still open."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -111,6 +121,7 @@ class Account(Record):
     has_log: bool = False
     has_kept: bool = False
     has_unclosed: bool = False
+    unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
 
 
 Request = (
@@ -125,8 +136,10 @@ Request = (
     | Report
     | Discard
     | HasOutlets
+    | HasUnclosed
     | Near
     | Missed
+    | Unseen
 )
 
 
