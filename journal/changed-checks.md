@@ -1780,7 +1780,7 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | The passing errors of T124's and T134's scripts, and the death in `test_a_new_file_that_is_open_for_adding_is_written_again`, leave a kept mark | They leave an unrecorded one. The answers must still be whole | A kept mark is news from outside, and then a new HDF5 file is refused: see the design's price |
 | A process that a task leaves behind cannot see a restarted scheduler's file | The same, on a worker where tracing is refused | Elsewhere that process ends with its executor |
 | A `LocalCluster` sets a half file aside as it closes, after its client has closed | After its client has closed by force | Otherwise the writer is left to finish |
-| An analyst's environment starts with as many seccomp filters as a task has | With exactly one fewer | The filter for changes of paths comes with the first task |
+| An analyst's environment starts with as many seccomp filters as a task has | With exactly two fewer | The filters for changes of paths, and for looks at them, come with the first task |
 | A task upgrades its environment and crashes; a shell marks its first run with `mkdir`; a table's cell marks that it has gone off | The upgrade and the cell's mark are unrecorded, and the shell's is a pipe | They would be undone |
 | `test_begun_core.py` excuses a reader that races a rewriter only if the file was there as that was granted, and it lived to hear so (seeds 489 and 929) | If it was granted after the file's writer was | The scheduler cannot tell a dead run's late request from a live one's. The first condition leaves a gap between a grant and its write, and the second was a slip of the port |
 | Its runs ask that a new file be set aside if they are lost (`NEW`) | They begin it as executors now do (`MADE`). At a restart, the record of a file that its run did make becomes `NEW`, as in an earlier release's state. All assertions and seeds stay, and 3,874 files are set aside | No executor asks that any more. With it, a dead run's late request had another's whole file set aside (seed 1422, and seed 5449 on the code before) |
@@ -1896,3 +1896,23 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
 | V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
 | `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
+
+## Review of undoing, cancelling, and the rows from 052419c6 to feb4c137
+
+An independent tester, a model that wrote none of these changes, compared the old and new tests by reading.
+That covered the main files that the rows name, chaos and the outside checker. It did not cover most scripts of `tests/bugs`, `test_module_values.py`, the simulator's checks, or "Set-ups by unknown libraries".
+
+| Change | Verdict |
+|---|---|
+| Errors become the serial run's files, with `in_place` twins that must still raise | Stricter. But skipping a `memmap`, or a file of C code or a program, has no twin that must raise |
+| Finished files stay only with `keep_files` | **Weaker, and the old demand mattered.** Nothing replaced it for files that others rely on, or old files that are put back: V170, T220 to T222 and T224 now do |
+| A cancelled or timed-out run's file stays and is refused; the note's wording; unrecorded marks | Accepted. The first is an error where 0.3.0 went on by itself, and is never silent |
+| Three tests' kept marks become unrecorded | **Not as strict:** they avoid a needless failure that a user would meet. It is now N202, with the former test as its expected failure |
+| A cancelled writer finishes, or is forced; `StillRunning` in chaos, the outside checker and T104's script | As strict. Each excuse needs an expired lease, and has forged records that must be rejected |
+| A fork's upload, in `test_remote_half_files.py` | It had stopped looking at the object. It must again be the whole upload |
+| Graphs with effects wait for a dropped writer; closed graphs stay until `Stopped`; the audit ignores `StillRunning` | Accepted as the design's. The audit still demands an empty cluster |
+| The excuse in `test_begun_core.py` | Slightly looser, for a reason that holds. In the first 1,000 seeds it judges 391 skips and excuses 113, of which 61 would fail. Before, that was 394, 86 and 53, without seeds 489 and 929. A reader that races a dead rewriter can thus take a half file, as it can a live one's |
+| Its runs begin files as `MADE` | Accepted. It sets aside 752 files against 776, but now only those of an earlier release's state |
+| 904dfa14 dates upgraded jobs to the test's present | Accepted as set-up: a real module is older than its job. The answers are unchanged. No test was found that has such a job refused for an edited function |
+| Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
+| Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |

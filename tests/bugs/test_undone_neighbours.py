@@ -200,6 +200,14 @@ def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_pat
     expect(not healthy.exception(PATIENCE) and (out / "b").exists(), "its file was not written")
 
 
+@open_bug("N202: two runs do not write the same bytes")
+def test_a_task_that_has_kept_a_mark_may_make_an_hdf5_file_again(client, tmp_path, crash):
+    path = tmp_path / "day"
+    future = client.submit(lambda: path.exists() or half_writers.by_h5py(path, crash, "a"))
+    expect(not (error := future.exception(PATIENCE)), str(error))
+    assert half_writers.values(half_writers.by_h5py, path) == [1, 1]
+
+
 @open_bug("T225: it waits for the scheduler between the two steps, and the line is on no record")
 def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     def sweep():

@@ -301,8 +301,5 @@ def test_a_fork_spoils_neither_its_parents_archive_nor_an_object(client, tmp_pat
         )
     cancel_midway(client, tmp_path, add, force=False)
     assert zipfile.is_zipfile(path)
-    assert (
-        (bucket.contents() == {"day": b"old"})
-        if child == "deaf"
-        else (tmp_path / "filled").exists()
-    )
+    assert bucket.contents() == {"day": b"old" if child == "deaf" else b""}
+    assert (tmp_path / "filled").exists() == (child != "deaf")
