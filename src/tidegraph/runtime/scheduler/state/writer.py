@@ -189,7 +189,7 @@ class StateWriter(NoState):
         self._fail = fail
         self._marks = Marks(cluster_file, cluster, mirror)
         self._loop = asyncio.get_running_loop()
-        self._disk = DaemonPool(1, "state-sync")  # one thread, which keeps the order
+        self._disk = DaemonPool(1, "state-sync", linger=0.05)  # one thread, which keeps the order
         self._slow = DaemonPool(1, "state-snapshot")  # work that must not hold up the syncs
         self._closed = False
 
