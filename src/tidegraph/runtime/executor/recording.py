@@ -101,6 +101,12 @@ class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
 
+class Unseen(Record):
+    """Gives the reads that ``unseen_paths`` has noted. With a path, only withdraws one of those."""
+
+    path: bytes = b""
+
+
 class HasUnclosed(Record):
     """Whether a file that the run has opened for writing is still open."""
 
@@ -115,6 +121,7 @@ class Account(Record):
     has_log: bool = False
     has_kept: bool = False
     has_unclosed: bool = False
+    unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
 
 
 Request = (
@@ -132,6 +139,7 @@ Request = (
     | HasUnclosed
     | Near
     | Missed
+    | Unseen
 )
 
 
