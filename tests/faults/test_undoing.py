@@ -292,6 +292,78 @@ def test_skipping_by_a_database_is_right_only_if_the_files_are_kept(client, tmp_
     assert values(text, tmp_path / "a") == values(text, tmp_path / "b") == [1, 1]
 
 
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_a_databases_journal_stays_so_that_it_can_roll_back(cluster, tmp_path, crash, is_cached):
+    def scale(by):
+        if not (is_cached and hasattr(sys, "lab_base")):
+            sys.lab_base = sqlite3.connect(path)
+            sys.lab_base.execute("pragma cache_size = 2")  # so that a transaction reaches the file
+        with sys.lab_base as base:
+            if by:
+                base.execute("update t set n = n * ?", [by])
+                crash()
+        return base.execute("select distinct n from t").fetchall()
+
+    with contextlib.closing(sqlite3.connect(path := tmp_path / "base")) as base, base:
+        base.execute("create table t (n, padding)")
+        base.executemany("insert into t values (1, ?)", [["x" * 200]] * 500)
+    with Client(cluster) as client:
+        assert client.submit(scale, 0).result(PATIENCE) == [(1,)]
+        assert client.submit(scale, 10).result(PATIENCE) == [(10,)]
+
+
+def test_what_another_commits_to_a_log_that_a_reader_made_stays(client, tmp_path, pause):
+    def count(then):
+        with contextlib.closing(sqlite3.connect(path)) as base:
+            (found,) = base.execute("select count(*) from t").fetchone()
+            then()
+        return found
+
+    def execute(script):
+        with contextlib.closing(sqlite3.connect(path)) as base:
+            base.executescript(script)
+
+    path = tmp_path / "base"
+    execute("pragma journal_mode = wal; create table t (n)")
+    future = client.submit(count, pause)
+    with pause.meanwhile():
+        execute("insert into t values (1)")
+    assert future.result(PATIENCE) == count(bool) == 1
+
+
+@pytest.mark.parametrize("write", [text, lambda x, _: add(x, 1), lambda x, _: _publish(x, 1, bool)])
+@pytest.mark.parametrize("mark", [Path.touch, lambda path: path.chmod(0o444)])
+def test_skipping_an_old_file_by_a_date_or_a_mode_is_an_error(client, tmp_path, write, mark):
+    def make():
+        if (stamp.stat().st_mtime, stamp.stat().st_mode) == (0, 0o100644):
+            write(out, bool), mark(stamp), os._exit(1)
+
+    (out := tmp_path / "out").write_text("old")
+    (stamp := tmp_path / "stamp").touch(), stamp.chmod(0o644), os.utime(stamp, (0, 0))
+    time.sleep(0.05)  # or that would be news
+    with pytest.raises(TaskError, match=f"{out} may be missing or short"):
+        client.submit(make).result(PATIENCE)
+
+
+@pytest.mark.parametrize("take", [Path.unlink, lambda path: path.rename(f"{path}.done")])
+def test_an_archive_may_not_be_made_again_without_its_inputs(
+    client, tmp_path, crash, in_place, take
+):
+    def archive():
+        inputs = sorted(tmp_path.glob("*.in"))
+        (tmp_path / "all").write_text("".join(map(Path.read_text, inputs)))
+        for path in inputs:
+            take(path), crash()
+
+    for name in "ab":
+        (tmp_path / f"{name}.in").write_text(name)
+    with pytest.raises(TaskError, match=f"did without {tmp_path}/a.in, so"):
+        client.submit(in_place, archive).result(PATIENCE)
+    if take is Path.unlink:
+        client.recover_aside(latest_aside(client, tmp_path).id, tmp_path / "back")
+        assert tree(Path(f"{tmp_path}/back{tmp_path}")) == {"a.in": b"a"}
+
+
 def in_hdf5(path, day):
     with __import__("h5py").File(path, "a") as file:
         file[day] = ord(day)

@@ -82,7 +82,7 @@ class How(enum.IntEnum):
     EMPTY = 4  # a file that the run had not made
     EDIT = 5  # open such a file for writing
     LIST = 6  # from now on, what the run makes in this folder of its own is listed in ``kept``
-    FOREIGN = 7  # another run has changed this path
+    FOREIGN = 7  # another run has changed this path, or anybody may have
     UNKNOWN = 8  # anything may have been changed. The path is the reason, in words
     KEEP = 9  # what the run has done to this path so far is to stay
 
@@ -121,6 +121,9 @@ class Debt(NamedTuple):
     is_afresh: bool = False
     built: tuple[int, int] | None = None  # see ``executor.debts.as_built``
     since: float = 0.0  # if no trace of its run is left, when that began
+    until: float = 0.0  # and when it ended
+    is_put_back: bool = False  # an older file is there, which is no payment
+    was_removed: bool = False  # by a run that was not undone. Only an output can come again
 
 
 class Stage(enum.IntEnum):

@@ -34,6 +34,7 @@ class Payments:
         self._debts = [debt for debt in debts if not _is_mended(debt)]
         self.has_heard = False
         self.since = min((x.since for x in self._debts if x.since), default=math.inf)
+        self._until = max((x.until for x in self._debts), default=0.0)
         self._counts = Counter[bytes]()
         self._named: dict[int, list[tuple[bytes, bool]]] = {}  # with whether each is private
         self._written: dict[bytes, bool] = {}  # and whether afresh
@@ -57,8 +58,11 @@ class Payments:
         for own in paths:
             with contextlib.suppress(OSError):
                 found = os.lstat(own)
-                is_recent = stat.S_ISREG(found.st_mode) and found.st_mtime >= self.since
-                self.has_heard |= is_recent and own not in self._written
+                is_marked = self.since <= found.st_ctime <= self._until  # by a mode, or a date
+                is_news = is_marked or found.st_mtime >= self.since
+                self.has_heard |= (
+                    is_news and stat.S_ISREG(found.st_mode) and own not in self._written
+                )
 
     def begin_again(self) -> None:
         """It has kept its files. A lost run that did so began to count again too."""
@@ -79,7 +83,7 @@ class Payments:
         if debt.built and found:
             return as_built(debt.path, debt.built[0]) == debt.built
         if debt.left_as is None:
-            return found is not None or is_afresh is not None
+            return is_afresh is not None or (found is not None and not debt.is_put_back)
         return found is None or bool(is_afresh) or (is_afresh is False and not debt.is_afresh)
 
     def _is_temporary(self, debt: Debt) -> bool:

@@ -43,6 +43,15 @@ class SkippedFile(UnfinishedFile):
         )
 
 
+class RemovedFile(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"this run did without {listed(self.args)}, so the files that it wrote may be short: "
+            "an earlier run of this task had moved or removed it, and could not be undone. "
+            "`tidegraph aside` may get it back"
+        )
+
+
 class UnwatchedRun(UnfinishedFile):
     def __str__(self) -> str:
         return (
@@ -93,6 +102,8 @@ class Inheritance:
         """The run has returned. Raises if it has skipped what an earlier one did."""
         if left := [os.fsdecode(debt.path) for debt in account.owed if debt.left_as]:
             raise UnfinishedFile(*left)
+        if removed := [os.fsdecode(debt.path) for debt in account.owed if debt.was_removed]:
+            raise RemovedFile(*removed)
         if account.owed:
             raise SkippedFile(*(os.fsdecode(debt.path) for debt in account.owed))
         aside = SetAside()

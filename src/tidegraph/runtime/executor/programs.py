@@ -24,6 +24,11 @@ class Outputs:
             return True
         return may_be_mapped and b" %s\n" % path in self._maps
 
+    def updated_in(self, folder: bytes) -> list[bytes]:
+        """Those directly in it that are open both to read and to write."""
+        within = (x for x in (self._links or {}).items() if os.path.dirname(x[0]) == folder)
+        return [path for path, links in within if any(map(_is_for_updating, links))]
+
     def is_locked(self, path: bytes) -> bool:
         links = (self._links or {}).get(path, ())
         return any(b"\nlock:" in _read(link.replace(b"/fd/", b"/fdinfo/")) for link in links)
@@ -73,6 +78,12 @@ def _updates(link: bytes) -> bool:
     words = _read(link.replace(b"/fd/", b"/fdinfo/")).split()
     flags = int(words[words.index(b"flags:") + 1], 8) if words else 0
     return bool(flags & os.O_RDWR or flags & (os.O_WRONLY | os.O_APPEND) == os.O_WRONLY)
+
+
+def _is_for_updating(link: bytes) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(os.lstat(link).st_mode & stat.S_IRUSR) and _is_for_writing(link)
+    return False
 
 
 def _read(path: bytes) -> bytes:

@@ -23,7 +23,7 @@ import msgspec
 from tidegraph import kernel
 from tidegraph.graph.recipes import witnesses
 from tidegraph.graph.recipes.anchors import HOME
-from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, Run
+from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, How, Run
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import holding, near_modules, programs, recording, system_calls
 from tidegraph.runtime.executor.channel import Channel
@@ -364,6 +364,9 @@ class _Recorder:
             return None
         plan = self._log.plan(call)
         change = plan and plan.opens and plan.opens.change
+        if change and change.how is How.MAKE and call.flags & os.O_RDWR and not change.is_afresh:
+            beside = programs.Outputs(self._tracer.processes).updated_in(os.path.dirname(call.path))
+            self._log.note_companions(call.path, beside)
         if change and change.is_scratch and change.holds and change.wants_turn:
             self._log.note_locks(call.path, programs.Outputs(self._tracer.processes).locked())
         return plan

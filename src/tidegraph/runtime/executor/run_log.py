@@ -96,6 +96,7 @@ class RunLog:
         self._count = self._size = self._path_bytes = self._kept_bytes = 0
         self.is_blind = False
         self._emptied: set[bytes] = set()  # or removed, and it has no turn at them now
+        self._companions: set[bytes] = set()
         self._names = Counter[bytes]()  # by folder of its own, at any depth
         self._listings: dict[bytes, tuple[int, int]] = {}  # each one's descriptor and inode
         self._listed: set[bytes] = set()  # names in those, of which there is no more to say
@@ -182,6 +183,16 @@ class RunLog:
         """Likewise for a scratch file. A file that has contents is locked for its own sake."""
         if locks := {x for x in locked - {path} if (found := _look(x)) and not found.st_size}:
             self.updated[path] = locks, set()
+
+    def note_companions(self, path: bytes, updated: list[bytes]) -> None:
+        """A file that is made for updating beside an old one that is open so may be a part of it.
+
+        A database's journal is, and whoever opens the database may write to it or need it.
+        """
+        olds = (_look(x) for x in updated if x != path and not self.is_own(x))
+        if path not in self._companions and any(old and old.st_size for old in olds):
+            self._companions.add(path)
+            self._add(Change(0, How.FOREIGN, path))
 
     def read_back(self, path: bytes) -> None:
         """Runs add to a scratch file together, as to a log, until one reads or removes it."""

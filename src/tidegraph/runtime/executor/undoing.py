@@ -163,12 +163,16 @@ class Undoing:
             self._carry_out()
             slack = max(map(self._slack, self._changes), default=0.0) + _TICK_SECONDS
             since = 0.0 if self._has_traces else self._log.began - slack
-            debts = [debt._replace(since=since) for debt in self._debts]
+            debts = [
+                x._replace(since=since, until=self._log.time, is_put_back=os.path.isfile(x.path))
+                for x in self._debts
+            ]
             return Settlement(self._log.id, True, debts, self._taken, self._unseen)
         if self._log.stage is Stage.UNDOING:  # and that was cut short
             raise Unmended
         self._picture, self._rewound = _Picture(), {}
-        return Settlement(self._log.id, False, list(self._leave()), [], self._unseen)
+        debts = [*self._leave(), *self._save_inputs()]
+        return Settlement(self._log.id, False, debts, [], self._unseen)
 
     def _carry_out(self) -> None:
         """Raises ``OSError`` if the disk refuses the first step, as when it is full."""
@@ -296,6 +300,8 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
+        if not change.is_cache:
+            self._debts.append(Debt(change.path, 0, False))
         copies = found.st_size > 0 and found.st_ino not in self._copied
         self._steps.append(partial(self._prepare, change, data or b"", copies=copies))
         self._copied.update([found.st_ino] * (change.how is How.EMPTY))
@@ -368,6 +374,20 @@ class Undoing:
                     continue
             yield debt._replace(left_as=half_files.sight_at(path), is_afresh=change.is_afresh)
 
+    def _save_inputs(self) -> Iterator[Debt]:
+        """What it removed after finishing a file may be in that, which is to be written afresh."""
+        has_finished = False
+        for change in [x for x in self._changes if not x.is_cache]:
+            if change.how in (How.MAKE, How.EMPTY) and (change.is_afresh or change.source):
+                has_finished |= bool(change.after and change.after.size)
+            elif has_finished and change.how in (How.REMOVE, How.MOVE):
+                path, size = change.source or change.path, change.before and change.before.size
+                if size and stat.S_ISREG(change.mode) and not os.path.lexists(path):
+                    with contextlib.suppress(OSError):
+                        if change.kept:
+                            self._aside.put(path, partial(_link_from, change.kept))
+                    yield Debt(path, 0, False, was_removed=True)
+
     def _take_away(self, path: bytes, put: Callable[[bytes], bytes]) -> None:
         self._picture.put(path, None)
         self._steps.append(lambda: self._ways_back.append(partial(os.rename, put(path), path)))
@@ -412,6 +432,10 @@ class Undoing:
     def _slack(self, change: Change) -> float:
         """Only a machine's own disk has the clock that its worker has."""
         return 0.0 if half_files.place_of(os.fsdecode(change.path)).disk else _SLACK_SECONDS
+
+
+def _link_from(kept: bytes, _: bytes, place: bytes) -> None:
+    half_files.link(kept, place)
 
 
 def _contents(path: bytes) -> bytes:
