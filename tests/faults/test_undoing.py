@@ -487,6 +487,25 @@ def test_a_file_that_another_has_added_to_is_not_touched(client, tmp_path, pause
     assert values(text, tmp_path / "day") == [1, 1]
 
 
+@pytest.mark.parametrize("count", [3, 100])
+def test_files_that_a_later_job_has_seen_stay(client, tmp_path, pause, count):
+    def draw(numbers, then=bool):
+        out.mkdir(exist_ok=True)
+        for number in numbers:
+            if not (path := out / str(number)).exists():
+                path.write_text(uuid.uuid4().hex)
+        then()
+        return [(out / str(number)).read_text() for number in numbers]
+
+    out = tmp_path / "out"
+    future = client.submit(draw, range(count), pause)
+    with pause.meanwhile():
+        time.sleep(0.6)  # for the last file to be seen closed
+        (first,), seen = draw([0]), client.submit(draw, [count - 2, count - 1]).result(PATIENCE)
+    drawn = future.result(PATIENCE)
+    assert drawn[-2:] == seen and drawn[0] != first
+
+
 def test_a_file_that_is_mended_before_a_retry_stays(client, tmp_path):
     future = client.submit(unless_there, text, path := tmp_path / "day", lambda: 1 / 0)
     assert isinstance(future.exception(PATIENCE), ZeroDivisionError)

@@ -85,6 +85,7 @@ class How(enum.IntEnum):
     FOREIGN = 7  # another run has changed this path, or anybody may have
     UNKNOWN = 8  # anything may have been changed. The path is the reason, in words
     KEEP = 9  # what the run has done to this path so far is to stay
+    SEEN = 10  # another run has found it as it is in ``before``, and may count on it
 
 
 class Change(Record):
@@ -198,6 +199,7 @@ class Event(enum.IntEnum):
     SETTLES = 15  # such a log
     SETS_ASIDE = 16  # some files
     ACTS = 17  # for the first time in its batch. Its worker answers: see ``WantsLeave``
+    SEES = 18  # the file, which is in one of ``Filling.folders``
 
 
 class Changes(Record):
@@ -236,6 +238,13 @@ class Repeats(enum.IntEnum):
     ALL = 2  # and so may the rest of its graph
 
 
+class Filling(NamedTuple):
+    """Where a user's unfinished runs have files, which undoing would take from whoever saw them."""
+
+    folders: tuple[bytes, ...] = ()  # a slash at the end takes in the folders within
+    since: float = 0.0  # when the first of those runs began
+
+
 class FileNewsHeard(Record):
     request: int
     is_superseded: bool = False
@@ -246,6 +255,7 @@ class FileNewsHeard(Record):
     repeats: Repeats = Repeats.NO
     contested: bytes = b""  # a path that it cannot have its turn at
     taken: list[bytes] = []  # folders on its way, which undoing another run took from under it
+    filling: Filling = Filling()  # for one that enters
 
 
 class Unwatched(Record):

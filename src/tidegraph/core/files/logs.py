@@ -11,7 +11,8 @@ been handed to that one, its own run may change nothing more.
 A run *holds* a file that it has emptied or made. Another that would empty or remove it waits for
 its turn, and is refused if it would wait for ever. An update that asks for a turn waits only until
 the file is closed, unless that is a scratch file. Any other change of one path by two runs is noted
-in both logs, so that neither is undone over the other's work.
+in both logs, so that neither is undone over the other's work. So is a later job's look at a file,
+which then stays.
 """
 
 from collections.abc import Iterator
@@ -20,16 +21,18 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from tidegraph.core.files.facts import Facts
-from tidegraph.core.files.records import upwards
+from tidegraph.core.files.records import folder_of, upwards
 from tidegraph.protocol.begun import (
     MOST_CHANGES,
     TURN_SECONDS,
+    BegunFile,
     Change,
     Changed,
     ChangeLog,
     Changes,
     FileNews,
     FileNewsHeard,
+    Filling,
     How,
     LogEnded,
     Run,
@@ -38,6 +41,7 @@ from tidegraph.protocol.begun import (
 )
 
 _MOST_NAMED: Final = 21  # one more than an error shows
+_MOST_FOLDERS: Final = 512  # that a run is told of: the oldest
 _WRITES: Final = How.MAKE, How.REMOVE, How.MOVE, How.EMPTY, How.EDIT
 
 
@@ -56,6 +60,8 @@ class Logs:
         self._facts = facts
         self._by_path: dict[bytes, dict[int, dict[int, Change]]] = {}  # then by log and number
         self._taken: dict[bytes, int] = {}  # the log of each folder
+        self._filling: dict[str, dict[int, set[bytes]]] = {}  # by user and running log
+        self._editions: dict[str, int] = {}  # of those, by user
         self._waits: dict[int, _Wait] = {}  # by log
 
     def of_task(self, run: Run) -> list[ChangeLog]:
@@ -72,6 +78,28 @@ class Logs:
         }
         return list(reversed(paths))[:_MOST_NAMED]
 
+    def edition(self, user: str) -> int:
+        """It changes as ``filling`` grows, and is 0 while that is empty."""
+        return self._editions.get(user, 0)
+
+    def filling(self, user: str) -> Filling:
+        own = self._filling.get(user, {})
+        folders = dict.fromkeys(x for folders in own.values() for x in sorted(folders))
+        since = min((self.by_id[log].began for log in own), default=0.0)
+        return Filling(tuple(folders)[:_MOST_FOLDERS], since)
+
+    def see(self, user: str, run: Run, file: BegunFile) -> None:
+        """Only the first sight counts: if its writer changes the file, that was a race."""
+        sight = Change(0, How.SEEN, file.path, file.place, file.before)
+        for log in {x.id: x for x, _ in self._others_at(run, sight)}.values():
+            if log.user != user or log.stage is not Stage.RUNNING or self._has(log.id, sight):
+                continue
+            if len(self.changes[log.id]) < MOST_CHANGES:
+                self._save(Changed(log.id, [replace(sight, number=-self._facts.next_number())]))
+            elif 0 not in self.changes[log.id]:
+                reason = b"other jobs have used too many of its files for it to be undone"
+                self._save(Changed(log.id, [Change(0, How.UNKNOWN, reason)]))
+
     def change(self, worker: int, user: str, news: FileNews) -> FileNewsHeard | None:
         """None if it has to wait."""
         facts, about = self._facts, news.about
@@ -85,7 +113,8 @@ class Logs:
         if not is_its_own or len(self.changes.get(log.id, ())) > 2 * MOST_CHANGES:
             return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))
         for change in about.changes if news.is_awaited else ():
-            if change.reads_back and change.wants_turn and self._has_foreign(log.id, change.path):
+            is_read_back = change.reads_back and change.wants_turn
+            if is_read_back and self._has(log.id, Change(0, How.FOREIGN, change.path)):
                 return self._unwaited(log.id, FileNewsHeard(0, contested=change.path))
             if holder := self._holder_against(log, change):
                 if self._may_wait(log.id, holder):
@@ -179,6 +208,7 @@ class Logs:
                 self._forget(note.log, change.number)
                 if change.how is not How.VOID:
                     self.changes[note.log][change.number] = change
+                    self._note_filling(self.by_id[note.log], change)
                     for path in filter(None, (change.path, change.source)):
                         by_log = self._by_path.setdefault(path, {})
                         by_log.setdefault(note.log, {})[change.number] = change
@@ -194,6 +224,15 @@ class Logs:
             self._unindex(note.log, None)
             del self.by_id[note.log], self.changes[note.log]
 
+    def _note_filling(self, log: ChangeLog, change: Change) -> None:
+        is_a_file = change.how in (How.MAKE, How.EMPTY) and change.after
+        is_filled = (is_a_file or change.how is How.LIST) and not change.is_cache
+        if is_filled and log.stage is Stage.RUNNING:
+            folder = folder_of(change.path) if is_a_file else change.path + b"/"
+            if folder not in (own := self._filling.setdefault(log.user, {})).get(log.id, ()):
+                own.setdefault(log.id, set()).add(folder)
+                self._editions[log.user] = self._facts.next_number()
+
     def _unindex(self, log: int, successor: ChangeLog | None) -> None:
         if (old := self.by_id.get(log)) is None:
             return
@@ -204,6 +243,9 @@ class Logs:
             del self.by_task[old.run[:2]][log]
             if not self.by_task[old.run[:2]]:
                 del self.by_task[old.run[:2]]
+        is_over = successor is None or successor.stage is not Stage.RUNNING
+        if is_over and (own := self._filling.get(old.user, {})).pop(log, None) and not own:
+            del self._filling[old.user], self._editions[old.user]
         for folder in old.taken:
             self._taken.pop(folder, None)
         self.calls.pop(log, None)
@@ -225,12 +267,12 @@ class Logs:
         time = self._facts.end_of(log.time, log.since, log.worker)
         self._save(replace(log, stage=Stage.LOST, time=time, may_grow=True))
 
-    def _others_at(self, log: ChangeLog, change: Change) -> Iterator[tuple[ChangeLog, Change]]:
+    def _others_at(self, run: Run, change: Change) -> Iterator[tuple[ChangeLog, Change]]:
         """Other tasks' changes of those paths, and of folders whose contents they only list."""
         for own in filter(None, (change.path, change.source)):
             for path in upwards(own):
                 for other, theirs in self._by_path.get(path, {}).items():
-                    if self.by_id[other].run[:2] != log.run[:2]:
+                    if self.by_id[other].run[:2] != run[:2]:
                         for x in theirs.values():
                             is_met = x.how in _WRITES if path == own else x.how is How.LIST
                             if is_met and x.place.disk == change.place.disk:
@@ -238,7 +280,7 @@ class Logs:
 
     def _holder_against(self, log: ChangeLog, change: Change) -> int:
         if change.wants_turn:
-            for other, theirs in self._others_at(log, change):
+            for other, theirs in self._others_at(log.run, change):
                 is_held = theirs.holds and (theirs.how is not How.LIST or change.before)
                 is_over = change.how is How.EDIT and theirs.after and not change.is_scratch
                 if is_held and not is_over and other.stage is Stage.RUNNING:
@@ -261,17 +303,18 @@ class Logs:
         self._waits.pop(log, None)
 
     def _note_others(self, log: ChangeLog, change: Change) -> None:
-        for other, theirs in list(self._others_at(log, change)) if change.how in _WRITES else ():
+        others = list(self._others_at(log.run, change)) if change.how in _WRITES else []
+        for other, theirs in others:
             for path in filter(None, (change.path, change.source)):
                 self._note_foreign(other.id, path, change)
                 if other.stage is Stage.RUNNING and theirs.how is not How.LIST:
                     self._note_foreign(log.id, path, change)
 
-    def _has_foreign(self, log: int, path: bytes) -> bool:
-        return any(x.how is How.FOREIGN for x in self._by_path.get(path, {}).get(log, {}).values())
+    def _has(self, log: int, like: Change) -> bool:
+        known = self._by_path.get(like.path, {}).get(log, {})
+        return any(x.how is like.how for x in known.values())
 
     def _note_foreign(self, log: int, path: bytes, change: Change) -> None:
         """Its number is below those of the run's own."""
-        if not self._has_foreign(log, path):
-            number = -self._facts.next_number()
-            self._save(Changed(log, [Change(number, How.FOREIGN, path, change.place)]))
+        if not self._has(log, note := Change(0, How.FOREIGN, path, change.place)):
+            self._save(Changed(log, [replace(note, number=-self._facts.next_number())]))

@@ -165,7 +165,10 @@ class FilesCore:
                 begun.note(worker, user, run, about)
             case Event.ENTERS, _:
                 calls = [logs.by_id[log].call for log, owner in logs.calls.items() if owner == user]
-                return begun.enter(user, run, calls)
+                heard = begun.enter(user, run, calls)
+                return heard and replace(heard, filling=logs.filling(user))
+            case Event.SEES, _ if news.file:
+                logs.see(user, run, news.file)
             case Event.INHERITS, _:
                 inherited = logs.hand_over(user, news)
                 heard = begun.inherit(worker, user, news)

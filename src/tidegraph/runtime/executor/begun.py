@@ -13,7 +13,7 @@ from typing import Any, Final
 import psutil
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.protocol.begun import BegunFile, Event, Run
+from tidegraph.protocol.begun import BegunFile, Event, Filling, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import (
@@ -76,7 +76,8 @@ class BegunFiles:
         self.run: Run | None = None  # once it has to be ended
         self._entered = 0, 0  # an edition, and the graph that last waited for it
         self._watched: frozenset[str] = frozenset()
-        self._told: tuple[frozenset[str], str] | None = None  # to the recorder, with the cache
+        self._filling = Filling()
+        self._told: object = None  # to the recorder: see ``_to_tell``
         self._stops_at_looks = self._is_known = False
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
@@ -101,19 +102,20 @@ class BegunFiles:
 
     def is_wary(self, edition: int) -> bool:
         """Whether the runs of a batch with this edition need ``start_run``."""
-        is_behind = edition != self._entered[0] or self._told != (self._watched, _cache())
+        is_behind = edition != self._entered[0] or self._told != self._to_tell()
         return is_behind or bool(self._watched or self._calls)
 
     def start_run(self, edition: int, *, is_heir: bool) -> None:
         """Raises if an earlier run has left files that this one cannot be trusted with."""
         entered = edition, (run := self._running()).graph
-        is_told = self._told == (self._watched, _cache())
+        is_told = self._told == self._to_tell()
         if entered == self._entered and is_told and not (is_heir or self._calls):
             return
         with self._at_work():
             if entered != self._entered:
                 heard = self._teller.ask(Event.ENTERS) if edition else None
                 self._watched = frozenset(map(os.fsdecode, heard.watched if heard else ()))
+                self._filling = heard.filling if heard else Filling()
                 self._calls = frozenset(heard.calls if heard else ())
                 self.left.watched, self._entered = self._watched, entered
             call = self._call() if self._calls else 0
@@ -121,7 +123,7 @@ class BegunFiles:
                 self.left.inherit(self._inheritance.receive(call))
             if not (recording.is_on or self._is_known):
                 self._inheritance.admit_blindness(run)
-            elif recording.is_on and (inherits or self._told != (self._watched, _cache())):
+            elif recording.is_on and (inherits or self._told != self._to_tell()):
                 self._tell_recorder(run)
             if self.left.watched:
                 file_uses.mind_listings()
@@ -199,16 +201,19 @@ class BegunFiles:
                     self._end(Event.RAISED if has_raised else Event.RETURNED)
             self.is_in_batch = False
 
+    def _to_tell(self) -> tuple[frozenset[str], str, Filling]:
+        return self._watched, _cache(), Filling() if self._is_known else self._filling
+
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
-        if debts or any(path.startswith("/") for path in self.left.watched):
+        self._told = *_, filling = self._to_tell()
+        if debts or filling.folders or any(path.startswith("/") for path in self.left.watched):
             stop_at(looks=False)
             stop_at(looks=True)
             self._stops_at_looks = True
-        self._told = self._watched, _cache()
         cache = os.fsencode(os.path.realpath(_cache()))
         watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
-        recording.ask(Watch(run, cache, *watched, debts))
+        recording.ask(Watch(run, cache, *watched, debts, filling))
 
     def _take_account(self, *, has_returned: bool) -> Account:
         assert self.run is not None

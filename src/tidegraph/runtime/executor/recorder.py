@@ -23,7 +23,7 @@ import msgspec
 from tidegraph import kernel
 from tidegraph.graph.recipes import witnesses
 from tidegraph.graph.recipes.anchors import HOME
-from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, How, Run
+from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, Filling, How, Run
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import holding, near_modules, programs, recording, system_calls
 from tidegraph.runtime.executor.channel import Channel
@@ -66,6 +66,7 @@ from tidegraph.runtime.executor.recording import (
     Watch,
 )
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
+from tidegraph.runtime.executor.sights import Sights
 from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
 from tidegraph.runtime.executor.unseen_paths import Reads
@@ -151,7 +152,7 @@ class _Recorder:
         self._shapes = system_calls.shapes(system_calls.machine())
         self._exempt: set[int] = set()  # threads
         self._watched: frozenset[str] = frozenset()
-        self._cache = b""
+        self._cache, self._sights = b"", Sights(self._teller, Filling())
         self._witnesses = witnesses.Excuses({})
         self._executor, self._missed = executor, ""
         self._near: Near | None = None
@@ -262,7 +263,7 @@ class _Recorder:
             self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
         if is_a_look and self._near and not self._missed:
             self._judge(self._near, stop, shape)
-        if is_a_look and not (self._left.watched or self._minds_news):
+        if is_a_look and not (self._left.watched or self._minds_news or self._sights.folders):
             return None
         path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
         source = self._tracer.path(stop, *shape.source) if shape.source else b""
@@ -287,6 +288,8 @@ class _Recorder:
         may_hear = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & os.O_WRONLY)
         if self._minds_news and may_hear and not (is_ours or self._payments.has_heard):
             self._payments.reads(path, may_list=kind is Kind.OPEN)
+        if is_a_look and self._sights.folders and not (is_ours or self._log.is_own(path)):
+            self._sights.note(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
 
     def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
@@ -486,6 +489,7 @@ class _Recorder:
             case Watch():
                 self._cache, self._run = request.cache, request.run
                 self._watched = frozenset(map(os.fsdecode, request.watched))
+                self._sights = Sights(self._teller, request.filling)
                 self._reset(Payments(request.debts))
                 self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
             case Fenced():

@@ -15,7 +15,7 @@ import msgspec
 
 from tidegraph import kernel
 from tidegraph.graph.recipes import witnesses
-from tidegraph.protocol.begun import Debt, Run
+from tidegraph.protocol.begun import Debt, Filling, Run
 from tidegraph.protocol.names import Record
 from tidegraph.runtime.executor import system_calls
 from tidegraph.runtime.executor.left_files import Meeting
@@ -38,6 +38,7 @@ class Watch(Record):
     watched: list[bytes]
     inherited: list[bytes] = []
     debts: list[Debt] = []
+    filling: Filling = Filling()
 
 
 class Fenced(Record):

@@ -128,13 +128,14 @@ class Undoing:
         seen = [x for x in changes if half_files.is_in_sight(x.path, x.place)]
         self._unseen = sorted({x.place.disk for x in changes} - {x.place.disk for x in seen})
         self._foreign = {x.path for x in seen if x.how is How.FOREIGN}
-        self._changes = [x for x in seen if x.how is not How.FOREIGN]
+        self._changes = [x for x in seen if x.how not in (How.FOREIGN, How.SEEN)]
         self._listed: set[int] = set()
         self._is_incomplete = False
         for listing in [x for x in seen if x.how is How.LIST]:
             self._read(listing)
         self._changes.sort(key=lambda change: change.number)
         kept = {x.path: x.number for x in self._changes if x.how is How.KEEP}
+        kept |= self._counted_on([x for x in seen if x.how is How.SEEN])
         self._has_traces = bool(kept)  # of the run, that would outlast undoing it
         self._changes = [
             x for x in self._changes if all(kept.get(own, 0) < x.number for own in upwards(x.path))
@@ -204,6 +205,18 @@ class Undoing:
         if self._log.may_grow:
             known = self._foreign.union(change.path for change in self._changes)
             self._is_incomplete |= not known.issuperset(half_files.within(listing.path))
+
+    def _counted_on(self, sights: list[Change]) -> dict[bytes, int]:
+        """A file that was written in one go is kept. Any other stays with all the rest."""
+        latest, kept = {change.path: change for change in self._changes}, {}
+        for sight in sights:
+            change = latest.get(sight.path)
+            if change and change.after and half_files.is_as(sight.path, sight.before):
+                if change.is_afresh or change.source:
+                    kept[change.path] = change.number
+                else:
+                    self._foreign.add(change.path)
+        return kept
 
     def _plan(self, change: Change) -> None:
         found = self._picture.look(change.path)

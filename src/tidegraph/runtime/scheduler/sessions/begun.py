@@ -1,5 +1,6 @@
 """Join ``core.files`` to the scheduler's core, its state, its event log and its workers."""
 
+import math
 import time
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
@@ -59,6 +60,7 @@ class BegunFiles:
         self._log: LogSettings | None = log  # which is begun only once there is something to log
         self._logged = self._make(LogSettings())
         self._looked_at, self._members = 0.0, 0
+        self._fillings: dict[str, tuple[float, int]] = {}  # see ``_filling_edition``
 
     @property
     def _files(self) -> FilesCore:
@@ -81,12 +83,13 @@ class BegunFiles:
 
     def heirs_in(self, assign: Assign, user: str) -> list[Heirs]:
         if self._log is not None:
+            self._filling_edition(user, assign.graph)
             return []
         if self._looked_at != self._core.now:
             self._looked_at, files = self._core.now, self._files
             self._step(self._news(files.runs(troubled_too=False), files.workers()))
         heirs = self._files.heirs_among(user, assign.graph, enumerate(assign.tasks, assign.first))
-        edition = self._files.edition(user)
+        edition = max(self._files.edition(user), self._filling_edition(user, assign.graph))
         return [Heirs(assign.graph, heirs, edition)] if heirs or edition else []
 
     def left_by(self, failed: GraphFailed, user: str) -> list[FilesLeft]:
@@ -125,6 +128,13 @@ class BegunFiles:
 
     def close(self) -> None:
         self._logged.close()
+
+    def _filling_edition(self, user: str, graph: int) -> int:
+        """As it was when this user's latest job began, so that runs seldom have to ask again."""
+        at, edition = self._fillings.get(user, (-math.inf, 0))
+        if (g := self._core.graphs.get(graph)) and g.submitted_at > at:
+            self._fillings[user] = g.submitted_at, (edition := self._files.logs.edition(user))
+        return edition
 
     def _step(self, stimuli: Iterable[FileStimulus]) -> None:
         if not (stimuli := list(stimuli)):
