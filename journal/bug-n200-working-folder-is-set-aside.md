@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** Right.
 
+**Fixed.** A recorder reports a folder that its run tries to make and finds there. That folder stays when its maker is undone.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

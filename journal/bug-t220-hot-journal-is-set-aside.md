@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** Right.
 
+**Fixed.** A file that a run makes for updating, beside an old one that its executor has open for updating, is noted as anybody's. While it is there, the run is not undone, and the database rolls itself back.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** Right.
 
+**Fixed.** By T220's rule: the `-wal` and `-shm` files are made beside an old file that is open for updating.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** Right in all six cases.
 
+**Fixed.** It raises. Each old file that is put back is a debt, which only the rerun's own change pays. A file whose mode or date the lost run changed counts as news from outside.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

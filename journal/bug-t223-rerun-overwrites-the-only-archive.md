@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** The same loss.
 
+**Fixed.** It raises, and no input is lost that the run could keep (1 GiB). What a run that cannot be undone had removed or moved after finishing a file is a debt, and is set aside. The archive is still written over: until the rerun ends, an input cannot be told from an old output that it will make again. Putting the inputs back would repeat their rows in a database.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

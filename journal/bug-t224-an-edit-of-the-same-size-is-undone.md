@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** Right.
 
+**Fixed.** A closed file that has a later date than at its closing is somebody else's, so the run is not undone. An earlier date is the run's own, as `copy2` sets it.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

@@ -9,10 +9,11 @@ import sys
 import tarfile
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.faults import half_writers
 from tests.faults.rig import PATIENCE
 from tests.support.tasks import Gate
@@ -40,7 +41,6 @@ def query(path, text):
         return database.execute(text).fetchall()
 
 
-@open_bug("T220: its journal is set aside")
 def test_a_transaction_on_a_cached_connection_is_rolled_back(tmp_path, crash):
     def scale(factor):
         if not hasattr(sys, "lab_database"):  # as ``functools.cache`` would keep it
@@ -60,7 +60,6 @@ def test_a_transaction_on_a_cached_connection_is_rolled_back(tmp_path, crash):
     expect(found in ([(1,)], [(10,)]), f"the rows hold {found}")
 
 
-@open_bug("T221: the write-ahead log is set aside")
 def test_a_lost_reader_takes_no_rows_that_the_script_has_committed(client, tmp_path, gate):
     def read():
         with closing(sqlite3.connect(path)) as database:
@@ -77,7 +76,6 @@ def test_a_lost_reader_takes_no_rows_that_the_script_has_committed(client, tmp_p
     expect(query(path, "select * from t") == [(1,)], "the row has gone")
 
 
-@open_bug("T222: the output is put back, and the stamp's date is not")
 def test_an_output_is_not_left_stale_behind_a_new_stamp(client, tmp_path, crash):
     def make():
         if stamp.stat().st_mtime < began - 60:
@@ -100,7 +98,6 @@ CHANGES = {
 }
 
 
-@open_bug("T222: an old file that is put back is not owed")
 @pytest.mark.parametrize("how", CHANGES)
 def test_nor_behind_a_line_in_a_log(client, tmp_path, crash, how):
     def correct():
@@ -117,7 +114,6 @@ def test_nor_behind_a_line_in_a_log(client, tmp_path, crash, how):
     expect(error or found == serial, f"it holds {found}")
 
 
-@open_bug("T224: only its size is compared")
 def test_the_scripts_edit_of_a_closed_file_stays(client, tmp_path, gate):
     def begin():
         if not out.exists():
@@ -135,8 +131,7 @@ def test_the_scripts_edit_of_a_closed_file_stays(client, tmp_path, gate):
     expect(out.read_text() == "700", "the edit has gone")
 
 
-@open_bug("T223: the rerun may write over the only copy")
-def test_an_archive_of_deleted_inputs_is_not_written_over(client, tmp_path, crash, in_place):
+def test_no_input_is_lost_when_its_archive_is_written_over(client, tmp_path, crash, in_place):
     def pack():
         with tarfile.open(archive, "w") as file:
             for path in (paths := sorted(inputs.iterdir())):
@@ -149,12 +144,15 @@ def test_an_archive_of_deleted_inputs_is_not_written_over(client, tmp_path, cras
     inputs.mkdir()
     for name in "ab":
         (inputs / name).write_text(name)
-    client.submit(in_place, pack).exception(PATIENCE)
+    error = client.submit(in_place, pack).exception(PATIENCE)
+    expect(f"did without {inputs}/a, so" in str(error), "no error names the input")
+    (aside,) = (x for x in client.list_aside() if x.paths == [f"{inputs}/a"])
+    client.recover_aside(aside.id, back := tmp_path / "back")
     with tarfile.open(archive) as file:
-        expect({*file.getnames(), *os.listdir(inputs)} == {"a", "b"}, "an input is in neither")
+        found = file.getnames(), Path(f"{back}{inputs}/a").read_text()
+    expect(found == (["b"], "a"), "an input is nowhere")
 
 
-@open_bug("V170: a file that another job has skipped is set aside")
 def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path, gate):
     def convert(midway):
         if not day.exists():
@@ -177,7 +175,6 @@ def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path
     first.exception(PATIENCE)
 
 
-@open_bug("N200: the folder is set aside, and another is made in its place")
 def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_path, gate):
     def first():
         out.mkdir(exist_ok=True)

@@ -106,7 +106,8 @@ def play(top, seed):
     if settled.is_undone:
         assert now == before
     else:
-        assert now.items() <= left.items() and len(left) - len(now) == len(contents) <= 1
+        inputs = sum(x.was_removed and x.path in aside.paths for x in settled.debts)
+        assert now.items() <= left.items() and len(left) - len(now) == len(contents) - inputs <= 1
     for content in {*left.values()} - {True, b"", *now.values(), *contents}:
         assert any(
             content == old + new for old in before.values() if old is not True for new in contents

@@ -83,7 +83,7 @@ class Payments:
         if debt.built and found:
             return as_built(debt.path, debt.built[0]) == debt.built
         if debt.left_as is None:
-            return is_afresh is not None or (found is not None and not debt.is_put_back)
+            return is_afresh is not None or (found is None) == debt.is_put_back
         return found is None or bool(is_afresh) or (is_afresh is False and not debt.is_afresh)
 
     def _is_temporary(self, debt: Debt) -> bool:

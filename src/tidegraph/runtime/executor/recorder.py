@@ -351,6 +351,8 @@ class _Recorder:
                     self._plans[stop.thread] = plan
                 elif call.only_makes and not self._log.is_own(call.path):
                     self._long_shots[stop.thread] = call
+                    if call.kind is Kind.MKDIR:
+                        self._sights.note_folder(call.path)
                 if error and (plan or call.kind is Kind.NEW_ROOT):
                     self._tracer.answer(stop, -error)
                 self._await_lease()

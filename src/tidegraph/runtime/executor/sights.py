@@ -1,6 +1,7 @@
 """Tell the scheduler which files of its user's unfinished runs a later job has seen.
 
-That job may skip such a file or build on it, so the file stays if its run is undone.
+That job may skip such a file or build on it, so the file stays if its run is undone. So does a
+folder that any other run has tried to make.
 """
 
 import contextlib
@@ -21,7 +22,7 @@ class Sights:
     def __init__(self, teller: Teller, filling: Filling) -> None:
         self.folders = frozenset(filling.folders)
         self._teller, self._since = teller, filling.since - _SLACK_SECONDS
-        self._told: set[Sight] = set()
+        self._told: set[object] = set()
 
     def note(self, path: bytes) -> None:
         folder = folder_of(path)
@@ -29,9 +30,16 @@ class Sights:
             return
         with contextlib.suppress(OSError):
             sight = half_files.as_sight(found := os.lstat(path))
-            is_recent = stat.S_ISREG(found.st_mode) and found.st_ctime >= self._since
-            if is_recent and sight not in self._told:
-                self._told = self._told if len(self._told) < _MOST_REMEMBERED else set()
-                self._told.add(sight)
-                file = half_files.describe(os.fsdecode(path), Start.MADE)
-                self._teller.tell(Event.SEES, file._replace(before=sight))
+            if stat.S_ISREG(found.st_mode) and found.st_ctime >= self._since:
+                self._tell(path, sight, sight)
+
+    def note_folder(self, path: bytes) -> None:
+        if sight := half_files.sight_at(path):
+            self._tell(path, sight, (path, sight.inode))
+
+    def _tell(self, path: bytes, sight: Sight, name: object) -> None:
+        if name not in self._told:
+            self._told = self._told if len(self._told) < _MOST_REMEMBERED else set()
+            self._told.add(name)
+            file = half_files.describe(os.fsdecode(path), Start.MADE)
+            self._teller.tell(Event.SEES, file._replace(before=sight))

@@ -10,6 +10,7 @@ Contents are put back last, since only a rename can be taken back.
 
 import contextlib
 import itertools
+import math
 import os
 import shutil
 import stat
@@ -148,11 +149,13 @@ class Undoing:
         self._copied: set[int] = set()  # the inodes of those that are set aside whole
         written = (x for x in self._changes if x.how in (How.EMPTY, How.EDIT))
         self._written = {x.before.inode for x in written if x.before}
-        self._closed = {(x.after.inode, x.after.size) for x in self._changes if x.after}
+        sights = sorted(x.after for x in self._changes if x.after)
+        self._closed = {(x.inode, x.size): x.modified for x in sights}  # the latest of each
         self._rewound: dict[int, Sight] = {}  # by inode: how those will leave each file
         self._opened = contextlib.ExitStack()
         self._debts: list[Debt] = []
         self._taken: list[bytes] = []
+        self._emptied: list[bytes] = []  # where those are now
 
     def settle(self) -> Settlement:
         """Raises ``Unmended``."""
@@ -193,6 +196,9 @@ class Undoing:
                         len(self._aside.paths) if self._has_rewritten else count :
                     ]
                 raise Unmended from error
+        for folder in self._emptied:  # or a program that is working in one would write there
+            with contextlib.suppress(OSError):
+                os.rmdir(folder)
 
     def _read(self, listing: Change) -> None:
         """If its end may be missing, a name that it lacks may be the run's or anybody's."""
@@ -207,11 +213,16 @@ class Undoing:
             self._is_incomplete |= not known.issuperset(half_files.within(listing.path))
 
     def _counted_on(self, sights: list[Change]) -> dict[bytes, int]:
-        """A file that was written in one go is kept. Any other stays with all the rest."""
+        """A file that was written in one go is kept. Any other stays with all the rest.
+
+        A folder stays by itself.
+        """
         latest, kept = {change.path: change for change in self._changes}, {}
         for sight in sights:
             change = latest.get(sight.path)
-            if change and change.after and half_files.is_as(sight.path, sight.before):
+            if change and change.how is How.MAKE and stat.S_ISDIR(change.mode):
+                self._foreign.add(change.path)
+            elif change and change.after and half_files.is_as(sight.path, sight.before):
                 if change.is_afresh or change.source:
                     kept[change.path] = change.number
                 else:
@@ -236,6 +247,10 @@ class Undoing:
             if not change.is_cache:  # which many runs share, and any may do without
                 raise
 
+    def _owe(self, change: Change) -> None:
+        if not change.is_cache:
+            self._debts.append(Debt(change.path, change.name, False))
+
     def _unmake(self, change: Change, found: os.stat_result | None) -> None:
         path = change.path
         if not change.is_cache and (found or change.number not in self._listed):
@@ -247,7 +262,7 @@ class Undoing:
             return  # the call was never made
         if stat.S_ISDIR(found.st_mode) and stat.S_ISDIR(change.mode):
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
-                self._take_away(path, partial(self._aside.spare_place, how=os.rename))
+                self._take_away(path, self._put_empty)
                 self._taken.append(path)
             else:
                 self._has_traces |= not change.is_cache
@@ -266,14 +281,14 @@ class Undoing:
                 raise _Impossible
         elif found is None and change.kept and change.path not in self._foreign:
             os.lstat(change.kept)
+            self._owe(change)
             self._rename(change.kept, change.path, is_folder=False)
         elif found is None or not self._is_as(change.before, found):
             raise _Impossible
 
     def _unmove(self, change: Change, found: os.stat_result | None) -> None:
         assert change.before is not None
-        if not change.is_cache:
-            self._debts.append(Debt(change.path, change.name, False))
+        self._owe(change)
         left, is_remade = (
             self._picture.look(change.source),
             self._picture.real(change.path) == _NEW_FOLDER,
@@ -313,8 +328,7 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
-        if not change.is_cache:
-            self._debts.append(Debt(change.path, 0, False))
+        self._owe(change)
         copies = found.st_size > 0 and found.st_ino not in self._copied
         self._steps.append(partial(self._prepare, change, data or b"", copies=copies))
         self._copied.update([found.st_ino] * (change.how is How.EMPTY))
@@ -401,6 +415,10 @@ class Undoing:
                             self._aside.put(path, partial(_link_from, change.kept))
                     yield Debt(path, 0, False, was_removed=True)
 
+    def _put_empty(self, folder: bytes) -> bytes:
+        self._emptied.append(self._aside.spare_place(folder, os.rename))
+        return self._emptied[-1]
+
     def _take_away(self, path: bytes, put: Callable[[bytes], bytes]) -> None:
         self._picture.put(path, None)
         self._steps.append(lambda: self._ways_back.append(partial(os.rename, put(path), path)))
@@ -432,7 +450,8 @@ class Undoing:
 
     def _is_others(self, change: Change, found: os.stat_result) -> bool:
         """Another run or anybody else has changed it. The run may have, by another of its names."""
-        is_as_left = not change.after or (found.st_ino, found.st_size) in self._closed
+        closed_at = self._closed.get((found.st_ino, found.st_size), -math.inf)
+        is_as_left = not change.after or found.st_mtime_ns - closed_at <= 1e9 * self._slack(change)
         is_as_left |= found.st_nlink > 1 and bool(
             change.after and change.after.inode == found.st_ino
         )
