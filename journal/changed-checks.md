@@ -1808,7 +1808,10 @@ No run is interrupted any more: one that has acted finishes, and any other is ki
 | Blocked tasks mark their start with a file (`waits_for`, the test of Ctrl-C) | The same, unrecorded | They stand for tasks that have changed nothing |
 | `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
 | The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |
-| A closed graph of unknown code is removed at once, with no word from its workers (`test_gathering.py`, `test_clients_come_and_go.py`) | A harmless one is. The reports of any other count for nothing, and it is removed once its workers have said `Stopped` and nothing else | It stays for its runs |
+| A closed graph of unknown code is removed at once, with no word from its workers (`test_gathering.py`, `test_clients_come_and_go.py`, `test_keeping.py`) | A harmless one is. The reports of any other count for nothing, and it is removed once its workers have said `Stopped` and nothing else | It stays for its runs |
+| Two tests of the dashboard close a client once its scheduler is dead | Closing raises `StillRunning`, and names the unfinished job | The rule |
+| The audit after a fault closes its client with no error | It may get `StillRunning`. A new client must still find that the cluster holds nothing | The first may not yet have met the new scheduler |
+| The tasks of `test_leases.py`, and one of `test_inner_values.py`, mark their start with a file | The same, unrecorded | A recorded change waits for the lease, which hid a planted bug |
 | A frozen executor has the state "stopped"; three workers have nine processes; a task can reach none of its worker's other children | It is stopped by SIGSTOP, traced or not; twelve; none but its own recorder | Each executor has a recorder, which has the task's own rights |
 | Of two programs in a module's temporary folder, the first task reads once the second has written or has called `_await_turn` | It reads a second after the second's shell has begun, as in the test of scratch files | The wait is now in the kernel, where no profile function sees it |
 
@@ -1839,6 +1842,7 @@ Tasks now get a copy of a module and no executor imports it, so an edit waits fo
 | N86: a module that registers an Arrow type at its top is not imported again | It registers in the hook, and its import fails if it is repeated | Newly refused without the hook. Stricter, since even a first import in an executor fails |
 | The planted bug `settings-only-on-opening` patches the line that calls the replay | The same bug, in the line that calls the images | As strict |
 | Chaos's attacks hold the C library in a global | In a cached function | A `ctypes` library no longer travels. The attacks are the same |
+| `test_ended_graphs_leave_nothing_in_the_folder` and `test_stored_blobs.py` sent an image of the tests' own modules | They send none, and demand the same | An image's stored blobs go ahead of the graph, are counted, and stay for 10 minutes by design, which `tests/scheduler/test_stored.py` covers |
 | The expected failures of V160 and V88, and V83's `Grid.STEP` | They must pass. V83 has a new expected failure, for a number that a module holds twice | Fixes. Stricter |
 | Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |
 
@@ -1884,3 +1888,11 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `worker_without_namespaces` in `test_cli_confinement.py` | Its scheduler has `--no-compare-mounts` | That worker is started inside another cluster's confinement, whose mounts hide folders. The demands are the same |
 | `tests/scheduler/test_doubted_workers.py` | Removed | No worker sends that refusal, and the core's handling of it has gone. `test_compared_mounts.py` tests what replaces it |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
+
+## Set-ups by unknown libraries
+
+| Before | Now | Why |
+|---|---|---|
+| `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
+| V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
+| `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
