@@ -10,6 +10,7 @@ Contents are put back last, since only a rename can be taken back.
 
 import contextlib
 import itertools
+import math
 import os
 import shutil
 import stat
@@ -128,13 +129,14 @@ class Undoing:
         seen = [x for x in changes if half_files.is_in_sight(x.path, x.place)]
         self._unseen = sorted({x.place.disk for x in changes} - {x.place.disk for x in seen})
         self._foreign = {x.path for x in seen if x.how is How.FOREIGN}
-        self._changes = [x for x in seen if x.how is not How.FOREIGN]
+        self._changes = [x for x in seen if x.how not in (How.FOREIGN, How.SEEN)]
         self._listed: set[int] = set()
         self._is_incomplete = False
         for listing in [x for x in seen if x.how is How.LIST]:
             self._read(listing)
         self._changes.sort(key=lambda change: change.number)
         kept = {x.path: x.number for x in self._changes if x.how is How.KEEP}
+        kept |= self._counted_on([x for x in seen if x.how is How.SEEN])
         self._has_traces = bool(kept)  # of the run, that would outlast undoing it
         self._changes = [
             x for x in self._changes if all(kept.get(own, 0) < x.number for own in upwards(x.path))
@@ -147,11 +149,13 @@ class Undoing:
         self._copied: set[int] = set()  # the inodes of those that are set aside whole
         written = (x for x in self._changes if x.how in (How.EMPTY, How.EDIT))
         self._written = {x.before.inode for x in written if x.before}
-        self._closed = {(x.after.inode, x.after.size) for x in self._changes if x.after}
+        sights = sorted(x.after for x in self._changes if x.after)
+        self._closed = {(x.inode, x.size): x.modified for x in sights}  # the latest of each
         self._rewound: dict[int, Sight] = {}  # by inode: how those will leave each file
         self._opened = contextlib.ExitStack()
         self._debts: list[Debt] = []
         self._taken: list[bytes] = []
+        self._emptied: list[bytes] = []  # where those are now
 
     def settle(self) -> Settlement:
         """Raises ``Unmended``."""
@@ -163,12 +167,16 @@ class Undoing:
             self._carry_out()
             slack = max(map(self._slack, self._changes), default=0.0) + _TICK_SECONDS
             since = 0.0 if self._has_traces else self._log.began - slack
-            debts = [debt._replace(since=since) for debt in self._debts]
+            debts = [
+                x._replace(since=since, until=self._log.time, is_put_back=os.path.isfile(x.path))
+                for x in self._debts
+            ]
             return Settlement(self._log.id, True, debts, self._taken, self._unseen)
         if self._log.stage is Stage.UNDOING:  # and that was cut short
             raise Unmended
         self._picture, self._rewound = _Picture(), {}
-        return Settlement(self._log.id, False, list(self._leave()), [], self._unseen)
+        debts = [*self._leave(), *self._save_inputs()]
+        return Settlement(self._log.id, False, debts, [], self._unseen)
 
     def _carry_out(self) -> None:
         """Raises ``OSError`` if the disk refuses the first step, as when it is full."""
@@ -188,6 +196,9 @@ class Undoing:
                         len(self._aside.paths) if self._has_rewritten else count :
                     ]
                 raise Unmended from error
+        for folder in self._emptied:  # or a program that is working in one would write there
+            with contextlib.suppress(OSError):
+                os.rmdir(folder)
 
     def _read(self, listing: Change) -> None:
         """If its end may be missing, a name that it lacks may be the run's or anybody's."""
@@ -200,6 +211,23 @@ class Undoing:
         if self._log.may_grow:
             known = self._foreign.union(change.path for change in self._changes)
             self._is_incomplete |= not known.issuperset(half_files.within(listing.path))
+
+    def _counted_on(self, sights: list[Change]) -> dict[bytes, int]:
+        """A file that was written in one go is kept. Any other stays with all the rest.
+
+        A folder stays by itself.
+        """
+        latest, kept = {change.path: change for change in self._changes}, {}
+        for sight in sights:
+            change = latest.get(sight.path)
+            if change and change.how is How.MAKE and stat.S_ISDIR(change.mode):
+                self._foreign.add(change.path)
+            elif change and change.after and half_files.is_as(sight.path, sight.before):
+                if change.is_afresh or change.source:
+                    kept[change.path] = change.number
+                else:
+                    self._foreign.add(change.path)
+        return kept
 
     def _plan(self, change: Change) -> None:
         found = self._picture.look(change.path)
@@ -219,6 +247,10 @@ class Undoing:
             if not change.is_cache:  # which many runs share, and any may do without
                 raise
 
+    def _owe(self, change: Change) -> None:
+        if not change.is_cache:
+            self._debts.append(Debt(change.path, change.name, False))
+
     def _unmake(self, change: Change, found: os.stat_result | None) -> None:
         path = change.path
         if not change.is_cache and (found or change.number not in self._listed):
@@ -230,7 +262,7 @@ class Undoing:
             return  # the call was never made
         if stat.S_ISDIR(found.st_mode) and stat.S_ISDIR(change.mode):
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
-                self._take_away(path, partial(self._aside.spare_place, how=os.rename))
+                self._take_away(path, self._put_empty)
                 self._taken.append(path)
             else:
                 self._has_traces |= not change.is_cache
@@ -249,14 +281,14 @@ class Undoing:
                 raise _Impossible
         elif found is None and change.kept and change.path not in self._foreign:
             os.lstat(change.kept)
+            self._owe(change)
             self._rename(change.kept, change.path, is_folder=False)
         elif found is None or not self._is_as(change.before, found):
             raise _Impossible
 
     def _unmove(self, change: Change, found: os.stat_result | None) -> None:
         assert change.before is not None
-        if not change.is_cache:
-            self._debts.append(Debt(change.path, change.name, False))
+        self._owe(change)
         left, is_remade = (
             self._picture.look(change.source),
             self._picture.real(change.path) == _NEW_FOLDER,
@@ -296,6 +328,7 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
+        self._owe(change)
         copies = found.st_size > 0 and found.st_ino not in self._copied
         self._steps.append(partial(self._prepare, change, data or b"", copies=copies))
         self._copied.update([found.st_ino] * (change.how is How.EMPTY))
@@ -368,6 +401,24 @@ class Undoing:
                     continue
             yield debt._replace(left_as=half_files.sight_at(path), is_afresh=change.is_afresh)
 
+    def _save_inputs(self) -> Iterator[Debt]:
+        """What it removed after finishing a file may be in that, which is to be written afresh."""
+        has_finished = False
+        for change in [x for x in self._changes if not x.is_cache]:
+            if change.how in (How.MAKE, How.EMPTY) and (change.is_afresh or change.source):
+                has_finished |= bool(change.after and change.after.size)
+            elif has_finished and change.how in (How.REMOVE, How.MOVE):
+                path, size = change.source or change.path, change.before and change.before.size
+                if size and stat.S_ISREG(change.mode) and not os.path.lexists(path):
+                    with contextlib.suppress(OSError):
+                        if change.kept:
+                            self._aside.put(path, partial(_link_from, change.kept))
+                    yield Debt(path, 0, False, was_removed=True)
+
+    def _put_empty(self, folder: bytes) -> bytes:
+        self._emptied.append(self._aside.spare_place(folder, os.rename))
+        return self._emptied[-1]
+
     def _take_away(self, path: bytes, put: Callable[[bytes], bytes]) -> None:
         self._picture.put(path, None)
         self._steps.append(lambda: self._ways_back.append(partial(os.rename, put(path), path)))
@@ -399,7 +450,8 @@ class Undoing:
 
     def _is_others(self, change: Change, found: os.stat_result) -> bool:
         """Another run or anybody else has changed it. The run may have, by another of its names."""
-        is_as_left = not change.after or (found.st_ino, found.st_size) in self._closed
+        closed_at = self._closed.get((found.st_ino, found.st_size), -math.inf)
+        is_as_left = not change.after or found.st_mtime_ns - closed_at <= 1e9 * self._slack(change)
         is_as_left |= found.st_nlink > 1 and bool(
             change.after and change.after.inode == found.st_ino
         )
@@ -412,6 +464,10 @@ class Undoing:
     def _slack(self, change: Change) -> float:
         """Only a machine's own disk has the clock that its worker has."""
         return 0.0 if half_files.place_of(os.fsdecode(change.path)).disk else _SLACK_SECONDS
+
+
+def _link_from(kept: bytes, _: bytes, place: bytes) -> None:
+    half_files.link(kept, place)
 
 
 def _contents(path: bytes) -> bytes:
