@@ -18,7 +18,7 @@ from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
-from tidegraph import Client, GraphError, LocalCluster, TaskError
+from tidegraph import CannotRetry, Client, GraphError, LocalCluster, TaskError
 
 pytestmark = pytest.mark.slow
 
@@ -141,3 +141,24 @@ def test_a_write_may_be_submitted_before_a_confined_worker_joins(rig):
     with suppress(TaskError):
         job.result(PATIENCE)
     expect(sorted(os.listdir(out)) == ["0.csv", "1.csv"], "nothing was written")
+
+
+def test_a_folder_that_is_emptied_before_a_retry_is_not_filled_in_part(client, tmp_path):
+    def load(block, block_id):
+        if block_id[0] and not mended.exists():
+            wait()
+            raise ValueError("a bad input")
+        return block
+
+    wait, mended = waits_for(gate := tmp_path / "gate"), tmp_path / "mended"
+    target = zarr.create_array(out := tmp_path / "out", shape=2, chunks=1, dtype=int)
+    ones = da.ones(2, chunks=1, dtype=int).map_blocks(load, meta=np.empty(0, int))
+    job = client.submit(da.store(ones, target, lock=False, compute=False))
+    eventually((out / "c" / "0").exists, PATIENCE)
+    gate.touch()
+    with pytest.raises(TaskError, match="a bad input"):
+        job.result(PATIENCE)
+    subprocess.run("find . -mindepth 1 ! -name zarr.json -delete", shell=True, cwd=out, check=True)
+    mended.touch()
+    with pytest.raises(CannotRetry, match="has been written since"):
+        job.retry()
