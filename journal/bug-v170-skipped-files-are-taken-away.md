@@ -3,7 +3,6 @@
 **Found by** an independent tester.
 
 **How it showed.** One job had converted days 0 to 5, and went on. A second, for days 0 to 4, skipped them all and was reported done. The first was killed. While its rerun made them again, the second's next step summed the folder, and gave 2 for 5. With a random split that is made if it is missing, the two jobs ended with different splits. Nothing was raised.
-A Zarr array that a lost task had created, and another graph had since filled, lost its `zarr.json`. That task raised `SkippedFile`, and the array could not be opened.
 
 **Cause,** by reading. Reads and tests are not recorded, so undoing cannot know that anybody relies on a finished file.
 

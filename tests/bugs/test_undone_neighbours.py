@@ -11,9 +11,11 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import dask.array as da
 import pytest
+import zarr
 
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.rig import PATIENCE
 from tests.faults.test_compared_mounts import mounting
@@ -195,6 +197,72 @@ def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_pat
     lost.result(PATIENCE)
     (tmp_path / "go").touch()
     expect(not healthy.exception(PATIENCE) and (out / "b").exists(), "its file was not written")
+
+
+@open_bug("V171: only a later job's look at the file itself is on record")
+@pytest.mark.parametrize("how", ["by a listing", "begun earlier"])
+def test_any_job_that_has_skipped_a_file_can_count_on_it(client, tmp_path, gate, how):
+    def convert():
+        if not day.exists():
+            if (tmp_path / "lost").exists():
+                (out / "rerun").touch()
+                time.sleep(3)
+            day.write_text("1")
+        gate()
+
+    def skips():
+        start()
+        return day.name in os.listdir(out) if how == "by a listing" else day.exists()
+
+    (out := tmp_path / "out").mkdir()
+    day, start = out / "day.txt", Gate(tmp_path)
+    if how == "begun earlier":
+        second = client.submit(skips)
+        start.executor()
+    first = client.submit(convert)
+    gate.executor()
+    start.open()
+    assert (second if how == "begun earlier" else client.submit(skips)).result(PATIENCE)
+    (tmp_path / "lost").touch()
+    kill_at(gate)
+    eventually(lambda: first.done() or (out / "rerun").exists(), PATIENCE)
+    count = client.submit(lambda: len([*out.glob("*.txt")]))
+    expect(count.exception(PATIENCE) or count.result() == 1, "its next step found no file")
+    first.exception(PATIENCE)
+
+
+@open_bug("T226: any line pays for all those that were undone")
+def test_a_later_line_does_not_stand_for_one_that_was_skipped(client, tmp_path, crash):
+    def collect():
+        with closing(logging.FileHandler(log)) as handler:
+            for name in "ab":
+                if name not in log.read_text():
+                    with out.open("a") as file:
+                        file.write(name)
+                    handler.emit(logging.makeLogRecord({"msg": name}))
+                crash()
+
+    out, log = tmp_path / "all", tmp_path / "log"
+    out.write_text("old ")
+    error = client.submit(collect).exception(PATIENCE)
+    expect(error or out.read_text() == "old ab", f"it holds {out.read_text()!r}")
+
+
+@open_bug("T227: the metadata are set aside from under another graph's chunks")
+def test_an_array_that_another_graph_has_filled_stays(client, tmp_path, gate):
+    def begin():
+        if not path.exists():
+            zarr.create_array(path, shape=2, chunks=(1,), dtype="f8")
+        gate()
+
+    path = tmp_path / "array"
+    future = client.submit(begin)
+    gate.executor()
+    da.store(da.ones(2, chunks=1), zarr.open(path), lock=False)
+    kill_at(gate)
+    future.exception(PATIENCE)
+    expect((path / "zarr.json").exists(), "it can no longer be opened")
+    assert zarr.open(path)[:].tolist() == [1, 1]
 
 
 @open_bug("N202: two runs do not write the same bytes")
