@@ -244,7 +244,7 @@ class Logs:
             if not self.by_task[old.run[:2]]:
                 del self.by_task[old.run[:2]]
         is_over = successor is None or successor.stage is not Stage.RUNNING
-        if is_over and (own := self._filling.get(old.user, {})).pop(log, None) and not own:
+        if is_over and (own := self._filling.get(old.user, {})).pop(log, False) and not own:
             del self._filling[old.user], self._editions[old.user]
         for folder in old.taken:
             self._taken.pop(folder, None)
