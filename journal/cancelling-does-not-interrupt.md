@@ -83,5 +83,5 @@ Renaming a half-written file now counts as reading it, so that call fails and th
 
 ## What the planted bugs showed
 
-The simulator's faults seldom cancel a long run that has acted: three bugs planted in leave, and one in the cap, passed its first 240 seeds. Its runs with caps now end by cancelling slow writers, and catch all four by seed 183.
+The simulator's faults seldom cancel a long run that has acted: three bugs planted in leave, and one in the cap, were first caught at seeds from 491 to 1,396. Its runs with caps now end by cancelling slow writers, and catch all four by seed 183.
 A bug planted in the executor's wait for its lease survived too, because the recorder held the test's own mark until the lease came back. That mark is now unrecorded.
