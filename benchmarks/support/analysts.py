@@ -52,19 +52,18 @@ def _serial(job: Job, whole: bool) -> Any:
     inner = range(1, field.rows - 1), range(1, 2 * field.rows - 1)
     lines = [sorted(draw.sample(axis, min(len(axis), _SAMPLED_LINES))) for axis in inner]
     rows, columns = (sorted({n + d for n in at for d in range(-reach, reach + 1)}) for at in lines)
-    answer = job.result(field.array(cells=(rows, columns))).compute()
+    sst = field.array(cells=(rows, columns))
+    if job.kind == "anomaly" and not job.writes:
+        # It has six tasks a day, and Dask's serial schedulers take time quadratic in those.
+        return job.result(sst.compute().astype(float)).astype(field.dtype)
+    answer = job.result(sst).compute()
     return answer.isel(lat=np.searchsorted(rows, lines[0]), lon=np.searchsorted(columns, lines[1]))
-
-
-def _one_by_one(graph: Any, keys: Any, **_: object) -> Any:
-    """Dask's synchronous scheduler is quadratic in the literals of a large anomaly's graph."""
-    return dask.core.get(dict(graph.__dask_graph__()), keys)
 
 
 def expected(job: Job, whole: bool = False) -> Any:
     """The answer of a serial run by Dask: all of it, or a sample of its cells or days."""
     path = _answer_path(job, whole)
-    with writing(path) as draft, dask.config.set(scheduler=_one_by_one):
+    with writing(path) as draft, dask.config.set(scheduler="sync"):
         if draft:
             draft.write_bytes(pickle.dumps(_serial(job, whole)))
     return pickle.loads(path.read_bytes())
