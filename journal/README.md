@@ -20,6 +20,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [A cached copy is compared, not dated](comparing-cached-copies.md)
 - [Let the kernel say what a run wrote](kernel-records-what-a-run-wrote.md)
 - [Unfinished work](unfinished.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Versions of libraries
 

@@ -310,7 +310,7 @@ def _headline(night: Night) -> str:
             f" {len(night.small_graphs) - len(waits)} refused"
         )
     size = sum(job["bytes"] for job in night.jobs) / 1e9
-    result = f"{night.start['engine']}, seed {night.start['seed']}, {size:.3g} GB:"
+    result = f"{night.start['engine']}, seed {night.start['seed']}, {size:,.1f} GB:"
     result += f" night {night.seconds:.2f} s"
     if night.workers:
         limit = max(limits(night).values())
