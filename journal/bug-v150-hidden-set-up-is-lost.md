@@ -6,4 +6,8 @@
 
 **Cause.** Only the state behind suspect lines is compared: see `set-ups.md`. To suspect every call would refuse modules for the tables that libraries fill on first use, and to suspect every `exec` would refuse those that read their configuration so.
 
-**Test.** `test_a_hidden_set_up_is_right_or_raises` in `tests/client/test_set_ups.py` is expected to fail.
+**Fix.** Every call is now judged by [the variables that its library's source may set](set-ups.md#what-a-call-may-set), and [what `exec` runs](set-ups.md#texts-that-are-run) is read or observed.
+
+Reading cannot see compiled state, a setting that is shaped like a memo, or beyond its limits. So [a library that we do not know](set-ups.md#libraries-that-we-do-not-know) is refused or compared whole.
+
+**Test.** `test_a_hidden_set_up_is_right_or_raises` in `tests/client/test_set_ups.py`, and the other cases of `lab` there.

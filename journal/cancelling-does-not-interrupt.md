@@ -36,7 +36,7 @@ No call says whether bytes on a socket are a query or an update. Hooks on fsspec
 The first plan kept the old table of tickets by user, and removed the graph at once. But a finishing run may still pull a blob, its writer's turn must last, and `status` and `--force` need its name.
 A failed graph already stayed for its runs, so a cancelled one now does the same. That deleted the difference between dropped and cancelled data, `cancel_with_reader`, and closing's special wait after a failure.
 The cost is that dropped data behind a cancelled reader is stopped only once that reader's writers have finished.
-Dropped data that a job still reads goes on whole, until its last reader ends. A closed graph that was failing, and is kept for its readers, is only halted, unless it is forced.
+Dropped data that a job still reads goes on whole, until its last reader ends. A closed graph that was failing, and is kept for its readers, is only halted. Closing waits for those of its runs that no reader wants, and force kills only those.
 
 Later graphs with effects wait, as before, but that can now take hours. So only those of the same client do, or all the user's once that client has gone: a script that is killed and run again must not meet its own writer.
 
@@ -55,6 +55,7 @@ The scheduler takes those off the cap, so a worker leaves them out of its allotm
 ## Dropping
 
 `del data` waits in the finalizer, which the earlier fix had thought impossible. A collection can run a finalizer while its thread has a lock that the client's loop needs, so it first checks that the loop answers.
+At first each finalizer had its own patience, so dropping the last of a loop's 30 steps in an outage took over ten minutes. They now share it.
 `x = persist(...)` submits before it drops. Matching by functions' names is gone. Any persist with unknown code now starts 0.25 s late beside another unfinished one that it does not read, and the scheduler counts from that start.
 
 ## Exiting
@@ -79,3 +80,8 @@ Neither can happen now: the lease plays no part, and `DropGraph` follows the run
 
 T123's task moves a table to a backup and writes it again. Killed in the middle, its next run moved the half table over the backup, read it there, and wrote the table afresh, which counted as mending it. Twenty rows were lost with no error.
 Renaming a half-written file now counts as reading it, so that call fails and the backup stays.
+
+## What the planted bugs showed
+
+The simulator's faults seldom cancel a long run that has acted: three bugs planted in leave, and one in the cap, were first caught at seeds from 491 to 1,396. Its runs with caps now end by cancelling slow writers, and catch all four by seed 183.
+A bug planted in the executor's wait for its lease survived too, because the recorder held the test's own mark until the lease came back. That mark is now unrecorded.

@@ -9,7 +9,6 @@ import logging
 import os
 import pathlib
 import pickle
-import sqlite3
 import sys
 import textwrap
 import threading
@@ -183,7 +182,7 @@ def test_a_databases_own_function_never_gives_way_to_the_built_in_one(run, load)
         D.create_function("lower", 1, str.lower)
         def get(): return D.execute("select lower('É')").fetchall()
     """)
-    with pytest.raises(sqlite3.OperationalError, match="user-defined function"):
+    with pytest.raises(GraphError, match=r"function lower is .*__tidegraph_setup__"):
         run(helper.get)
     exec("def __tidegraph_setup__(): D.create_function('lower', 1, str.lower)", vars(helper))
     assert run(helper.get) == helper.get()
@@ -276,6 +275,28 @@ def test_a_compiled_function_never_has_a_globals_later_value(run, load, name):
 
 
 @pytest.mark.slow
+def test_a_jitclass_works_and_never_has_a_globals_later_value(run, load):
+    helper = load("""
+        import numba
+        from numba.experimental import jitclass
+        K = 2
+        @jitclass([("x", numba.int64)])
+        class Box:
+            def __init__(self, x): self.x = x
+            @property
+            def scaled(self): return K * self.x
+        @numba.njit
+        def within(box): return box.scaled + Box(1).x
+        def get(): return Box(3).scaled, within(Box(4))
+        def other(): return K
+    """)
+    assert run(helper.get) == helper.get()
+    helper.K = 5
+    assert run(helper.other) == 5
+    with pytest.raises(GraphError, match="K has changed since numba compiled"):
+        run(helper.get)
+
+
 def test_a_compiled_function_keeps_its_cache_on_disk(run, load):
     helper = load("import numba\n@numba.njit(cache=True)\ndef get(): return 7")
     assert run(lambda: helper.get()) == 7

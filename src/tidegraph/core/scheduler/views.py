@@ -253,7 +253,8 @@ def stops(s: Cluster, graphs: list[int], workers: list[int]) -> Stops:
 
 
 def _stops_of(s: Cluster, g: Graph) -> list[StopView]:
-    is_ending = (g.repairs.pruning or g.is_kept_for_readers) and stopping.has_effects_under_way(g)
+    is_halted = g.is_kept_for_readers and bool(g.repairs.stopping or stopping.unread_runs(g))
+    is_ending = (g.repairs.pruning or is_halted) and stopping.has_effects_under_way(g)
     has_strays = (g.is_unwanted or g.submit.separate) and stopping.may_have_strays(g)
     known = [(worker, stop.tasks) for worker, stop in g.repairs.stops.items()]
     if g.submit.separate:  # a call may be cancelled while an earlier run of it is finishing
@@ -379,9 +380,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         cuts.exposed_seconds(g),
         g.cuts.too_costly,
         g.collecting,
-        unmet_needs=fit_to_show(resources.unmet(s, g))
-        if g.submit.needs and not g.queues.wary_ticks
-        else [],
+        unmet_needs=fit_to_show(resources.unmet(s, g)) if g.submit.needs else [],
         saved=g.shelf.saved,
         unsaved=g.shelf.problem,
         failed_tasks=len(g.setback.failures),
@@ -419,7 +418,7 @@ def _condition(s: Cluster, w: Worker) -> str:
         return "slow"
     if w.status == Status.ACTIVE and w.id in s.pool.unsteady and w.isolated:
         return "unsteady"
-    if w.is_blind and w.status == Status.ACTIVE:
+    if w.blind_ticks and w.status == Status.ACTIVE:
         return "blind"
     if w.isolated and w.status == Status.ACTIVE:
         return "isolated"

@@ -13,10 +13,17 @@ from typing import Any, Final
 import psutil
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.protocol.begun import BegunFile, Event, Run
+from tidegraph.protocol.begun import BegunFile, Event, Filling, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import file_uses, file_watch, recording, remote_files, store_uses
+from tidegraph.runtime.executor import (
+    file_uses,
+    file_watch,
+    recording,
+    remote_files,
+    scratch_files,
+    store_uses,
+)
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.file_news import Teller
@@ -25,7 +32,14 @@ from tidegraph.runtime.executor.inheritance import Inheritance
 from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
-from tidegraph.runtime.executor.recording import Account, Discard, HasOutlets, Report, Watch
+from tidegraph.runtime.executor.recording import (
+    Account,
+    Discard,
+    HasOutlets,
+    HasUnclosed,
+    Report,
+    Watch,
+)
 from tidegraph.runtime.executor.shards import Cell
 from tidegraph.runtime.executor.system_calls import stop_at
 
@@ -36,9 +50,9 @@ class ContestedFile(RuntimeError):
     def __str__(self) -> str:
         return (
             f"another task has written {self.args[0]} while this one ran, so this one may not "
-            "empty or remove it. Give each task a file of its own, or have them call "
-            "tidegraph.keep_files(path) once they are done with it"
-        )
+            "rely on it. Give each task a file of its own, as by naming it in the function, or "
+            "have them call tidegraph.keep_files(path) once they are done with it"
+        ) + "".join(self.args[1:])
 
 
 class BegunFiles:
@@ -62,7 +76,8 @@ class BegunFiles:
         self.run: Run | None = None  # once it has to be ended
         self._entered = 0, 0  # an edition, and the graph that last waited for it
         self._watched: frozenset[str] = frozenset()
-        self._told: tuple[frozenset[str], str] | None = None  # to the recorder, with the cache
+        self._filling = Filling()
+        self._told: object = None  # to the recorder: see ``_to_tell``
         self._stops_at_looks = self._is_known = False
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
@@ -87,19 +102,20 @@ class BegunFiles:
 
     def is_wary(self, edition: int) -> bool:
         """Whether the runs of a batch with this edition need ``start_run``."""
-        is_behind = edition != self._entered[0] or self._told != (self._watched, _cache())
+        is_behind = edition != self._entered[0] or self._told != self._to_tell()
         return is_behind or bool(self._watched or self._calls)
 
     def start_run(self, edition: int, *, is_heir: bool) -> None:
         """Raises if an earlier run has left files that this one cannot be trusted with."""
         entered = edition, (run := self._running()).graph
-        is_told = self._told == (self._watched, _cache())
+        is_told = self._told == self._to_tell()
         if entered == self._entered and is_told and not (is_heir or self._calls):
             return
         with self._at_work():
             if entered != self._entered:
                 heard = self._teller.ask(Event.ENTERS) if edition else None
                 self._watched = frozenset(map(os.fsdecode, heard.watched if heard else ()))
+                self._filling = heard.filling if heard else Filling()
                 self._calls = frozenset(heard.calls if heard else ())
                 self.left.watched, self._entered = self._watched, entered
             call = self._call() if self._calls else 0
@@ -107,7 +123,7 @@ class BegunFiles:
                 self.left.inherit(self._inheritance.receive(call))
             if not (recording.is_on or self._is_known):
                 self._inheritance.admit_blindness(run)
-            elif recording.is_on and (inherits or self._told != (self._watched, _cache())):
+            elif recording.is_on and (inherits or self._told != self._to_tell()):
                 self._tell_recorder(run)
             if self.left.watched:
                 file_uses.mind_listings()
@@ -145,13 +161,15 @@ class BegunFiles:
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
         with self._at_work():
-            has_unclosed = self._own.has_unclosed()
+            has_unclosed = self._own.has_unclosed() or (
+                recording.is_on and recording.ask(HasUnclosed())
+            )
         if has_unclosed:  # it may be garbage, which a serial run would close as it exits
             gc.collect()
         with self._at_work():
             account = self._take_account(has_returned=True)
             if account.contested:
-                raise ContestedFile(os.fsdecode(account.contested))
+                raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
             self._end(Event.RETURNED)
@@ -167,7 +185,7 @@ class BegunFiles:
                 if refusal := account.misread and UnfinishedFile(os.fsdecode(account.misread)):
                     error = _caused_by(refusal, error)
                 elif account.contested:
-                    error = _caused_by(ContestedFile(os.fsdecode(account.contested)), error)
+                    error = _caused_by(_contested(account), error)
             unfinished = [*account.written, *(file.path for file in self._unfinished())]
             if isinstance(error, UnfinishedFile):
                 self.left.named(error)
@@ -183,16 +201,19 @@ class BegunFiles:
                     self._end(Event.RAISED if has_raised else Event.RETURNED)
             self.is_in_batch = False
 
+    def _to_tell(self) -> tuple[frozenset[str], str, Filling]:
+        return self._watched, _cache(), Filling() if self._is_known else self._filling
+
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
-        if debts or any(path.startswith("/") for path in self.left.watched):
+        self._told = *_, filling = self._to_tell()
+        if debts or filling.folders or any(path.startswith("/") for path in self.left.watched):
             stop_at(looks=False)
             stop_at(looks=True)
             self._stops_at_looks = True
-        self._told = self._watched, _cache()
         cache = os.fsencode(os.path.realpath(_cache()))
         watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
-        recording.ask(Watch(run, cache, *watched, debts))
+        recording.ask(Watch(run, cache, *watched, debts, filling))
 
     def _take_account(self, *, has_returned: bool) -> Account:
         assert self.run is not None
@@ -273,6 +294,11 @@ class BegunFiles:
         self._deferred.clear()
         self._inheritance.forget()
         self._own, self.left = OwnFiles(self._teller), LeftFiles(self._teller, self._watched)
+
+
+def _contested(account: Account) -> ContestedFile:
+    path = os.fsdecode(account.contested)
+    return ContestedFile(path, scratch_files.explained(path))
 
 
 def _cache() -> str:

@@ -55,6 +55,7 @@ class Start(Record):
     ready: "Ready | None" = None  # which it fills in
     variables: dict[bytes, bytes] = msgspec.field(default_factory=lambda: dict(os.environb))
     machine_variables: tuple[str, ...] = ()  # as in ``WorkerConfig``
+    memory_limit: int = 0  # the worker's
 
 
 class Descriptors(NamedTuple):
@@ -77,6 +78,7 @@ class OpenGraph(Record):
     preamble: bytes
     owner: str = ""  # as in ``Preamble``
     view: dict[str, str] = {}  # the worker's, if it is to be compared with the client's
+    former: dict[str, str] = {}  # that as this executor began, if it has changed since
 
 
 class CloseGraph(Record):

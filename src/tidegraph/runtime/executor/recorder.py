@@ -23,7 +23,7 @@ import msgspec
 from tidegraph import kernel
 from tidegraph.graph.recipes import witnesses
 from tidegraph.graph.recipes.anchors import HOME
-from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, Run
+from tidegraph.protocol.begun import Changes, Event, FileNewsHeard, Filling, How, Run
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import holding, near_modules, programs, recording, system_calls
 from tidegraph.runtime.executor.channel import Channel
@@ -40,6 +40,7 @@ from tidegraph.runtime.executor.journal import (
     RUNNING,
     STOPPING,
     TASK,
+    UNSEEN,
     Journal,
     clock,
 )
@@ -49,20 +50,26 @@ from tidegraph.runtime.executor.outlets import NETWORK, Outlets, is_a_named_pipe
 from tidegraph.runtime.executor.recording import (
     Account,
     Discard,
+    Drawn,
     Exempt,
     Fenced,
     HasOutlets,
+    HasUnclosed,
     Keep,
     Locks,
     Missed,
     Near,
+    ReadsBack,
     Report,
+    Unseen,
     Updates,
     Watch,
 )
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
+from tidegraph.runtime.executor.sights import Sights
 from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
+from tidegraph.runtime.executor.unseen_paths import Reads
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
 _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
@@ -145,10 +152,11 @@ class _Recorder:
         self._shapes = system_calls.shapes(system_calls.machine())
         self._exempt: set[int] = set()  # threads
         self._watched: frozenset[str] = frozenset()
-        self._cache = b""
+        self._cache, self._sights = b"", Sights(self._teller, Filling())
         self._witnesses = witnesses.Excuses({})
         self._executor, self._missed = executor, ""
         self._near: Near | None = None
+        self._reads = Reads(executor)
         self._steps, self._stepped_at = float(_STEPS), 0.0
         self._run = Run(0, 0, 0)
         self._log = RunLog(Payments(), b"")
@@ -184,6 +192,7 @@ class _Recorder:
         self._payments, self._log = payments, RunLog(payments, self._cache)
         self._left = LeftFiles(self._teller, self._watched, is_the_kernels=True)
         self._plans: dict[int, Plan] = {}  # by the thread that is in that call
+        self._long_shots: dict[int, Call] = {}  # likewise: they succeed if a path goes meanwhile
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
         self._minds_news = payments.since < math.inf
@@ -249,9 +258,12 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
+        if is_a_look and kind is Kind.OPEN and self._reads.minds(stop.thread, flags):
+            opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
+            self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
         if is_a_look and self._near and not self._missed:
             self._judge(self._near, stop, shape)
-        if is_a_look and not (self._left.watched or self._minds_news):
+        if is_a_look and not (self._left.watched or self._minds_news or self._sights.folders):
             return None
         path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
         source = self._tracer.path(stop, *shape.source) if shape.source else b""
@@ -276,6 +288,8 @@ class _Recorder:
         may_hear = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & os.O_WRONLY)
         if self._minds_news and may_hear and not (is_ours or self._payments.has_heard):
             self._payments.reads(path, may_list=kind is Kind.OPEN)
+        if is_a_look and self._sights.folders and not (is_ours or self._log.is_own(path)):
+            self._sights.note(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
 
     def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
@@ -335,6 +349,10 @@ class _Recorder:
                     plan.done(True)
                 elif plan:
                     self._plans[stop.thread] = plan
+                elif call.only_makes and not self._log.is_own(call.path):
+                    self._long_shots[stop.thread] = call
+                    if call.kind is Kind.MKDIR:
+                        self._sights.note_folder(call.path)
                 if error and (plan or call.kind is Kind.NEW_ROOT):
                     self._tracer.answer(stop, -error)
                 self._await_lease()
@@ -349,7 +367,14 @@ class _Recorder:
         if call.kind is Kind.NEW_ROOT:
             self._log.lose_sight(call.path.decode())
             return None
-        return self._log.plan(call)
+        plan = self._log.plan(call)
+        change = plan and plan.opens and plan.opens.change
+        if change and change.how is How.MAKE and call.flags & os.O_RDWR and not change.is_afresh:
+            beside = programs.Outputs(self._tracer.processes).updated_in(os.path.dirname(call.path))
+            self._log.note_companions(call.path, beside)
+        if change and change.is_scratch and change.holds and change.wants_turn:
+            self._log.note_locks(call.path, programs.Outputs(self._tracer.processes).locked())
+        return plan
 
     def _send(self, event: Event = Event.CHANGES, news: Changes | None = None) -> int:
         """Gives the error for the calls that waited, if they may not go on."""
@@ -374,13 +399,17 @@ class _Recorder:
             now, self._following = time.monotonic(), {}
             self._steps += min(_STEPS, (now - self._stepped_at) * _STEPS_A_SECOND)
             self._stepped_at = now
-        follow = stop.thread in self._plans or stop.thread in self._following
+        follow = any(stop.thread in x for x in (self._plans, self._long_shots, self._following))
         self._tracer.release(stop, follow=follow)
 
     def _returned(self, stop: Stop) -> None:
         assert stop.result is not None
         thread, result = stop.thread, stop.result
-        if plan := self._plans.pop(thread, None):
+        plan, call = self._plans.pop(thread, None), self._long_shots.pop(thread, None)
+        if call and result >= 0 and self._words[RUNNING]:  # as when another frees a lock
+            plan = self._log.plan(call, has_made=True)
+            self._act()
+        if plan:
             plan.done(result >= 0)
             shape = self._shapes[stop.number]
             if plan.opens and result >= 0 and shape.kind in (Kind.OPEN, Kind.CREAT):
@@ -429,6 +458,7 @@ class _Recorder:
     def _note_end(self, thread: int, was_killed: bool) -> None:
         self._exempt.discard(thread)
         self._following.pop(thread, None)
+        self._long_shots.pop(thread, None)
         if plan := self._plans.pop(thread, None):
             plan.done(True)  # for all that we know
         if was_killed:
@@ -461,6 +491,7 @@ class _Recorder:
             case Watch():
                 self._cache, self._run = request.cache, request.run
                 self._watched = frozenset(map(os.fsdecode, request.watched))
+                self._sights = Sights(self._teller, request.filling)
                 self._reset(Payments(request.debts))
                 self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
             case Fenced():
@@ -471,6 +502,11 @@ class _Recorder:
                 )
             case Locks():
                 self._log.locking.add(request.path)
+            case Drawn():
+                self._log.drawn = request.pattern
+            case ReadsBack() if self._words[RUNNING]:
+                self._log.read_back(request.path)
+                return not self._send()
             case Keep():
                 return self._keep(request.paths)
             case Report():
@@ -479,12 +515,19 @@ class _Recorder:
                 holding.discard(self._log.kept.folders)
             case Near():
                 self._near = request if request.lacking or request.copies else None
+            case Unseen():
+                unseen = self._reads.take(request.path)
+                self._words[UNSEEN] = bool(self._reads.noted)
+                return Account(unseen=unseen)
             case Missed():
                 missed, self._missed = self._missed, ""
                 return Account(misread=os.fsencode(missed))
             case HasOutlets():
                 self._words[OUTLETS] = has_outlets = self._outlets.are_open()
                 return has_outlets
+            case HasUnclosed():
+                self._note_open()
+                return bool(self._log.unclosed)
         return True
 
     def _keep(self, paths: list[bytes]) -> bool:

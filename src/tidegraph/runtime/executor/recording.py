@@ -15,7 +15,7 @@ import msgspec
 
 from tidegraph import kernel
 from tidegraph.graph.recipes import witnesses
-from tidegraph.protocol.begun import Debt, Run
+from tidegraph.protocol.begun import Debt, Filling, Run
 from tidegraph.protocol.names import Record
 from tidegraph.runtime.executor import system_calls
 from tidegraph.runtime.executor.left_files import Meeting
@@ -38,6 +38,7 @@ class Watch(Record):
     watched: list[bytes]
     inherited: list[bytes] = []
     debts: list[Debt] = []
+    filling: Filling = Filling()
 
 
 class Fenced(Record):
@@ -54,6 +55,18 @@ class Updates(Record):
 
 class Locks(Record):
     """The run is about to open this file by a library that fails if another has it open."""
+
+    path: bytes
+
+
+class Drawn(Record):
+    """The paths in which this pattern is found may be the run's scratch files."""
+
+    pattern: bytes
+
+
+class ReadsBack(Record):
+    """The run is about to read one of those, which it may have added to."""
 
     path: bytes
 
@@ -89,6 +102,16 @@ class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
 
+class Unseen(Record):
+    """Gives the reads that ``unseen_paths`` has noted. With a path, only withdraws one of those."""
+
+    path: bytes = b""
+
+
+class HasUnclosed(Record):
+    """Whether a file that the run has opened for writing is still open."""
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -99,10 +122,25 @@ class Account(Record):
     has_log: bool = False
     has_kept: bool = False
     has_unclosed: bool = False
+    unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
 
 
 Request = (
-    Exempt | Watch | Fenced | Updates | Locks | Keep | Report | Discard | HasOutlets | Near | Missed
+    Exempt
+    | Watch
+    | Fenced
+    | Updates
+    | Locks
+    | Drawn
+    | ReadsBack
+    | Keep
+    | Report
+    | Discard
+    | HasOutlets
+    | HasUnclosed
+    | Near
+    | Missed
+    | Unseen
 )
 
 

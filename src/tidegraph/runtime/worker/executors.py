@@ -20,6 +20,7 @@ from typing import Any, Final, Protocol
 import msgspec
 
 from tidegraph.errors import PythonMismatch
+from tidegraph.graph import views
 from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
@@ -63,6 +64,7 @@ from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.recorders import RecorderLink
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
 from tidegraph.runtime.worker.warming import Script
+from tidegraph.values import hot_keys
 from tidegraph.values.segments import HUGE, Segment, SegmentPool, Stored
 
 NO_CLIENT: Final = -1
@@ -83,7 +85,7 @@ _RECORDER_BYTES: Final = 4 << 20  # of its own, whereas its size counts the fork
 _MOST_OUTPUT: Final = 2000
 _LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and within the next
 _PRINTS: Final = 20_000, 2000  # at once, and then each second
-_STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log"})
+_STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log", hot_keys.STREAM})
 _REST_SECONDS: Final = 0.25
 _TURN_SECONDS: Final = 5.0  # instead, while it has a graph open and memory is plentiful
 _STALE_SECONDS: Final = 2.0
@@ -121,6 +123,7 @@ class Executor:
     def __init__(self, pool: "ExecutorPool", holder: Holder, variant: Variant = USUAL) -> None:
         self.client = NO_CLIENT
         self.variant = variant
+        self._view = pool.mounts.now()  # a confined one keeps the mounts that it began with
         self.graph = 0  # of its latest batch
         self.holder = holder
         self.retired = False  # it will end once it is idle, as when its client has
@@ -136,7 +139,6 @@ class Executor:
         self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
-        self.recorder = 0  # its pid
         self._writer: Run | None = None  # the latest run of its batch to have had files
         self._sources = NewsSource(), NewsSource()  # itself and its recorder
         self._acts: list[Waiter] = []  # that await leave
@@ -181,7 +183,9 @@ class Executor:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
             self._graphs.add(graph)
-            self.send(OpenGraph(graph, preamble, owner, self._pool.mounts.view))
+            view = self._pool.mounts.view
+            former = self._view if view and views.used(view) != views.used(self._view) else {}
+            self.send(OpenGraph(graph, preamble, owner, view, former))
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:
@@ -218,7 +222,8 @@ class Executor:
             self._inherited = min(resident, self._pool.server.private_bytes())
         is_active = self.is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
-        return max(resident - self._inherited, 0) + others + _RECORDER_BYTES * bool(self.recorder)
+        others += _RECORDER_BYTES * bool(self.child.recorder)
+        return max(resident - self._inherited, 0) + others
 
     def idle_bytes(self, now: float) -> int:
         """Like ``private_bytes``, but there may be hundreds to add up at every sample."""
@@ -258,8 +263,9 @@ class Executor:
             self._tell_of_file(message, self._sources[0], unanswered, self._pass_on)
             self.awaits_blob |= self._sources[0].is_waiting
         elif isinstance(message, Ready):
+            if not self.ready:  # so no task has had a say
+                self.child.recorder = message.recorder
             self.is_entering, self.ready = not self.ready and self.variant != USUAL, True
-            self.recorder = message.recorder
             self._pool.note_watching(message.unwatched)
         elif isinstance(message, Imported):
             self._pool.note_imports(self, message)
@@ -427,7 +433,9 @@ class ExecutorPool:
     ) -> None:
         self._slots = slots
         self.folder = os.path.realpath(spill_dir or tempfile.gettempdir())
-        self.start = Start(segments.epoch, policy, machine_variables=machine_variables)
+        self.start = Start(
+            segments.epoch, policy, machine_variables=machine_variables, memory_limit=memory_limit
+        )
         self.segments = segments
         self.blobs = blobs
         self.printed = printed
@@ -447,7 +455,7 @@ class ExecutorPool:
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
         self._census = Census(
-            lambda: [self.server.pid, *self.pids(), *(x.recorder for x in self._living)]
+            lambda: [self.server.pid, *self.pids(), *(x.child.recorder for x in self._living)]
         )
         self.descendants = Descendants(lambda: [executor.child.pid for executor in self._living])
         self._orphans_bytes = int(_ORPHANS_SHARE * memory_limit)
