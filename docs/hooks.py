@@ -7,14 +7,18 @@ _DOCS = Path(__file__).resolve().parent
 _FIRST = [
     "index",
     "tutorial",
+    "nightly",
+    "rules",
     "from-dask",
+    "your-code",
     "files",
     "guarantees",
+    "writers",
     "known-issues",
     "deploying",
     "operating",
 ]
-_LAST = ["architecture", "api", "contributing", "changelog"]
+_LAST = ["glossary", "architecture", "api", "contributing", "changelog"]
 _LINK_OUT = re.compile(r"(?<!!)\[([^\]]+)\]\((\.\./[^)#]*)[^)]*\)")
 
 

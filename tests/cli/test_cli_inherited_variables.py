@@ -210,6 +210,6 @@ def test_values_reach_no_log_page_or_other_user(lab, tmp_path):
 
 
 def test_the_manual_lists_the_machines_own():
-    manual = (Path(__file__).parents[2] / "docs/from-dask.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/your-code.md").read_text()
     (line,) = [x for x in manual.splitlines() if "`LD_*`" in x]
     assert set(inherited.MACHINES_OWN.split()) <= set(re.findall("`(.+?)`", line))
