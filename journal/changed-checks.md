@@ -1916,3 +1916,10 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | 904dfa14 dates upgraded jobs to the test's present | Accepted as set-up: a real module is older than its job. The answers are unchanged. No test was found that has such a job refused for an edited function |
 | Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
 | Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
+
+## The manual
+
+| Check | Change |
+|---|---|
+| `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
+| `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |
