@@ -47,6 +47,7 @@ spec:
             - { name: TIDEGRAPH_HTTP, value: "0.0.0.0:8787" }
             - { name: TIDEGRAPH_STANDBY, value: "true" } # in case the old pod is not quite gone
             - { name: TIDEGRAPH_SPOOL_DIR, value: /data }
+            - { name: TIDEGRAPH_CHECKPOINT_DIR, value: /checkpoints }
             - { name: TIDEGRAPH_MEMORY_BUDGET, value: 12GiB }
             - { name: TIDEGRAPH_MESSAGE_FORMAT, value: json }
           ports:
@@ -71,6 +72,10 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /data }
+            - { name: checkpoints, mountPath: /checkpoints }
+      volumes:
+        - name: checkpoints
+          persistentVolumeClaim: { claimName: tidegraph-checkpoints }
   volumeClaimTemplates:
     - metadata:
         name: data

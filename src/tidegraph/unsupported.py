@@ -28,8 +28,9 @@ _BY_ADVICE: Final = {
     "Use TaskError, which a task that crashes its process raises. A lost machine is no error": (
         "KilledWorker"
     ),
-    "Use `tidegraph scheduler` and `tidegraph worker`, or tidegraph.deploy.SlurmWorkers": (
-        "Scheduler Worker Nanny SSHCluster SpecCluster Adaptive adapt"
+    "Import it from tidegraph.deploy": "SLURMCluster PBSCluster",
+    "Use `tidegraph scheduler` and `tidegraph worker`, or a cluster's adapt": (
+        "Scheduler Worker Nanny SSHCluster SpecCluster Adaptive"
     ),
 }
 

@@ -27,6 +27,7 @@ from tidegraph.cli.settings import (
     variable_names,
 )
 from tidegraph.net import shape
+from tidegraph.net.sockets import address_of, is_wildcard
 
 if TYPE_CHECKING:
     from tidegraph.eventlog import LogSettings
@@ -265,6 +266,12 @@ def scheduler(**options: Any) -> None:
     metavar="HOST:PORT[-PORT]",
     help="For peers.  [default: any port, on the interface that reaches the scheduler]",
 )
+@setting(
+    "--interface",
+    type=address_of,
+    metavar="NAME",
+    help="The network interface for peers, such as ib0, in place of --listen's host.",
+)
 @_advertise
 @setting("--machine", help="The same for workers that fail together.  [default: the host name]")
 @setting("--label", help="Any text, such as a batch job's id, for status --json to show.")
@@ -275,6 +282,9 @@ def worker(count: int | None, listen: tuple[str, int, int] | None, **options: An
     from tidegraph.runtime.worker.memory import machine_memory
 
     host, first, last = listen or ("", 0, 0)
+    if options["interface"] and not is_wildcard(host):
+        raise click.UsageError("--interface and the host in --listen say the same: give only one")
+    host = options["interface"] or host
     ports = last - first + 1
     if options["slots"] == _AUTO or not (options["slots"] or count or _is_sized(options)):
         cores = min(shape.usable_cores(), max(1, machine_memory() // _LEAST_SLOT_BYTES))

@@ -28,6 +28,7 @@ from tidegraph.client import (
 )
 from tidegraph.client.aside import SettingAside
 from tidegraph.client.call_state import Held
+from tidegraph.client.cluster import Cluster
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
 from tidegraph.client.environment import Module, archive_modules
@@ -73,7 +74,7 @@ _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wro
 class Client(Publishing, SettingAside):
     """Runs Dask graphs and collections on a cluster. Any number of threads may share one.
 
-    ``cluster`` is a ``LocalCluster`` or the path of a cluster file. By default it is the file named
+    ``cluster`` is a cluster object or the path of a cluster file. By default it is the file named
     by ``$TIDEGRAPH_CLUSTER``, or else a ``LocalCluster`` that lasts as long as the client. The
     client connects in the background, and reconnects if the scheduler is restarted.
 
@@ -111,7 +112,7 @@ class Client(Publishing, SettingAside):
 
     def __init__(
         self,
-        cluster: LocalCluster | str | os.PathLike[str] | None = None,
+        cluster: Cluster | str | os.PathLike[str] | None = None,
         *,
         retries: int = 0,
         timeout: Timeout = None,
@@ -148,12 +149,12 @@ class Client(Publishing, SettingAside):
             raise TypeError(f"a client of an existing cluster takes no {', '.join(local)}")
         elif "://" in str(cluster):
             raise ValueError(_NO_ADDRESSES)
-        self.cluster = cluster if isinstance(cluster, LocalCluster) else None
-        path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
+        self.cluster = cluster if isinstance(cluster, Cluster) else None
+        path = cluster.cluster_file if isinstance(cluster, Cluster) else cluster
         self._connection = Connection(
             os.path.expanduser(path), user, outage_timeout, compares_versions=environment is None
         )
-        if self.cluster is not None:  # whose folder goes even if this process is killed
+        if isinstance(cluster, LocalCluster):  # whose folder goes even if this process is killed
             self._connection.editions = Editions(os.path.dirname(path))
         self._writing: set[WritingJob] = set()
         self._dispatcher = Dispatcher(self._connection)
@@ -567,7 +568,7 @@ class Client(Publishing, SettingAside):
             time.sleep(min(deadline.left, TICK + count / 1000))
 
     def shutdown(self) -> None:
-        """Close the client, and its cluster if that is a ``LocalCluster``."""
+        """Close the client, and its cluster object if it has one."""
         self.close()
         if self.cluster is not None:
             self.cluster.close()

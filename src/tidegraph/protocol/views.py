@@ -39,6 +39,7 @@ class GraphView(msgspec.Struct, tag=True):
     retry_seconds: float = 0.0  # for which it can still be retried, if it has failed
     holds_irreplaceable: bool = False  # on workers: see ``safety.keeping``
     calls_under_way: list[int] | None = None  # since a ``Pause``: the assigned ones of those
+    needy: list[tuple[dict[str, float], int]] = []  # of the ready and assigned, by their resources
     # The scheduler's driver fills these in.
     name: str = ""
     fraction: float | None = None  # of its slot time, once that can be estimated
@@ -83,6 +84,7 @@ class WorkerView(msgspec.Struct):
     memory: int
     memory_limit: int
     spilled: int
+    resources: dict[str, float] = {}
 
 
 class DeathView(msgspec.Struct):

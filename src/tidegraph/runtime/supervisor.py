@@ -1,4 +1,4 @@
-"""The parent of a ``LocalCluster``'s processes, which outlives its owner just to clean up.
+"""The parent of a cluster object's processes, which outlives its owner just to clean up.
 
 It imports the worker once and forks it, so that hundreds start in seconds. The owner calls the
 methods of :class:`Supervisor` by name over a pipe. On SIGTERM, or when the owner is gone, every
@@ -12,6 +12,7 @@ import logging
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -23,6 +24,7 @@ from typing import Any, Final
 import psutil
 
 from tidegraph.eventlog import LogSettings
+from tidegraph.net.auth.clusterfile import private_folder
 from tidegraph.protocol.begun import SetAside, Start
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.runtime import half_files
@@ -51,7 +53,9 @@ class Supervisor:
         self._folder = folder
         self._cluster_file = folder / "cluster.json"
         self._scheduler = 0
-        self._workers: dict[int, None] = {}  # living, oldest first
+        self._workers: dict[int, dict[str, float]] = {}  # the living, oldest first: resources
+        self._draining: set[int] = set()
+        self._farewell: tuple[str, dict[str, str]] | None = None
         self._failed: set[int] = set()
 
     def set_up(
@@ -64,8 +68,8 @@ class Supervisor:
         share_memory: bool,
         checkpoint_dir: Path | None,
         keep_state: bool,
-    ) -> tuple[Path, Path]:
-        """Returns the cluster file and the log folder."""
+    ) -> tuple[Path, Path, int]:
+        """Returns the cluster file, the log folder and each worker's memory limit."""
         log = LogSettings(log_dir or self._folder / "logs")
         assert log.folder is not None
         if checkpoint_dir is not None:  # the scheduler will be killed, and cannot clean up
@@ -89,7 +93,22 @@ class Supervisor:
             log=log,
         )
         self._worker_config = launcher.share_of_machine(config, workers)
-        return self._cluster_file, log.folder
+        return self._cluster_file, log.folder, self._worker_config.memory_limit
+
+    def set_up_for_jobs(self, checkpoint_dir: Path | None, settings: dict[str, Any]) -> Path:
+        """For workers on other machines. The state is kept, so that the last can drain into it."""
+        self.set_up(0, 1, 0, SchedulerSettings().lease, None, True, checkpoint_dir, True)
+        self._scheduler_config = dataclasses.replace(
+            self._scheduler_config,
+            spool_dir=None,
+            state_dir=private_folder(self._cluster_file) / "state",
+            **settings,
+        )
+        return self._cluster_file
+
+    def run_at_the_end(self, line: str, environment: dict[str, str]) -> None:
+        """Keep a line for ``sh``, since the owner may be killed before it can run that."""
+        self._farewell = line, environment
 
     def start_scheduler(self, http: str | None) -> int:
         """Returns its pid once it has written the cluster file. ``http`` is for its dashboard."""
@@ -116,11 +135,27 @@ class Supervisor:
             pids = launcher.start_sharing(config, count, shared)
         else:
             pids = launcher.fork_workers(config, count)
-        self._workers.update(dict.fromkeys(pids))
+        self._workers.update(dict.fromkeys(pids, resources))
         return pids
 
     def workers(self) -> list[int]:
         return list(self._workers)
+
+    def staying(self, resources: dict[str, float] | None) -> list[int]:
+        """Those that we have not drained, and that have these resources if any are named."""
+        alike = (pid for pid, own in self._workers.items() if resources in (None, own))
+        return [pid for pid in alike if pid not in self._draining]
+
+    def drain(self, pid: int) -> None:
+        if pid in self._workers:
+            self._draining.add(pid)
+            os.kill(pid, signal.SIGTERM)
+
+    def say_farewell(self) -> None:
+        if self._farewell is not None:
+            line, environment = self._farewell
+            with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+                subprocess.run(["sh", "-c", line], env=environment, timeout=_KILL_SECONDS)
 
     def failed(self, pids: list[int]) -> bool:
         """Whether any of these workers gave up, as opposed to being killed."""
@@ -132,6 +167,7 @@ class Supervisor:
                 self._scheduler = 0
             elif pid in self._workers:
                 del self._workers[pid]
+                self._draining.discard(pid)
                 if status > 0:
                     self._failed.add(pid)
 
@@ -157,15 +193,17 @@ def main(dashboard: Dashboard) -> None:
     adopt_orphans()
     os.register_at_fork(after_in_child=pipe.close)
     logging.basicConfig(level=logging.ERROR, format="tidegraph[%(process)d]: %(message)s")
-    supervisor = Supervisor(Path(tempfile.mkdtemp(prefix="tidegraph-")), dashboard)
+    folder = tempfile.mkdtemp(prefix="tidegraph-", dir=sys.argv[3] or None)
+    supervisor = Supervisor(Path(folder), dashboard)
     try:
         with contextlib.suppress(EOFError, ConnectionError):
             _serve(supervisor, pipe, owner)
     finally:
+        supervisor.say_farewell()
         supervisor.end_runs()
         _kill_descendants()
-        for folder in supervisor.own_folders:
-            shutil.rmtree(folder, ignore_errors=True)
+        for own in supervisor.own_folders:
+            shutil.rmtree(own, ignore_errors=True)
 
 
 def _serve(supervisor: Supervisor, pipe: Connection, owner: int) -> None:

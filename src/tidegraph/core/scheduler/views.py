@@ -3,6 +3,7 @@
 None of them scans a graph, except ``GraphWatch.count``.
 """
 
+from collections import Counter
 from typing import Final
 
 import numpy as np
@@ -361,6 +362,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         state = "done" if g.complete else "running"
     assigned = sum([load.runs for load in g.loads.values()])
     queued = g.queues.count + len(g.fresh) + stretches.roots_left(g)
+    ready = min(queued, g.submit.tasks - g.tally.done - assigned)  # queues can have stale entries
     return GraphView(
         g.id,
         g.user.name,
@@ -368,7 +370,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         g.submit.tasks,
         g.tally.done,
         assigned,
-        min(queued, g.submit.tasks - g.tally.done - assigned),  # queues can have stale entries
+        ready,
         g.tally.recomputed,
         g.tally.held_bytes,
         g.tally.busy_micros / 1e6,
@@ -387,7 +389,18 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
         holds_irreplaceable=keeping.holds_irreplaceable(g),
         calls_under_way=stopping.calls_under_way(g),
+        needy=_needy(g, ready + assigned) if g.submit.needs else [],
     )
+
+
+def _needy(g: Graph, runnable: int) -> list[tuple[dict[str, float], int]]:
+    if g.pin:
+        return [(g.pin, runnable)]
+    counts = Counter({index: len(heap) for index, heap in g.queues.needy.items() if heap})
+    for worker, given in g.queues.equipped.items():
+        runs = (x for x in given if g.holder[x] == worker)
+        counts.update(g.needs[x] for x in runs if tasks.AHEAD <= g.state[x] <= tasks.ASSIGNED)
+    return [(g.submit.needs[index], min(count, runnable)) for index, count in counts.items()]
 
 
 def _user_view(user: User) -> UserView:
@@ -408,6 +421,7 @@ def _worker_view(s: Cluster, w: Worker) -> WorkerView:
         w.memory,
         w.memory_limit,
         w.spilled,
+        w.resources,
     )
 
 
