@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 SOURCE = Path(__file__).parents[2] / "src" / "tidegraph" / "client" / "call_sites.py"
-call_sites = SimpleNamespace(**runpy.run_path(str(SOURCE)))
+call_sites = SimpleNamespace(**runpy.run_path(str(SOURCE)))  # tidegraph: script only
 
 COMPLETE = [
     "return x.compute()",
