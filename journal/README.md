@@ -178,6 +178,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## Running it
 
 - [Workers from Slurm](slurm.md)
+- [Cluster objects, and one measure of demand](cluster-objects.md)
 - [The dashboard](dashboard.md)
 - [Seeing why a job is slow, at no cost by the task](job-pages.md)
 - [Keeping the documentation and deployment files true](docs-and-ci.md)

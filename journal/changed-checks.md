@@ -1896,3 +1896,4 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
 | V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
 | `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
+| `test_slurm_planning.py`: the three tests that replaced functions of `deploy.slurm` | They replace the same methods of `SlurmJob` | The commands moved there. The demands are the same |

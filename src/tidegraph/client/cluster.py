@@ -2,6 +2,7 @@
 
 import abc
 import contextlib
+import importlib
 import math
 import weakref
 from pathlib import Path
@@ -9,7 +10,6 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 from dask.utils import parse_bytes, parse_timedelta
 
-import tidegraph
 from tidegraph import unsupported
 from tidegraph.client import current
 from tidegraph.client.connection import Connection
@@ -54,16 +54,15 @@ class Cluster(abc.ABC):
         with contextlib.closing(Connection(self.cluster_file)) as connection:
             return connection.dashboard_link()
 
-    def get_client(self) -> "tidegraph.Client":
+    def get_client(self) -> Any:
         """The newest open client if it is this cluster's, or else one that closes with it."""
-        client: tidegraph.Client
         with contextlib.suppress(ValueError):
             if (client := current.get_client()).cluster is self:
                 return client
         if self._client is None or self._client._connection.closed:
-            self._client = tidegraph.Client(self)
-        client = self._client
-        return client
+            # By name and only now, since that module imports this: a client can make a cluster.
+            self._client = importlib.import_module("tidegraph.client.client").Client(self)
+        return self._client
 
     def scale(
         self,

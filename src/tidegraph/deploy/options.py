@@ -78,6 +78,7 @@ def job_for(job_cls: type[BatchJob], options: Mapping[str, Any], confine: bool) 
     worker = [f"{flag}={options[name]}" for name, flag in flags.items() if name in options]
     extra = shlex.split(" ".join(map(str, options.get("worker_extra_args", ()))))
     same = {x: options[x] for x in (*_AS_THEY_ARE, *_own_fields(job_cls)) if x in options}
+    same["walltime"] = str(same.get("walltime", "00:30:00"))
     return job_cls(
         count,
         cores // count,
@@ -87,7 +88,7 @@ def job_for(job_cls: type[BatchJob], options: Mapping[str, Any], confine: bool) 
         setup="\n".join(options.get("job_script_prologue", ())),
         extra_directives=options.get("job_extra_directives", ()),
         skip_directives=options.get("job_directives_skip", ()),
-        **same | {"walltime": str(options.get("walltime", "00:30:00"))},
+        **same,
     )
 
 
