@@ -82,9 +82,10 @@ class How(enum.IntEnum):
     EMPTY = 4  # a file that the run had not made
     EDIT = 5  # open such a file for writing
     LIST = 6  # from now on, what the run makes in this folder of its own is listed in ``kept``
-    FOREIGN = 7  # another run has changed this path
+    FOREIGN = 7  # another run has changed this path, or anybody may have
     UNKNOWN = 8  # anything may have been changed. The path is the reason, in words
     KEEP = 9  # what the run has done to this path so far is to stay
+    SEEN = 10  # another run has found it as it is in ``before``, and may count on it
 
 
 class Change(Record):
@@ -121,6 +122,9 @@ class Debt(NamedTuple):
     is_afresh: bool = False
     built: tuple[int, int] | None = None  # see ``executor.debts.as_built``
     since: float = 0.0  # if no trace of its run is left, when that began
+    until: float = 0.0  # and when it ended
+    is_put_back: bool = False  # an older file is there, which is no payment
+    was_removed: bool = False  # by a run that was not undone. Only an output can come again
 
 
 class Stage(enum.IntEnum):
@@ -195,6 +199,7 @@ class Event(enum.IntEnum):
     SETTLES = 15  # such a log
     SETS_ASIDE = 16  # some files
     ACTS = 17  # for the first time in its batch. Its worker answers: see ``WantsLeave``
+    SEES = 18  # the file, which is in one of ``Filling.folders``
 
 
 class Changes(Record):
@@ -233,6 +238,13 @@ class Repeats(enum.IntEnum):
     ALL = 2  # and so may the rest of its graph
 
 
+class Filling(NamedTuple):
+    """Where a user's unfinished runs have files, which undoing would take from whoever saw them."""
+
+    folders: tuple[bytes, ...] = ()  # a slash at the end takes in the folders within
+    since: float = 0.0  # when the first of those runs began
+
+
 class FileNewsHeard(Record):
     request: int
     is_superseded: bool = False
@@ -243,6 +255,7 @@ class FileNewsHeard(Record):
     repeats: Repeats = Repeats.NO
     contested: bytes = b""  # a path that it cannot have its turn at
     taken: list[bytes] = []  # folders on its way, which undoing another run took from under it
+    filling: Filling = Filling()  # for one that enters
 
 
 class Unwatched(Record):
