@@ -14,6 +14,7 @@ _MODULES = {
     "scripted_night": ["scripted-night"],
     "faults": ["faults", "late-loss", "last-worker"],
     "recovery": ["waves", "steady-deaths"],
+    "replaced_pool": ["replaced-pool"],
     "placement": ["scheduler-cost", "reduction-bytes"],
     "storm": ["storm"],
     "bad_links": ["bad-links"],

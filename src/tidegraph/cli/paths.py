@@ -41,6 +41,21 @@ def several(text: str) -> list[Path]:
     return list(map(Path, paths))
 
 
+def bucket(text: str) -> str:
+    """Raises ``ValueError`` unless it is the URL of remote storage, whose library is installed."""
+    import fsspec
+
+    if not (url := re.fullmatch(r"(\w+)://[^/\s*?\[][^\s*?\[]*", text)):
+        raise ValueError(f"{text!r} is not a URL such as s3://bucket/prefix")
+    if url[1] in ("file", "local", "memory"):
+        raise ValueError(f"{text!r} is no bucket: give a folder to --checkpoint-dir")
+    try:
+        fsspec.get_filesystem_class(url[1])
+    except ImportError as error:
+        raise ValueError(str(error)) from None
+    return text
+
+
 class _Path(click.Path):
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
         try:

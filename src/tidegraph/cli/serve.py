@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Final
 
 import click
 
-from tidegraph.cli.paths import FOLDER, STORAGE, several
+from tidegraph.cli.paths import FOLDER, STORAGE, bucket, several
 from tidegraph.cli.settings import (
     Command,
     Several,
@@ -116,10 +116,17 @@ _scheduler = settings(
         "outlive all workers, instead of into other workers' memory.",
     ),
     setting(
+        "--checkpoint-bucket",
+        type=bucket,
+        metavar="URL",
+        help="For workers that share no folder, such as s3://bucket/prefix. Checkpoints go there, "
+        "encrypted. The scheduler and each worker use their own credentials, as fsspec finds them.",
+    ),
+    setting(
         "--drain-space",
         type=size,
         default="4GiB",
-        help="Without --checkpoint-dir, how much of the state's disk may hold the data of draining "
+        help="Without either, how much of the state's disk may hold the data of draining "
         "workers that no other worker can take.",
     ),
     setting(
@@ -304,7 +311,7 @@ def up(workers: int | None, **options: Any) -> None:
     guards = guards_in_file() if options["confine"] else ()
     places = ("state-dir", "state-mirror") if options["state"] else ()
     mind_ignored("worker", vital=guards)
-    mind_ignored("scheduler", vital=("checkpoint-dir", "tls", *places))
+    mind_ignored("scheduler", vital=("checkpoint-dir", "checkpoint-bucket", "tls", *places))
     if options["slots"] == _AUTO:
         count, options["slots"] = shape.whole_machine(shape.usable_cores(), workers, alone=True)
     else:
@@ -341,6 +348,8 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
     from tidegraph.runtime.scheduler import SchedulerConfig
 
     require_on("state", "state_dir", "state_mirror")
+    if options["checkpoint_dir"] and options["checkpoint_bucket"]:
+        raise click.UsageError("give --checkpoint-dir or --checkpoint-bucket, not both")
     path: Path = options["cluster_file"]
     state_dir = options["state_dir"] or private_folder(path) / "state"
     return SchedulerConfig(
@@ -360,6 +369,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         spool_dir=options["spool_dir"],
         spool_memory=options["spool_memory"],
         checkpoint_dir=options["checkpoint_dir"],
+        checkpoint_bucket=options["checkpoint_bucket"] or "",
         state_dir=state_dir if options["state"] else None,
         drain_space=options["drain_space"],
         state_mirror=options["state_mirror"] if options["state"] else None,

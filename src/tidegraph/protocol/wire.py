@@ -103,6 +103,7 @@ class Welcome(Record):
     client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
     shared: list[str] = []  # folders without which a worker takes no task
     compares_mounts: bool = False  # nobody has said which those are: see ``graph.views``
+    checkpoint_bucket: str = ""  # a URL, in place of ``checkpoint_dir``
 
 
 class Synced(Record):

@@ -19,6 +19,7 @@ class SchedulerConfig:
     spool_dir: Path | None = None  # for nameless files; the system's temporary folder by default
     spool_memory: int = 1 << 30  # for what a full spool disk will not take
     checkpoint_dir: Path | None = None  # on storage that every worker sees at the same path
+    checkpoint_bucket: str = ""  # a URL of fsspec's, in place of that
     state_dir: Path | None = None  # without one, no graph survives a restart
     drain_space: int = 4 << 30  # of the state's disk: see ``SchedulerSettings.refuge``
     state_mirror: Path | None = None  # for a second copy of that, on other storage

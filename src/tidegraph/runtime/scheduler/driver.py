@@ -49,8 +49,11 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, Uploaded
 from tidegraph.runtime.checkpoints.bequests import Bequests
+from tidegraph.runtime.checkpoints.buckets import Bucket, root_in
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.packs import PackName
+from tidegraph.runtime.checkpoints.places import Place, SharedFolder
+from tidegraph.runtime.checkpoints.sweeper import Sweeper
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.record import shown_name
@@ -124,11 +127,6 @@ class Driver:
         self._clock_offset = self.core.now - time.monotonic() if recovered else 0.0
         self.dashboard = self.dashboard_certificate = ""  # set by the service that serves it
         self.checkpoint_error = ""  # why there are no ``folders``, though some were asked for
-        self._folders = folders
-        self._bequests: Bequests | None = None
-        if folders and state_folder:
-            keys, lease = cluster.seals.packs, config.settings.lease
-            self._bequests = Bequests(folders.root, self.origin, keys, lease, self._turn_soon)
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
@@ -148,6 +146,17 @@ class Driver:
                 self._fail,
             )
             self.logged.also_to = lambda *step: self.state.append(self._notes, *step)
+        self._keeper: Folders | Sweeper | None = folders  # of the packs
+        place: Place | None = SharedFolder(folders.root) if folders else None
+        if config.checkpoint_bucket:
+            place = bucket = Bucket(root_in(config.checkpoint_bucket, cluster.seals))
+            self._keeper = Sweeper(
+                bucket, self.origin, recovered.ledger.graphs if recovered else ()
+            )
+        self._bequests: Bequests | None = None
+        if place and state_folder:
+            keys, lease = cluster.seals.packs, config.settings.lease
+            self._bequests = Bequests(place, self.origin, keys, lease, self._turn_soon)
         self._notes: list[Note] = []  # of the step that is being taken
         self._paused = state_folder is not None  # until it is open
 
@@ -314,6 +323,8 @@ class Driver:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.
         resumed = self.origin != self.cluster.epoch
         self._ticker = self._loop.create_task(self._tick(_WITNESS_SECONDS if resumed else 0.0))
+        if isinstance(self._keeper, Sweeper):
+            self._keeper.start(lambda graph: graph in self.core.graphs, self._if_in_charge)
         tls, address = self.cluster.tls, self.cluster.address
         door = Door(
             self.members.key_of,
@@ -323,6 +334,10 @@ class Driver:
         )
         greet, divert = self._sessions.greet, self._multiplexer.adopt
         self._listener = Listener(self._sock, door, greet, divert=divert)
+
+    def _if_in_charge(self, action: Callable[[], None]) -> None:
+        """Do this once all steps are durable, unless there is a successor, who knows more."""
+        self.state.once_synced(lambda: None if self.state.is_superseded() else action())
 
     def _needs_multiplexer(self) -> bool:
         arriving = self._listener.strangers if self._listener else 0
@@ -387,8 +402,10 @@ class Driver:
         self.jobs.close(lost=self.config.state_dir is None)
         for data in self.graphs:
             self.graphs.forget(data.id)
-            if self._folders is not None and self.config.state_dir is None:
-                self._folders.remove(data.id)
+            if self._keeper is not None and self.config.state_dir is None:
+                self._keeper.remove(data.id)
+        if isinstance(self._keeper, Sweeper):
+            self._keeper.close()
         self.outbox.deliveries.clear()
         self.logged.close()
         self.files.close()
@@ -422,7 +439,7 @@ class Driver:
             unwatched=self.members.unwatched(),
             lacking=self._context.mounts.sentences(),
             multiplexer_pid=self._multiplexer.pid,
-            checkpoint_error=self._folders.problem if self._folders else self.checkpoint_error,
+            checkpoint_error=self._keeper.problem if self._keeper else self.checkpoint_error,
             dashboard=self.dashboard,
             dashboard_certificate=self.dashboard_certificate,
             origin=self.origin,
@@ -517,10 +534,10 @@ class Driver:
         return has_lost or bool(core.silent) or any(g.copies.missing for g in core.graphs.values())
 
     def _close_bequest(self, name: PackName) -> None:
-        assert self._folders is not None and self._bequests is not None
-        self._folders.adopt(name.graph)
+        assert self._keeper is not None and self._bequests is not None
+        self._keeper.adopt(name.graph)
         if views.owner(self.core, name.graph) is None:
-            self.state.once_synced(partial(self._folders.remove, name.graph))
+            self.state.once_synced(partial(self._keeper.remove, name.graph))
         self.state.once_synced(partial(self._bequests.remove_note, name))
 
     def _has_drains(self) -> bool:
@@ -595,15 +612,15 @@ class Driver:
                     clients[instruction.client].end(instruction.reason)
 
     def _prepare_storage(self, order: ToWorker) -> None:
-        if self._folders is not None:
+        if self._keeper is not None:
             for message in order.messages:
                 if type(message) is Save:
-                    self._folders.hurry(message.graph)
+                    self._keeper.hurry(message.graph)
 
     def _delete_packs(self, order: DeletePacks) -> None:
         self._refuge.delete(order.packs)
-        if self._folders is not None:
-            self._folders.delete_packs(order.graph, order.packs)
+        if self._keeper is not None:
+            self._keeper.delete_packs(order.graph, order.packs)
 
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
@@ -618,8 +635,8 @@ class Driver:
     def _delete_files(self, graph: int) -> None:
         self.state.once_synced(partial(self._shelves.remove, graph))
         self.state.once_synced(partial(self._refuge.remove, graph))
-        if self._folders is not None:
-            self.state.once_synced(partial(self._folders.remove, graph))
+        if self._keeper is not None:
+            self.state.once_synced(partial(self._keeper.remove, graph))
 
     def _announce_if_ended(self, client: int) -> None:
         if client not in self.members.clients and not self.graphs.has_any_of(client):

@@ -98,6 +98,8 @@ async def scheduler(
             config = _with_settings(config, storage=True)
             if mirror.root is None:
                 (mirror := roll.mirror(is_storage_made=True)).claim()
+        if config.checkpoint_bucket:
+            config = _with_settings(config, storage=True)
         await roll.record(has_storage=folders is not None)
         owners = [graph.owner for graph in recovered.ledger.jobs()] if recovered else []
         prepare_list(config.cluster_file, owners)

@@ -41,6 +41,8 @@ from tidegraph.protocol.names import (
 )
 from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.checkpoints.bequests import first_pack_of
+from tidegraph.runtime.checkpoints.buckets import Bucket
+from tidegraph.runtime.checkpoints.places import Place, SharedFolder
 from tidegraph.runtime.checkpoints.refuge import RefugeRequests
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
@@ -81,6 +83,11 @@ _CHECKS_PER_TURN: Final = 4096
 
 def _storage_in(welcome: wire.Welcome) -> set[str]:
     return {welcome.checkpoint_dir, welcome.storage_setting, *welcome.former_storage} - {""}
+
+
+def _place_in(welcome: wire.Welcome) -> Place:
+    url = welcome.checkpoint_bucket
+    return Bucket(url) if url else SharedFolder(Path(welcome.checkpoint_dir))
 
 
 class Incarnation:
@@ -178,11 +185,10 @@ class Incarnation:
         self.machine = self._direct.machine
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
         self._errands: set[asyncio.Task[None]] = set()  # answers to the relay, and writes of packs
-        root = Path(welcome.checkpoint_dir)
         self._storage = _storage_in(welcome)  # and whatever is named later, which stays hidden
         keys = dialer.cluster.seals.packs
-        self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, keys)
-        self._has_storage = bool(welcome.checkpoint_dir)
+        self._packs = PackTransfers(_place_in(welcome), self.epoch, store.pool, welcome.lease, keys)
+        self._has_storage = bool(welcome.checkpoint_dir or welcome.checkpoint_bucket)
         self._refuge = RefugeRequests(self._send)
         means = itertools.count(first_pack_of(self.worker)), self._packs, dialer
         self._bequeather = Bequeather(*means, self._kept, store.pieces_of, self._must_bequeath)
@@ -244,8 +250,8 @@ class Incarnation:
         self._storage |= _storage_in(welcome)
         if cluster := self._dialer.cluster:  # which may have been issued anew
             self._direct.ticket, self._packs.keys = cluster.worker_ticket(), cluster.seals.packs
-        self._packs.root = Path(welcome.checkpoint_dir)
-        self._has_storage = bool(welcome.checkpoint_dir)
+        self._packs.place = _place_in(welcome)
+        self._has_storage = bool(welcome.checkpoint_dir or welcome.checkpoint_bucket)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         self._mounts = wire.Mounts({})

@@ -20,6 +20,7 @@ from tidegraph.protocol.control import Peer
 from tidegraph.protocol.resources import SLOTS
 from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, UserChanged, WorkerJoined
 from tidegraph.protocol.wire import ClientHello, Roster, Welcome, WorkerHello, WorkerVersions
+from tidegraph.runtime.checkpoints.buckets import root_in
 from tidegraph.runtime.checkpoints.folders import root_of
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.config import SchedulerConfig
@@ -208,8 +209,8 @@ class Members:
         )
         first = epoch, number, lease, logs, user, *private, packs, preloaded
         shared = list(self._config.shared), self._config.compares_mounts
-        wait = self._config.client_wait
-        return Welcome(*first, origin, state, heard, setting, former, wait, *shared)
+        wait, bucket = self._config.client_wait, root_in(self._config.checkpoint_bucket, seals)
+        return Welcome(*first, origin, state, heard, setting, former, wait, *shared, bucket)
 
     def _reread_users(self, restored: bool = False) -> None:
         cluster_file = self._config.cluster_file
