@@ -11,11 +11,14 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import dask.array as da
 import pytest
+import zarr
 
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.rig import PATIENCE
+from tests.faults.test_compared_mounts import mounting
 from tests.support.tasks import Gate
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
@@ -194,3 +197,132 @@ def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_pat
     lost.result(PATIENCE)
     (tmp_path / "go").touch()
     expect(not healthy.exception(PATIENCE) and (out / "b").exists(), "its file was not written")
+
+
+@open_bug("V171: only a later job's look at the file itself is on record")
+@pytest.mark.parametrize("how", ["by a listing", "begun earlier"])
+def test_any_job_that_has_skipped_a_file_can_count_on_it(client, tmp_path, gate, how):
+    def convert():
+        if not day.exists():
+            if (tmp_path / "lost").exists():
+                (out / "rerun").touch()
+                time.sleep(3)
+            day.write_text("1")
+        gate()
+
+    def skips():
+        start()
+        return day.name in os.listdir(out) if how == "by a listing" else day.exists()
+
+    (out := tmp_path / "out").mkdir()
+    day, start = out / "day.txt", Gate(tmp_path)
+    if how == "begun earlier":
+        second = client.submit(skips)
+        start.executor()
+    first = client.submit(convert)
+    gate.executor()
+    start.open()
+    assert (second if how == "begun earlier" else client.submit(skips)).result(PATIENCE)
+    (tmp_path / "lost").touch()
+    kill_at(gate)
+    eventually(lambda: first.done() or (out / "rerun").exists(), PATIENCE)
+    count = client.submit(lambda: len([*out.glob("*.txt")]))
+    expect(count.exception(PATIENCE) or count.result() == 1, "its next step found no file")
+    first.exception(PATIENCE)
+
+
+@open_bug("T226: any line pays for all those that were undone")
+def test_a_later_line_does_not_stand_for_one_that_was_skipped(client, tmp_path, crash):
+    def collect():
+        with closing(logging.FileHandler(log)) as handler:
+            for name in "ab":
+                if name not in log.read_text():
+                    with out.open("a") as file:
+                        file.write(name)
+                    handler.emit(logging.makeLogRecord({"msg": name}))
+                crash()
+
+    out, log = tmp_path / "all", tmp_path / "log"
+    out.write_text("old ")
+    error = client.submit(collect).exception(PATIENCE)
+    expect(error or out.read_text() == "old ab", f"it holds {out.read_text()!r}")
+
+
+@open_bug("T227: the metadata are set aside from under another graph's chunks")
+def test_an_array_that_another_graph_has_filled_stays(client, tmp_path, gate):
+    def begin():
+        if not path.exists():
+            zarr.create_array(path, shape=2, chunks=(1,), dtype="f8")
+        gate()
+
+    path = tmp_path / "array"
+    future = client.submit(begin)
+    gate.executor()
+    da.store(da.ones(2, chunks=1), zarr.open(path), lock=False)
+    kill_at(gate)
+    future.exception(PATIENCE)
+    expect((path / "zarr.json").exists(), "it can no longer be opened")
+    assert zarr.open(path)[:].tolist() == [1, 1]
+
+
+@open_bug("N202: two runs do not write the same bytes")
+def test_a_task_that_has_kept_a_mark_may_make_an_hdf5_file_again(client, tmp_path, crash):
+    path = tmp_path / "day"
+    future = client.submit(lambda: path.exists() or half_writers.by_h5py(path, crash, "a"))
+    expect(not (error := future.exception(PATIENCE)), str(error))
+    assert half_writers.values(half_writers.by_h5py, path) == [1, 1]
+
+
+@open_bug("T225: it waits for the scheduler between the two steps, and the line is on no record")
+def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
+    def sweep():
+        for path in sorted(inputs.iterdir()):
+            with manifest.open("a") as file:
+                file.write(path.name)
+            path.unlink()
+            gate()
+
+    gate, inputs, manifest = Gate(rig.folder), rig.folder / "in", rig.folder / "manifest"
+    inputs.mkdir()
+    for path in (manifest, inputs / "a", inputs / "b"):
+        path.touch()
+    rig.start(1, 4)
+    future = rig.client.submit(sweep)
+    gate.executor()
+    rig.scheduler.kill()
+    gate.open()
+    time.sleep(1)
+    rig.workers[0].kill()
+    rig.start_scheduler()
+    rig.add_worker()
+    expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
+
+
+ON_A_SMALL_DISK = """
+import os, pathlib, sys, tidegraph
+def replace():
+    (disk / "old").unlink()
+    (disk / "new").write_bytes(bytes(15 << 20))
+def write():
+    (disk / "new").write_bytes(bytes(10 << 20))
+    if not lost.exists():
+        lost.touch()
+        tidegraph.keep_files(lost)
+        os.kill(os.getpid(), 9)
+disk = pathlib.Path(sys.argv[1])
+lost = disk.with_name("lost")
+(disk / "old").write_bytes(bytes(2 << 20))
+with tidegraph.LocalCluster(1) as cluster, tidegraph.Client(cluster, progress=False) as client:
+    print(client.submit(globals()[sys.argv[2]]).exception())
+"""
+
+
+@open_bug("N201: what is kept for undoing, or set aside by it, takes the room")
+@pytest.mark.parametrize("task", ["replace", "write"])
+def test_what_fits_on_its_disk_serially_fits_in_a_task(tmp_path, task):
+    (disk := tmp_path / "disk").mkdir()
+    within = mounting(f"-t tmpfs -o size=16m none {disk}")
+    command = [*within, sys.executable, "-c", ON_A_SMALL_DISK, disk, task]
+    said = subprocess.check_output(command, text=True, timeout=PATIENCE)
+    assert said == "None\n" or "No space left" in said
+    expect(said == "None\n", said)
