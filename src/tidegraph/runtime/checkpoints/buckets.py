@@ -18,8 +18,6 @@ import struct
 from collections.abc import Iterator, Sequence
 from typing import Any, Final
 
-from cryptography.hazmat.primitives.ciphers import Cipher, CipherContext, algorithms, modes
-
 from tidegraph.net.auth.seals import Seals
 from tidegraph.runtime.checkpoints.packs import PackName, Progress, Sink
 from tidegraph.runtime.checkpoints.places import note_of, notes_among
@@ -41,8 +39,10 @@ def _derive(key: bytes, *parts: bytes) -> bytes:
     return hmac.digest(hmac.digest(key, b"buckets", "sha256"), b"\0".join(parts), "sha256")
 
 
-def _stream(key: bytes, salt: bytes, start: int) -> CipherContext:
+def _stream(key: bytes, salt: bytes, start: int) -> Any:
     """It both encrypts and decrypts, from this byte on."""
+    from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
     counter, skipped = divmod(start, 16)
     cipher = Cipher(algorithms.AES(_derive(key, b"cipher", salt)), modes.CTR(counter.to_bytes(16)))
     (stream := cipher.encryptor()).update(bytes(skipped))
