@@ -46,6 +46,7 @@ No night had a fault. [Every table of the runs on 100 machines](../benchmarks/re
 
 On another such machine of 32 cores, 2cd11efb took 34.4, 34.7 and 36.7 s, in turns with 052419c6 at 36.6, 38.9 and 38.3. **So the present code is a tenth slower than the release.**
 Its executors use no more processor time. In one run of each, its slots waited with tasks assigned for 25% of the time, against 15%. We did not find why.
+Without the sampling, in a later set of turns, the code before the image, the recorder and the new cancelling took 34.6, 34.9 and 39.9 s, and with them 36.2, 36.6 and 36.9. Slots then waited for 13 to 14% of the time, and 14 to 16%. So those three cost about 5%, mostly as executors' processor time, and the rest may be the sampling's.
 Dask distributed took 119.9 s in one run, and its small graphs 0.33 and 7.8 s. Its answers passed the same checks, but had another digest. We did not find which job differs.
 
 ## What the slots waited for on 100 machines

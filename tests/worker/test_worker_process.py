@@ -60,7 +60,8 @@ def two_passes(count, gate=int):
 
 def gate_in(folder):
     def gate():
-        (folder / "waiting").touch()
+        with unrecorded():
+            (folder / "waiting").touch()
         while not (folder / "go").exists():
             time.sleep(0.01)
         return 0
