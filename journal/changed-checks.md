@@ -1782,6 +1782,8 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | A `LocalCluster` sets a half file aside as it closes, after its client has closed | After its client has closed by force | Otherwise the writer is left to finish |
 | An analyst's environment starts with as many seccomp filters as a task has | With exactly one fewer | The filter for changes of paths comes with the first task |
 | A task upgrades its environment and crashes; a shell marks its first run with `mkdir`; a table's cell marks that it has gone off | The upgrade and the cell's mark are unrecorded, and the shell's is a pipe | They would be undone |
+| After a rerun has written over an archive, each input is in that or in its folder (T223) | The task fails and names the missing input, which can be got back | It cannot be told from an old output until the rerun has ended |
+| A run that is not undone has at most one file set aside (`test_undoing_programs.py`) | Likewise, besides the inputs that it had removed | T223 |
 | `test_begun_core.py` excuses a reader that races a rewriter only if the file was there as that was granted, and it lived to hear so (seeds 489 and 929) | If it was granted after the file's writer was | The scheduler cannot tell a dead run's late request from a live one's. The first condition leaves a gap between a grant and its write, and the second was a slip of the port |
 | Its runs ask that a new file be set aside if they are lost (`NEW`) | They begin it as executors now do (`MADE`). At a restart, the record of a file that its run did make becomes `NEW`, as in an earlier release's state. All assertions and seeds stay, and 3,874 files are set aside | No executor asks that any more. With it, a dead run's late request had another's whole file set aside (seed 1422, and seed 5449 on the code before) |
 

@@ -370,10 +370,16 @@ def in_hdf5(path, day):
 
 
 @pytest.mark.parametrize(
-    ("store", "skips"),
-    [(add, True), (add, False), pytest.param(in_hdf5, True, marks=pytest.mark.slow)],
+    ("store", "skips", "is_old"),
+    [(add, skips, is_old) for skips in (True, False) for is_old in (False, True)]
+    + [pytest.param(in_hdf5, True, False, marks=pytest.mark.slow)],
 )
-def test_nor_may_a_server_have_it_skip_part_of_one_file(client, tmp_path, crash, store, skips):
+def test_nor_may_a_server_have_it_skip_part_of_one_file(
+    client, tmp_path, crash, store, skips, is_old
+):
+    if is_old:
+        add(tmp_path / "archive", "old")
+
     class Once(socketserver.StreamRequestHandler):
         def handle(self):
             self.wfile.write(b"new" * ((day := self.rfile.readline()) not in done or not skips))

@@ -247,9 +247,9 @@ class Undoing:
             if not change.is_cache:  # which many runs share, and any may do without
                 raise
 
-    def _owe(self, change: Change) -> None:
+    def _owe(self, change: Change, built: tuple[int, int] | None = None) -> None:
         if not change.is_cache:
-            self._debts.append(Debt(change.path, change.name, False))
+            self._debts.append(Debt(change.path, change.name, False, built=built))
 
     def _unmake(self, change: Change, found: os.stat_result | None) -> None:
         path = change.path
@@ -328,7 +328,8 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
-        self._owe(change)
+        real = change.how is How.EDIT and self._picture.real(change.path)
+        self._owe(change, as_built(real, size) if real else None)
         copies = found.st_size > 0 and found.st_ino not in self._copied
         self._steps.append(partial(self._prepare, change, data or b"", copies=copies))
         self._copied.update([found.st_ino] * (change.how is How.EMPTY))
