@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** Right in 6 of 6 runs, since nothing waited between the two steps.
 
+**Fixed.** An append to an old file is announced first, with its length and digest, and waits. Only the first eight after each other wait do, so a run that only appends is not slowed. `writev` and writes of over 1 MiB are still reported afterwards.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

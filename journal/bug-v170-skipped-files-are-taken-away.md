@@ -9,6 +9,6 @@ A Zarr array that a lost task had created, and another graph had since filled, l
 
 **In 2cd11efb.** Right: closed files stayed.
 
-**Fixed.** A job that begins while its user's running tasks have finished files is told their folders. Its recorders report each recent file that it tests or reads there. Such a file is kept if it was written in one go, and otherwise its run is not undone. Still unseen: listings, the script's own looks, other users' jobs, jobs that began earlier, and graphs of only Dask's code. The manual lists those.
+**Fixed in part.** A job that begins while its user's running tasks have finished files is told their folders. Its recorders report each recent file that it tests or reads there. Such a file is kept if it was written in one go, and otherwise its run is not undone. Still unseen: listings, the script's own looks, other users' jobs, jobs that began earlier, and graphs of only Dask's code. The manual lists those.
 
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

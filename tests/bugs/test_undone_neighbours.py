@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.rig import PATIENCE
 from tests.faults.test_compared_mounts import mounting
@@ -176,6 +176,21 @@ def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path
     first.exception(PATIENCE)
 
 
+@open_bug("V170: only tasks' looks are seen")
+def test_so_can_the_script(client, tmp_path, gate):
+    def draw():
+        if not split.exists():
+            split.write_text(os.urandom(8).hex())
+        gate()
+
+    split = tmp_path / "split"
+    future = client.submit(draw)
+    gate.executor()
+    read = split.read_text()
+    kill_at(gate)
+    expect(future.exception(PATIENCE) or split.read_text() == read, "another has been drawn")
+
+
 def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_path, gate):
     def first():
         out.mkdir(exist_ok=True)
@@ -205,7 +220,6 @@ def test_a_task_that_has_kept_a_mark_may_make_an_hdf5_file_again(client, tmp_pat
     assert half_writers.values(half_writers.by_h5py, path) == [1, 1]
 
 
-@open_bug("T225: it waits for the scheduler between the two steps, and the line is on no record")
 def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     def sweep():
         for path in sorted(inputs.iterdir()):

@@ -99,7 +99,7 @@ class Change(Record):
     mode: int = 0  # of what was there, or else of what is made. It tells folders from files
     source: bytes = b""  # of a move
     kept: bytes = b""  # a link to what is removed, or a copy of what is emptied
-    digest: int = 0  # of that copy
+    digest: int = 0  # of that copy, or of what it is ``adding``
     added: int = 0  # bytes that the run is known to have appended
     after: Sight | None = None  # once the run has closed it
     is_afresh: bool = False  # it is written from its start, in one go
@@ -110,6 +110,7 @@ class Change(Record):
     is_cache: bool = False  # it is in the folder that programs are given for their caches
     is_scratch: bool = False  # a module drew its name, so even an update waits for a holder to end
     reads_back: bool = False  # what the run has added to that, which must have no other's lines
+    adding: int = 0  # bytes that it is about to append, after those that are ``added``
 
 
 class Debt(NamedTuple):

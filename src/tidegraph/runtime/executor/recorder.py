@@ -81,6 +81,8 @@ _NO_FILES: Final = b"/proc/", b"/sys/"
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5  # between looks at which files are open
 _STEPS: Final = 128  # calls that a thread is followed for, to see it append and close
 _STEPS_A_SECOND: Final = 1000  # besides those that each wait for the scheduler pays for
+_AWAITED_APPENDS: Final = 8  # after each other wait
+_LONGEST_APPEND: Final = 1 << 20  # of those
 _MOST_TRIES: Final = 8  # at recording a path that somebody else keeps changing
 _MOST_NAMED: Final = 1000
 
@@ -161,7 +163,7 @@ class _Recorder:
         self._run = Run(0, 0, 0)
         self._log = RunLog(Payments(), b"")
         self._reset(Payments())
-        self._tracer = Tracer(executor, self._note_start, self._note_end)
+        self._tracer = Tracer(executor, self._note_start, self._note_end, self._entering)
         self._outlets = Outlets(executor, self._tracer)
 
     def serve(self) -> None:
@@ -195,6 +197,7 @@ class _Recorder:
         self._long_shots: dict[int, Call] = {}  # likewise: they succeed if a path goes meanwhile
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
+        self._awaited_appends = 0
         self._minds_news = payments.since < math.inf
         self._contested, self._is_superseded, self._is_reported = b"", False, False
 
@@ -334,7 +337,7 @@ class _Recorder:
                 self._act()
             if has_waited:
                 self._note_open()
-                error = self._send()
+                error, self._awaited_appends = self._send(), _AWAITED_APPENDS
             held = []
             for stop, call, plan in plans:
                 sights = plan.sights if plan and has_waited and tries_left else ()
@@ -401,6 +404,21 @@ class _Recorder:
             self._stepped_at = now
         follow = any(stop.thread in x for x in (self._plans, self._long_shots, self._following))
         self._tracer.release(stop, follow=follow)
+
+    def _entering(self, stop: Stop) -> None:
+        """An append that did not wait would be off the record just as the next change is held up.
+
+        A run that only appends is held up by nothing, and soon stops waiting.
+        """
+        if stop.number != self._calls["write"] or not self._awaited_appends or self._is_stopping():
+            return
+        descriptor, address, size = stop.arguments[:3]
+        file, appends = self._following.get(stop.thread, {}).get(descriptor, (None, False))
+        if file and appends and file.change.how is How.EDIT and 0 < size <= _LONGEST_APPEND:
+            self._awaited_appends -= 1
+            with contextlib.suppress(OSError):
+                self._log.will_append(file, self._tracer.read(stop.thread, address, size))
+            self._send()
 
     def _returned(self, stop: Stop) -> None:
         assert stop.result is not None

@@ -137,9 +137,13 @@ class RunLog:
             self._add(Change(0, How.UNKNOWN, os.fsencode(reason)))
         self.is_blind = True
 
+    def will_append(self, file: Written, data: bytes) -> None:
+        self._revise(file, adding=len(data), digest=xxh3_64_intdigest(data))
+        self.must_wait = True
+
     def appended(self, file: Written, size: int) -> None:
         if file.change.how is How.EDIT:
-            self._revise(file, added=file.change.added + size)
+            self._revise(file, added=file.change.added + size, adding=0)
 
     def note_open(
         self, is_open: Callable[[Written], bool], is_locked: Callable[[bytes], bool]

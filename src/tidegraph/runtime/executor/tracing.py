@@ -47,9 +47,14 @@ class Stop:
 
 class Tracer:
     def __init__(
-        self, process: int, started: Callable[[], None], ended: Callable[[int, bool], None]
+        self,
+        process: int,
+        started: Callable[[], None],
+        ended: Callable[[int, bool], None],
+        entering: Callable[[Stop], None],
     ) -> None:
-        """Those are called as a process starts, and as a thread ends or is killed."""
+        """Those are called as a process starts, a thread ends, and a followed one makes a call."""
+        self._entering = entering
         self.processes = {process}
         self._process, self._started, self._on_end = process, started, ended
         self._machine = machine = system_calls.machine()
@@ -141,7 +146,8 @@ class Tracer:
                 _ptrace(_GET_REGISTERS, thread, _GENERAL, self._span)
                 stop.result = self._registers[self._machine.result]
                 return stop
-            self._followed[thread] = self._call_of(thread)
+            self._followed[thread] = stop = self._call_of(thread)
+            self._entering(stop)
         elif event == _GROUP_STOP and number != signal.SIGTRAP:
             _ptrace(_LISTEN, thread, 0, 0)  # it stays stopped, as if it were not traced
             return None

@@ -319,7 +319,7 @@ class Undoing:
             raise _Impossible
         size, data = self._rewound.get(found.st_ino, half_files.as_sight(found)).size, None
         if change.how is How.EDIT:
-            if not change.added or size != before.size + change.added:  # so every byte is its own
+            if not self._has_only_its_own_lines(change, size - before.size - change.added):
                 raise _Impossible
         elif self._is_others(change, found):
             raise _Impossible
@@ -334,6 +334,15 @@ class Undoing:
         self._steps.append(partial(self._prepare, change, data or b"", copies=copies))
         self._copied.update([found.st_ino] * (change.how is How.EMPTY))
         self._rewound[found.st_ino] = before
+
+    def _has_only_its_own_lines(self, change: Change, excess: int) -> bool:
+        """The excess is beyond the bytes that it is known to have added."""
+        if not excess or excess != change.adding or change.path in self._foreign:
+            return bool(change.added) and not excess
+        assert change.before is not None
+        with open(self._picture.real(change.path) or b"", "rb") as file:
+            file.seek(change.before.size + change.added)
+            return xxh3_64_intdigest(file.read(excess)) == change.digest
 
     def _prepare(self, change: Change, data: bytes, *, copies: bool) -> None:
         """While it has that name."""
