@@ -5,7 +5,6 @@ Three designs are built and merged with each other, but have never been through 
 | Design | What is left |
 |---|---|
 | [An analyst's modules as an image](modules-as-an-image.md) | [The image](unfinished-images.md) |
-| [The kernel's record of what a run wrote, and undoing](kernel-records-what-a-run-wrote.md) | [Files](unfinished-files.md) |
 | [Cancelling that does not interrupt a writer](cancelling-does-not-interrupt.md) | [Cancelling](unfinished-cancelling.md) |
 
 Before they are released, all of CI must pass, and an independent tester must check the promises under faults and review [the changed checks](changed-checks.md#undoing-lost-runs).
