@@ -21,6 +21,7 @@ from tidegraph.protocol.begun import (
     Run,
     Settlement,
     Stage,
+    Start,
 )
 from tidegraph.runtime.executor import holding
 from tidegraph.runtime.executor.file_news import Teller
@@ -81,11 +82,13 @@ class Inheritance:
         """Undo what can be undone. Gives the unfinished files that may remain."""
         heard = self._teller.ask(Event.INHERITS, call=call)
         self.has_records = bool(heard.logs)
+        arrays = {file.path for file in heard.left if file.start is Start.PARTIAL}
         for log, changes in heard.logs:
             reasons = [os.fsdecode(change.path) for change in changes if change.how is How.UNKNOWN]
             if reasons and log.stage is not Stage.RAISED and not heard.repeats:
                 raise UnwatchedRun(reasons[0])
-            self.debts += log.debts if log.stage is Stage.SETTLED else self._settle(log, changes)
+            is_settled = log.stage is Stage.SETTLED
+            self.debts += log.debts if is_settled else self._settle(log, changes, arrays)
         return heard.left
 
     def admit_blindness(self, run: Run) -> None:
@@ -112,11 +115,11 @@ class Inheritance:
                 aside.put(path)
         self._report(aside)
 
-    def _settle(self, log: ChangeLog, changes: list[Change]) -> list[Debt]:
+    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes]) -> list[Debt]:
         aside = SetAside()
         self._teller.ask(Event.UNDOES, about=Settlement(log.id))
         try:
-            settled = Undoing(log, changes, aside, self._await_lease).settle()
+            settled = Undoing(log, changes, aside, self._await_lease, arrays).settle()
         except Unmended as error:
             paths = {os.fsdecode(x.path): None for x in changes if x.how is not How.FOREIGN}
             raise UnfinishedFile(*paths) from error.__cause__

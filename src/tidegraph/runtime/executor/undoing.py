@@ -15,7 +15,7 @@ import os
 import shutil
 import stat
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from functools import partial
 from typing import Final
 
@@ -124,7 +124,10 @@ class Undoing:
         changes: list[Change],
         aside: SetAside,
         await_lease: Callable[[], None],
+        arrays: Container[bytes] = (),
     ) -> None:
+        """Each of Zarr's ``arrays`` is a folder that counts as one file."""
+        self._arrays = arrays
         self._log, self._aside, self._await_lease = log, aside, await_lease
         seen = [x for x in changes if half_files.is_in_sight(x.path, x.place)]
         self._unseen = sorted({x.place.disk for x in changes} - {x.place.disk for x in seen})
@@ -264,6 +267,8 @@ class Undoing:
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
                 self._take_away(path, self._put_empty)
                 self._taken.append(path)
+            elif path in self._arrays:
+                raise _Impossible
             else:
                 self._has_traces |= not change.is_cache
             return
