@@ -512,6 +512,22 @@ def test_files_that_a_later_job_has_seen_stay(client, tmp_path, pause, count):
     assert drawn[-2:] == seen and drawn[0] != first
 
 
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_an_empty_mark_is_not_half_written(client, tmp_path, pause, in_place, is_shared, is_undone):
+    def begin():
+        (tmp_path / "begun").touch()
+        unless_there(text, tmp_path / "day", pause)
+
+    future = client.submit(begin) if is_undone else client.submit(in_place, begin)
+    with pause.meanwhile():
+        time.sleep(0.05)  # for the file system's clock
+        if is_shared:
+            client.submit((tmp_path / "begun").touch).result(PATIENCE)
+    future.result(PATIENCE)
+    assert tree(tmp_path) == {"begun": b"", "day": b"1\n1\n"}
+
+
 def test_a_file_that_is_mended_before_a_retry_stays(client, tmp_path):
     future = client.submit(unless_there, text, path := tmp_path / "day", lambda: 1 / 0)
     assert isinstance(future.exception(PATIENCE), ZeroDivisionError)

@@ -84,6 +84,8 @@ class Payments:
             return as_built(debt.path, debt.built[0]) == debt.built
         if debt.left_as is None:
             return is_afresh is not None or (found is None) == debt.is_put_back
+        if found and not found.size and not debt.left_as.size and found != debt.left_as:
+            return True  # it is a mark, and has been touched again
         return found is None or bool(is_afresh) or (is_afresh is False and not debt.is_afresh)
 
     def _is_temporary(self, debt: Debt) -> bool:

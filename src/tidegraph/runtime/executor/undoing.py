@@ -256,6 +256,9 @@ class Undoing:
 
     def _unmake(self, change: Change, found: os.stat_result | None) -> None:
         path = change.path
+        if found and self._is_a_shared_mark(change, found):
+            self._has_traces |= not change.is_cache
+            return
         if not change.is_cache and (found or change.number not in self._listed):
             debt = Debt(path, change.name, not change.mode & 0o077)
             if found and found.st_size and change.adds and (real := self._picture.real(path)):
@@ -404,6 +407,8 @@ class Undoing:
             is_mended = is_over and path not in self._foreign and self._is_later(change, found)
             if change.before and self._is_as(change.before, found):
                 continue
+            if self._is_a_shared_mark(change, found):
+                continue
             if is_mended and not stat.S_ISDIR(found.st_mode):  # by its user, since the run ended
                 continue
             debt = Debt(path, change.name, change.how is How.MAKE and not change.mode & 0o077)
@@ -462,6 +467,12 @@ class Undoing:
         now = self._rewound.get(found.st_ino) or half_files.as_sight(found)
         is_same = (now.inode, now.size) == (before.inode, before.size)
         return is_same and (now.modified == before.modified or not now.size)
+
+    def _is_a_shared_mark(self, change: Change, found: os.stat_result) -> bool:
+        """The run made it and left it empty, and somebody else has touched it. So it stays."""
+        is_made = change.how is How.MAKE and not change.before
+        is_empty = change.after and not (change.after.size or found.st_size)
+        return bool(is_made and is_empty) and self._is_others(change, found)
 
     def _is_others(self, change: Change, found: os.stat_result) -> bool:
         """Another run or anybody else has changed it. The run may have, by another of its names."""
