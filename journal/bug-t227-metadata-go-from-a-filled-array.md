@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** The lost task raised too, but the array was whole.
 
+**Fixed.** An array counts as one file, so a run is not undone if anybody else has put something in one that it had begun.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

@@ -15,7 +15,7 @@ import os
 import shutil
 import stat
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from functools import partial
 from typing import Final
 
@@ -124,7 +124,10 @@ class Undoing:
         changes: list[Change],
         aside: SetAside,
         await_lease: Callable[[], None],
+        arrays: Container[bytes] = (),
     ) -> None:
+        """Each of Zarr's ``arrays`` is a folder that counts as one file."""
+        self._arrays = arrays
         self._log, self._aside, self._await_lease = log, aside, await_lease
         seen = [x for x in changes if half_files.is_in_sight(x.path, x.place)]
         self._unseen = sorted({x.place.disk for x in changes} - {x.place.disk for x in seen})
@@ -247,12 +250,15 @@ class Undoing:
             if not change.is_cache:  # which many runs share, and any may do without
                 raise
 
-    def _owe(self, change: Change) -> None:
+    def _owe(self, change: Change, built: tuple[int, int] | None = None) -> None:
         if not change.is_cache:
-            self._debts.append(Debt(change.path, change.name, False))
+            self._debts.append(Debt(change.path, change.name, False, built=built))
 
     def _unmake(self, change: Change, found: os.stat_result | None) -> None:
         path = change.path
+        if found and self._is_a_shared_mark(change, found):
+            self._has_traces |= not change.is_cache
+            return
         if not change.is_cache and (found or change.number not in self._listed):
             debt = Debt(path, change.name, not change.mode & 0o077)
             if found and found.st_size and change.adds and (real := self._picture.real(path)):
@@ -264,6 +270,8 @@ class Undoing:
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
                 self._take_away(path, self._put_empty)
                 self._taken.append(path)
+            elif path in self._arrays:
+                raise _Impossible
             else:
                 self._has_traces |= not change.is_cache
             return
@@ -319,7 +327,7 @@ class Undoing:
             raise _Impossible
         size, data = self._rewound.get(found.st_ino, half_files.as_sight(found)).size, None
         if change.how is How.EDIT:
-            if not change.added or size != before.size + change.added:  # so every byte is its own
+            if not self._has_only_its_own_lines(change, size - before.size - change.added):
                 raise _Impossible
         elif self._is_others(change, found):
             raise _Impossible
@@ -328,11 +336,21 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
-        self._owe(change)
+        real = change.how is How.EDIT and self._picture.real(change.path)
+        self._owe(change, as_built(real, size) if real else None)
         copies = found.st_size > 0 and found.st_ino not in self._copied
         self._steps.append(partial(self._prepare, change, data or b"", copies=copies))
         self._copied.update([found.st_ino] * (change.how is How.EMPTY))
         self._rewound[found.st_ino] = before
+
+    def _has_only_its_own_lines(self, change: Change, excess: int) -> bool:
+        """The excess is beyond the bytes that it is known to have added."""
+        if not excess or excess != change.adding or change.path in self._foreign:
+            return bool(change.added) and not excess
+        assert change.before is not None
+        with open(self._picture.real(change.path) or b"", "rb") as file:
+            file.seek(change.before.size + change.added)
+            return xxh3_64_intdigest(file.read(excess)) == change.digest
 
     def _prepare(self, change: Change, data: bytes, *, copies: bool) -> None:
         """While it has that name."""
@@ -388,6 +406,8 @@ class Undoing:
             is_over = not self._log.may_grow and (change.after or self._log.stage is Stage.LOST)
             is_mended = is_over and path not in self._foreign and self._is_later(change, found)
             if change.before and self._is_as(change.before, found):
+                continue
+            if self._is_a_shared_mark(change, found):
                 continue
             if is_mended and not stat.S_ISDIR(found.st_mode):  # by its user, since the run ended
                 continue
@@ -447,6 +467,12 @@ class Undoing:
         now = self._rewound.get(found.st_ino) or half_files.as_sight(found)
         is_same = (now.inode, now.size) == (before.inode, before.size)
         return is_same and (now.modified == before.modified or not now.size)
+
+    def _is_a_shared_mark(self, change: Change, found: os.stat_result) -> bool:
+        """The run made it and left it empty, and somebody else has touched it. So it stays."""
+        is_made = change.how is How.MAKE and not change.before
+        is_empty = change.after and not (change.after.size or found.st_size)
+        return bool(is_made and is_empty) and self._is_others(change, found)
 
     def _is_others(self, change: Change, found: os.stat_result) -> bool:
         """Another run or anybody else has changed it. The run may have, by another of its names."""
