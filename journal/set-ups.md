@@ -72,6 +72,14 @@ An unknown text is likewise refused if a library in its reach has compiled sette
 
 The first sample calls few unknown libraries, and the second has no compiled one, which would always be refused. The comparison took 0.4 to 5.6 s on a crowded machine, once in a script.
 
+## Set-ups that no call shows
+
+An independent tester found three kinds that had no call or assignment for the source to show.
+
+- **A class statement** (V181). No metaclass or `__init_subclass__` runs for a class of an image, so a library's table lacked the class. To refuse would have refused every holiday calendar and `YAMLObject`. `enrolments` reads no source: if an own class has a library's hook, it searches that library's variables for entries that hold an own class, and those travel with the module. A hook that stores something without the class in it is missed.
+- **A table that objects share** (V182), as in `calendar.rules.pop(0)`. The module's live objects, and the classes that it calls, say which attribute names are a library's tables. Any attribute of such a name is taken for that table, and the new process says whether it has changed. `+=` on a table counts as a change.
+- **What was excused whole** (V180). Assignments in `numba.config` now travel, and others in numba are judged. So are those in `sys.modules`.
+
 ## What failed
 
 - The first version passed nearly all of the first 85 programs, which shared its author's blind spots. A second batch used a library whose names say nothing, and flags of more shapes: 24 of 68 were missed. They led to asking where a function stores its *arguments*, and to treating any conditional statement in a function with a memory as a suspect.

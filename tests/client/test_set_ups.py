@@ -291,6 +291,11 @@ class Plugin:
     def __init__(self, x): Plugin.every["a"] = x
     @classmethod
     def pick(cls, x): cls.scale = x
+class Noted:
+    def __init_subclass__(cls):
+        Noted.last = cls
+        HOOKS.append(cls)
+        TABLE.setdefault("kinds", {})[cls.__name__] = cls, 1
 class Model:
     def publish(self): TABLE["a"] = self
 class One:
@@ -376,6 +381,39 @@ RIGHT |= {
     f"exec(' = '.join(['B', 'numpy.ones(lab.square(2))'])){END}",
     "a change that is undone": f"{L}old = lab.swap(2)\nlab.swap(old){END}",
     "a flag, for a library that the script uses": (FLAG, "h.mimetypes.guess_type('a')"),
+}
+
+# Tables that a class or a module owns, and that objects share.
+H = "from pandas.tseries import holiday as H\n"
+U, DAYS = "H.USFederalHolidayCalendar", "\ndef get(): return len(H.USFederalHolidayCalendar.rules)"
+REFUSED |= {
+    "a class's list, through an instance": f"{H}C = {U}()\nC.rules.pop(0) #!{DAYS}",
+    "a class's list, added to in place": f"{H}def a():\n c = {U}()\n c.rules += c.rules[:1] #!\na(){DAYS}",
+    "a class's list, through an heir": f"{H}class C({U}):\n def __init__(s):\n  s.rules.pop() #!\nC(){DAYS}",
+    "a class's list, through a factory": f"{H}del H.get_calendar('USFederalHolidayCalendar').rules[0] #!{DAYS}",
+    "a module's table, through an instance": f"{L}S = lab.Session()  # tidegraph: script only\nS.table['a'] = 2 #!{END}",
+}
+REFUSED |= {
+    "a blocked import": "import sys\nfor x in ['wave']:\n sys.modules[x] = None #!\ndef get(): return 1",
+    "a replaced module": "import sys, cmath\nsys.modules['wave'] = cmath #!\ndef get(): return 1",
+    "a patch of numba": "import numba\nnumba.prange = reversed #!\ndef get(): return 1",
+}
+YAML = (
+    "import yaml\nclass Site(yaml.YAMLObject):\n yaml_tag, yaml_loader = '!Site', yaml.SafeLoader\n"
+)
+RIGHT |= {
+    "a class's list, read or replaced": f"{H}C = {U}()\nC.rules = C.rules[1:]\nC.rules.pop()\n"
+    f"def get(): return len(C.rules), len({U}.rules)",
+    "another name for an own module": "import sys\nsys.modules['old'] = sys.modules[__name__]\n"
+    "def get(): return __import__('old').__name__",
+    "a class that YAML notes": f"{YAML}def get(): x = yaml.safe_load('!Site {{a: 1}}'); "
+    "return type(x) is Site, yaml.dump(x), '!Site' in yaml.BaseLoader.yaml_constructors",
+    "a class that pandas notes": f"{H}class Lab(H.AbstractHolidayCalendar): rules = []\n"
+    "def get(): return type(H.get_calendar('Lab')) is Lab",
+    "classes that a library notes": f"{L}def make(n): return type(n, (lab.Noted,), {{}})\nK = [make('A'), make('B')]\n"
+    "def get(): return lab.Noted.last is K[1], lab.HOOKS[-2:] == K, lab.TABLE['kinds']['A'] == (K[0], 1)",
+    "numba's settings": "import numba, numpy as np\nnumba.config.BOUNDSCHECK = 1\n@numba.njit\ndef at(a): return a[5]\n"
+    "def get():\n try: return at(np.zeros(9)[:3])\n except IndexError: return 'missing'",
 }
 
 

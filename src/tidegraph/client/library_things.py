@@ -13,6 +13,7 @@ from types import FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.client.library_state import ATOMS, MISSING, Path, at
+from tidegraph.graph.recipes import imports
 
 CONTAINERS: Final = dict, list, set, deque, contextvars.ContextVar, threading.local
 _FIXED: Final = *ATOMS, tuple, frozenset, enum.Enum
@@ -194,3 +195,50 @@ def is_held(path: Path) -> bool:
     return (
         found.is_held and found.obj is not MISSING and bool(found.places(None) or found.places(""))
     )
+
+
+def shared_by(objects: Iterable[Any], names: set[str]) -> dict[str, list[Path]]:
+    """The tables that libraries' classes or modules own, and objects have as those attributes.
+
+    A function may make an object of any class in its module.
+    """
+    found: dict[str, dict[Path, None]] = {}
+    kinds: dict[int, Any] = {}
+    for obj in objects:
+        if type(obj) is FunctionType:
+            kinds |= _classes_in(str(obj.__module__))
+        kind = obj if issubclass(type(obj), type) else type(obj)
+        kinds[id(kind)] = kind
+        if kind is not obj and kind.__dictoffset__ and not issubclass(kind, ModuleType):
+            for name, path in _borrowed(obj, names):
+                found.setdefault(name, {})[path] = None
+    for kind in {id(y): y for x in kinds.values() for y in x.__mro__}.values():
+        for name in names & vars(kind).keys() if _is_librarys(kind) else ():
+            if _is_table(vars(kind)[name]) and (path := thing(kind).path):
+                found.setdefault(name, {})[*path, name] = None
+    return {name: list(paths) for name, paths in found.items()}
+
+
+def _is_table(value: Any) -> bool:
+    return issubclass(type(value), dict | list | set)
+
+
+def _is_librarys(kind: Any) -> bool:
+    module = str(kind.__module__)
+    return module not in ("builtins", "__main__") and module not in imports.own_modules([module])
+
+
+@functools.cache
+def _classes_in(module: str) -> dict[int, Any]:
+    values = list(getattr(at((module,)), "__dict__", {}).values())
+    return {id(x): x for x in values if issubclass(type(x), type)}
+
+
+def _borrowed(obj: Any, names: set[str]) -> Iterable[tuple[str, Path]]:
+    """Its own attributes that are globals of its class's modules."""
+    with contextlib.suppress(AttributeError, TypeError):
+        own = object.__getattribute__(obj, "__dict__")
+        for name in (x for x in names & own.keys() if _is_table(own[x])):
+            for home in {str(x.__module__) for x in type(obj).__mro__ if _is_librarys(x)}:
+                named = list(getattr(at((home,)), "__dict__", {}).items())
+                yield from ((name, (home, key)) for key, x in named if x is own[name])

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any, Final, NamedTuple
 
-from tidegraph.client import run_texts
+from tidegraph.client import library_things, run_texts
 from tidegraph.client.library_state import ITEM, MISSING, RESULT, Path, at
 
 _FUNCTIONS: Final = ast.FunctionDef, ast.AsyncFunctionDef
@@ -30,6 +30,7 @@ _FUNCTION: Final = re.compile(
 _IMPORT: Final = re.compile(r"(?:\bfrom +([\w.]+) +|\b)import\b *(\([^)]*|(?:\\\n|[^\n;])*)")
 _IMPORTED: Final = re.compile(r"(?:^|[,(])[\s\\]*([\w.*]+)")
 _WORD: Final = re.compile(r"\w+")
+_ATTRIBUTE: Final = re.compile(r"""(?:\.|, *["'])(\w+)""")  # as for ``getattr`` too
 _STORED: Final = re.compile(r"(?:^|[:;,]) *(?:del +(?=(\w+))|(\w+)[.\[][^=(\n]*=)", re.MULTILINE)
 _INDIRECT: Final = re.compile(  # what may matter with any library, or without naming one
     r"__import__|import_module|modules\[|(del|set)attr\(|enter_|(put|unset)env"
@@ -239,6 +240,14 @@ class Source:
         return others | found
 
     @functools.cached_property
+    def shared(self) -> dict[str, list[Path]]:
+        """The tables of libraries that its attributes may be, since objects share them, by name."""
+        held = [x for name, x in vars(self.module).copy().items() if not name.startswith("__")]
+        for first, *rest in {tuple(x.split(".")) for _, x, y in _DOTTED.findall(self.text) if y}:
+            held += [at((*self.libraries[first], *rest))] if first in self.libraries else []
+        return library_things.shared_by(held, set(_ATTRIBUTE.findall(self.text)))
+
+    @functools.cached_property
     def top(self) -> Scope:
         for text in (_FUNCTION.sub(self._set_aside, self.text), self.text, ""):
             with contextlib.suppress(SyntaxError):  # at last, because the file is being edited
@@ -330,9 +339,10 @@ class Program:
             case ast.Attribute(base, name) | ast.Call(
                 ast.Name("getattr"), [base, ast.Constant(str(name)), *_]
             ):
+                shared = scope.source.shared.get(name, [])
                 if wholes := self.meanings(base, scope):
-                    return [y for x in wholes for y in self._attribute(x, name)]
-                return self._among(scope.source.attributes.get(name, ()))
+                    return [y for x in wholes for y in self._attribute(x, name)] + shared
+                return self._among(scope.source.attributes.get(name, ())) + shared
             case ast.Call(
                 ast.Name("vars" | "getattr" | "list" | "tuple" | "zip" | "enumerate"), [base, *_]
             ):
@@ -442,6 +452,10 @@ class Program:
 
     def _uses(self, node: ast.expr, scope: Scope, is_dropped: bool) -> Iterator[tuple[Any, Use]]:
         match node:
+            case ast.Starred(table):  # see ``_expressions_in``
+                paths = (x for x in self.meanings(table, scope) if type(x) is tuple)
+                tables = (x for x in paths if issubclass(type(at(x)), dict | list | set))
+                yield from (((*x, ITEM), Use.CHANGED) for x in tables)
             case ast.Attribute(base, name, ast.Store() | ast.Del()) | ast.Call(
                 ast.Name("setattr" | "delattr"), [base, ast.Constant(str(name)), *_]
             ):
@@ -593,6 +607,8 @@ class Program:
 
     def _mentions(self, text: str, source: Source) -> bool:
         """Whether it has a dotted name for something of a library's that may matter."""
+        if source.shared and not source.shared.keys().isdisjoint(_ATTRIBUTE.findall(text)):
+            return True
         for start, dotted, is_called in set(_DOTTED.findall(text)):
             first, *rest = dotted.split(".")
             if (path := source.libraries.get(first)) is None:
@@ -719,6 +735,8 @@ def _expressions_in(statement: Any) -> Iterator[ast.expr]:
             for callee in (x, x.func) if type(x) is ast.Call else (x,):
                 yield ast.copy_location(ast.Call(callee, [*defined], []), x)
         return
+    if type(statement) is ast.AugAssign:  # which changes a table in place
+        yield ast.copy_location(ast.Starred(statement.target, ast.Store()), statement)
     pending: list[Any] = [
         x for x in ast.iter_child_nodes(statement) if isinstance(x, ast.expr | ast.withitem)
     ]

@@ -7,9 +7,11 @@ import _abc  # type: ignore[import-not-found]
 import abc
 import builtins
 import contextlib
+import copy
 import ctypes
 import gc
 import importlib
+import itertools
 import marshal
 import pickle
 import pkgutil
@@ -31,6 +33,10 @@ Reference = tuple[int, Any, Any]
 """To a module or its dictionary by its name, to a number or a text by its place and its
 ``marshal``, to an object by an earlier part's name and its index in that one's memo, or to a file
 of an own package by its path."""
+
+ATTRIBUTE, ITEM, MEMBER = range(3)
+Route = tuple[tuple[int, Any], ...]
+"""From a library's module to an entry of its tables. Each step is one of those, and its key."""
 
 _HEAP_TYPE: Final = 1 << 9
 _SEARCHERS: Final = "tidegraph", "cloudpickle", "tblib", "traceback", "reprlib"
@@ -110,8 +116,8 @@ def named_if_equal(place: str, pickled: bytes) -> Any:
     """A library's global, unless the script's has another value."""
     named = pkgutil.resolve_name(place)
     with contextlib.suppress(Exception):  # as for quantities of two registries
-        if (copy := pickle.loads(pickled)) != named and copy == pickle.loads(pickled):
-            return copy
+        if (sent := pickle.loads(pickled)) != named and sent == pickle.loads(pickled):
+            return sent
     return named
 
 
@@ -253,6 +259,25 @@ def finish_class(kind: Any, state: tuple[Any, list[str], Any]) -> None:
         for each in virtual or ():
             if not is_refused(each):
                 abc.ABCMeta.register(kind, each)
+
+
+def enrol(module: str, route: Route, value: Any) -> None:
+    """Make an entry that a class's statement made in the script, and any table that it needs."""
+    if is_refused(holder := library(module)):
+        return
+    for (how, key), (inner, _) in itertools.pairwise(route):
+        if how == ITEM and key not in holder:
+            holder[key] = {} if inner == ITEM else []
+        elif how == ATTRIBUTE and key not in vars(holder):  # a class had its base's until then
+            setattr(holder, key, copy.copy(getattr(holder, key, {} if inner == ITEM else [])))
+        holder = holder[key] if how == ITEM else getattr(holder, key)
+    how, key = route[-1]
+    if how == ATTRIBUTE:
+        setattr(holder, key, value)
+    elif how == ITEM:
+        holder[key] = value
+    else:
+        holder.add(value) if isinstance(holder, set) else holder.append(value)
 
 
 def new_object(kind: Any, native: Any, arguments: tuple[Any, ...]) -> Any:
