@@ -88,6 +88,7 @@ An independent tester found three kinds that had no call or assignment for the s
 - Taking twelve installed packages for own modules found two endless searches, and refusals of `socket.inet_aton(x)` and the like. Compiled code that is given a local variable is now taken to work on that.
 - To stop a refusal of `result[...] = x` after `numpy_groupies.aggregate`, we passed over callable variables. pint's registry is callable, and its contexts were silently lost again. A function that demands more than a key is now taken to make its result.
 - The project's own helper modules were refused for an `ExitStack` in a function, for methods that were taken for flags, and for a function that nothing had called. A function that is meant for the script now counts only if the script names it.
+- A test's helper was refused for `process.send_signal`, in a method behind `if self.process.poll() is None`, once anything had called `psutil.pids()`. That stores a private variable which the method can reach too. Outside a module's top, a known library is no longer read behind a method of an object that own code has made, unless the method has a setter's name.
 - Parsing every module cost 55 µs a line. Functions' bodies are now parsed only on demand, and a module that uses only listed libraries not at all.
 
 ## Cost

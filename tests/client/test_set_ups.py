@@ -406,6 +406,11 @@ RIGHT |= {
     f"def get(): return len(C.rules), len({U}.rules)",
     "another name for an own module": "import sys\nsys.modules['old'] = sys.modules[__name__]\n"
     "def get(): return __import__('old').__name__",
+    "a method that signals a process": (
+        "import os, psutil, select\nclass Node:\n up = 1\n def stop(s):\n  if s.up:\n   s.up = 0\n"
+        "   psutil.Process(os.getpid()).send_signal(0)\n   select.poll().register(1)\nN = Node()\ndef get(): return N.up",
+        "h.psutil.pids(); h.N.stop()",
+    ),
     "a class that YAML notes": f"{YAML}def get(): x = yaml.safe_load('!Site {{a: 1}}'); "
     "return type(x) is Site, yaml.dump(x), '!Site' in yaml.BaseLoader.yaml_constructors",
     "a class that pandas notes": f"{H}class Lab(H.AbstractHolidayCalendar): rules = []\n"
