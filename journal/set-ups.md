@@ -72,6 +72,14 @@ An unknown text is likewise refused if a library in its reach has compiled sette
 
 The first sample calls few unknown libraries, and the second has no compiled one, which would always be refused. The comparison took 0.4 to 5.6 s on a crowded machine, once in a script.
 
+## Set-ups that no call shows
+
+An independent tester found three kinds that had no call or assignment for the source to show.
+
+- **A class statement** (V181). No metaclass or `__init_subclass__` runs for a class of an image, so a library's table lacked the class. To refuse would have refused every holiday calendar and `YAMLObject`. `enrolments` reads no source: if an own class has a library's hook, it searches that library's variables for entries that hold an own class, and those travel with the module. A hook that stores something without the class in it is missed.
+- **A table that objects share** (V182), as in `calendar.rules.pop(0)`. The module's live objects, and the classes that it calls, say which attribute names are a library's tables. Any attribute of such a name is taken for that table, and the new process says whether it has changed. `+=` on a table counts as a change.
+- **What was excused whole** (V180). Assignments in `numba.config` now travel, and others in numba are judged. So are those in `sys.modules`.
+
 ## What failed
 
 - The first version passed nearly all of the first 85 programs, which shared its author's blind spots. A second batch used a library whose names say nothing, and flags of more shapes: 24 of 68 were missed. They led to asking where a function stores its *arguments*, and to treating any conditional statement in a function with a memory as a suspect.
@@ -80,6 +88,7 @@ The first sample calls few unknown libraries, and the second has no compiled one
 - Taking twelve installed packages for own modules found two endless searches, and refusals of `socket.inet_aton(x)` and the like. Compiled code that is given a local variable is now taken to work on that.
 - To stop a refusal of `result[...] = x` after `numpy_groupies.aggregate`, we passed over callable variables. pint's registry is callable, and its contexts were silently lost again. A function that demands more than a key is now taken to make its result.
 - The project's own helper modules were refused for an `ExitStack` in a function, for methods that were taken for flags, and for a function that nothing had called. A function that is meant for the script now counts only if the script names it.
+- A test's helper was refused for `process.send_signal`, in a method behind `if self.process.poll() is None`, once anything had called `psutil.pids()`. That stores a private variable which the method can reach too. Outside a module's top, a known library is no longer read behind a method of an object that own code has made, unless the method has a setter's name.
 - Parsing every module cost 55 µs a line. Functions' bodies are now parsed only on demand, and a module that uses only listed libraries not at all.
 
 ## Cost
