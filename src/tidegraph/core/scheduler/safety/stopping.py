@@ -15,7 +15,15 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Client, Stopping, User, Worker
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, PARKED, READY, ROOT
+from tidegraph.core.scheduler.model.tasks import (
+    AHEAD,
+    ASSIGNED,
+    DONE,
+    PARKED,
+    READY,
+    RESTORING,
+    ROOT,
+)
 from tidegraph.core.scheduler.safety import copies, repair
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.protocol.control import EVERY_TASK, Halt, Manner, Stopped
@@ -125,6 +133,8 @@ def let_finish(s: Cluster, g: Graph) -> bool:
         tell_of_wait(s, g)
     if g.tally.held_bytes:
         copies.discard(s, g, (view(g.state) == DONE).nonzero()[0].tolist())
+    for task in (view(g.state) == RESTORING).nonzero()[0].tolist():
+        copies.release_backups(s, g, task)
     return bool(has_strays or g.repairs.stopping or g.repairs.stops)
 
 
