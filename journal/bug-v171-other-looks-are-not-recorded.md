@@ -8,4 +8,14 @@
 
 **In 2cd11efb.** Right in all four cases.
 
+**Options.** None was built.
+
+| Rule | Against it |
+|---|---|
+| Never undo a finished file | T116 is silent again: `ncap2` closes its header, and opens it again |
+| Undo one only if nothing else has run meanwhile | On a shared cluster that is never, so every loop that skips files raises |
+| Report every look, in every executor | Each `stat` in the cluster is stopped, and the script is still unseen |
+| Keep a record of each file until the rerun has made it again, so that whoever meets its absence raises | It misses tasks that are already running, and contents that differ. It is the cheapest next step |
+| Hide the files from the rerun alone, and replace each as that makes it | It is right for all but differing contents. Listings would have to be filtered, and files replaced whole |
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.
