@@ -4,11 +4,9 @@ One entry for each decision: the problem, the options with their measurements, a
 Entries describe the code as it was when they were written. [Architecture](../docs/architecture.md)
 describes it as it is. Most commits after 577b56e that the entries name are [no longer in the history](landing.md#the-history).
 
+[Earlier releases](earlier-releases.md) has their commits and whole changelogs.
+
 **[Where every target stands](gates.md)** has the latest figure for each, and says whether it is met. [The gates up to e273d4d](earlier-gates.md) came before.
-
-## Earlier releases
-
-0.3.0 is commit 2cd11efb, 0.2.0 is af1c33f2, and the release before it is e273d4d. `git show e273d4d:docs/changelog.md` has the upgrade steps up to that one.
 
 ## Bugs
 
