@@ -466,6 +466,16 @@ def test_a_set_up_through_another_own_module_raises_too(tmp_path, cluster, modul
     assert "__tidegraph_setup__" in run(tmp_path, cluster, module)[1]
 
 
+def test_a_function_is_not_suspected_for_another_modules_variable_of_its_name(tmp_path, cluster):
+    (tmp_path / "other.py").write_text(f"{M}serve = []\ndef a():\n global serve\n serve = 1")
+    module = "import other, tempfile\ndef serve():\n tempfile.tempdir = None\n return 1\n"
+    module += "import cloudpickle, sys\ncloudpickle.register_pickle_by_value(sys.modules['other'])"
+    assert (
+        run(tmp_path, cluster, (f"{module}\ndef get(): return 1", "h.tempfile.gettempdir()"))[1]
+        == "right"
+    )
+
+
 def test_a_packages_set_up_raises_in_tasks_of_its_modules(tmp_path, cluster):
     (tmp_path / "kit").mkdir()
     (tmp_path / "kit/__init__.py").write_text(f"{M}{ADD}")

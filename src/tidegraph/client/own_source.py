@@ -537,7 +537,8 @@ class Program:
                     yield Guard(scope, scope.node.body, frozenset([scope.node.name]))
         name = scope.node.name
         wrappers = {k for k, x in vars(scope.source.module).items() if _is_cache_of(x, name)}
-        if flags := frozenset(wrappers | ({name} & self._flags - scope.given.keys())):
+        replaced = {name} & self._flags & scope.source.written  # another module's is a namesake
+        if flags := frozenset(wrappers | (replaced - scope.given.keys())):
             yield Guard(scope, scope.node.body, flags)
         for index, node in enumerate(scope.statements):
             if flags := self._flags_in(node, scope):
