@@ -277,7 +277,8 @@ class Connection:
     def dial_failed(self, error: OSError) -> None:
         self._trouble = error
         session, welcome = self._session, self._dialer.welcome
-        if session and session.graphs and welcome and welcome.state_dir and not self.waiting:
+        is_news = not (self.waiting or self.is_cluster_closed)
+        if session and session.graphs and welcome and welcome.state_dir and is_news:
             self.waiting = True
             logger.warning(
                 "Tidegraph's scheduler is away; waiting up to %g s for it to come back%s (%s).",

@@ -195,6 +195,10 @@ class BatchJob(abc.ABC):
     def cancelling_all(self, name: str) -> str:
         """A line for ``sh`` that cancels those jobs, which can be run once we are gone."""
 
+    def stopping_all(self, name: str) -> str:
+        """The same, for when their scheduler ends too, so that a drain would only hold nodes."""
+        return self.cancelling_all(name)
+
 
 class BatchJobs(Jobs):
     """The jobs of one cluster in one queue. They are known by their name, which says both."""
@@ -233,11 +237,12 @@ class BatchJobs(Jobs):
     def cancel(self, job_id: str) -> None:
         self.job.cancel(job_id)
 
-    def end(self, fleet: Fleet) -> None:
+    def end(self, fleet: Fleet, *, drain: bool = True) -> None:
         """Stop their fleet, and cancel them all."""
         if os.getpid() == self._pid:  # a forked child's exit is not ours
             fleet.stop()
-            self.job.run("sh", "-c", self.job.cancelling_all(self.name))
+            line = self.job.cancelling_all if drain else self.job.stopping_all
+            self.job.run("sh", "-c", line(self.name))
 
     def job_of(self, report: StatusReport, job_ids: list[str]) -> dict[int, str]:
         ids = {self.job.label(job_id): job_id for job_id in job_ids}

@@ -59,9 +59,9 @@ class BatchCluster(Cluster):
             logs = absolute(options["log_directory"]) if "log_directory" in options else None
             jobs = BatchJobs(self.cluster_file, job, options.get("job_name", "tidegraph"), logs)
             self._fleet = jobs.fleet(TARGET_SECONDS, _IDLE_SECONDS, _POLL_SECONDS)
-            supervisor.end_workers = partial(jobs.end, self._fleet)
+            supervisor.end_workers = partial(jobs.end, self._fleet, drain=cluster_file is not None)
             if cluster_file is None:
-                supervisor.ask("run_at_the_end", job.cancelling_all(jobs.name), job.environment())
+                supervisor.ask("run_at_the_end", job.stopping_all(jobs.name), job.environment())
             if n_workers:
                 self.scale(n_workers)
         except BaseException:

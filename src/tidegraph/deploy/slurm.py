@@ -116,6 +116,10 @@ class SlurmJob(BatchJob):
     def cancelling_all(self, name: str) -> str:
         return shlex.join([*self.command("scancel"), "--me", f"--name={name}"])
 
+    def stopping_all(self, name: str) -> str:
+        cancel = self.cancelling_all(name)
+        return f"{cancel} --quiet --state=RUNNING --signal=INT; {cancel}"
+
     def _cpus(self) -> str:
         return f"--cpus-per-task={self.job_cpu or self.count * self.slots}"
 
