@@ -20,7 +20,7 @@ LIBRARY_TESTS := tests/rewrites tests/upgrade tests/compat/test_compat_writes.py
 	$(patsubst %,tests/graph/test_%.py,cached_copies graph_collections graph_layers graph_semantics library_hooks travelling_marks) \
 	$(patsubst %,tests/client/test_%.py,building exchanges kept_marks library_releases named_caches safeguards single_files zarr_appends)
 
-.PHONY: help demo test check lint format test-slow test-bugs test-dask test-libraries test-oldest test-newest pins fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
+.PHONY: help demo test check lint format test-slow test-bugs test-dask test-prefect test-libraries test-oldest test-newest pins fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 14
@@ -52,6 +52,12 @@ test-bugs: $(VENV)/.dev ## Show that each known bug is still open, or still fixe
 
 test-dask: $(VENV)/.dev ## Run Dask's own array, bag and dataframe tests (ARGS=--quick for a part)
 	$(BIN)/python -m tests.compat.dask_suites $(ARGS)
+
+test-prefect: | $(BIN)/uv ## Run flows under the newest Prefect, in an environment of its own
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python .venv-prefect
+	$(BIN)/uv pip install --quiet --python .venv-prefect/bin/python -e . 'prefect>=3.4' pytest pytest-timeout
+	PREFECT_HOME=.venv-prefect/home DO_NOT_TRACK=1 PREFECT_SERVER_ANALYTICS_ENABLED=false \
+		.venv-prefect/bin/pytest -q --noconftest tests/compat/prefect_flows.py $(ARGS)
 
 test-libraries: $(VENV)/.dev
 	$(BIN)/pytest -q -n $(JOBS) -m 'not slow' $(LIBRARY_TESTS) $(ARGS)

@@ -1889,6 +1889,13 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `tests/scheduler/test_doubted_workers.py` | Removed | No worker sends that refusal, and the core's handling of it has gone. `test_compared_mounts.py` tests what replaces it |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
 
+## Jobs' names, and reports of a block
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| An unnamed job's row in `test_history.py` | Its name is the file and line that made it, and not the script's | The design changed. It is still compared exactly |
+| `test_a_performance_report_is_of_the_last_job`, now `..._is_of_its_whole_block` | It also demands the block's first job, no earlier one, and a file after an error | It demands more |
+
 ## Set-ups by unknown libraries
 
 | Before | Now | Why |

@@ -23,6 +23,9 @@ class Graph(Protocol):
     sources: set["Graph"]  # those that it reads, whose errors are its own
 
     @property
+    def id(self) -> str: ...
+
+    @property
     def cluster(self) -> tuple[str, int]: ...
 
     def error_of(self, failed: GraphFailed) -> Exception: ...

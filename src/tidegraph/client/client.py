@@ -6,7 +6,6 @@ import functools
 import logging
 import math
 import os
-import sys
 import time
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
@@ -20,8 +19,10 @@ from tidegraph.client import (
     calls,
     current,
     dask_defaults,
+    display,
     finishing,
     kept_classes,
+    naming,
     notices,
     retrying,
     submission,
@@ -31,7 +32,7 @@ from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
 from tidegraph.client.environment import Module, archive_modules
-from tidegraph.client.futures import cancelling, chores, waiting
+from tidegraph.client.futures import cancelling, chores, of_jobs, waiting
 from tidegraph.client.futures.dispatcher import Dispatcher
 from tidegraph.client.futures.executor import ClientExecutor
 from tidegraph.client.futures.future import Deadline, Future, as_settled, seal_values
@@ -98,7 +99,8 @@ class Client(Publishing, SettingAside):
             to try it, and raises ``UnusableEnvironment`` if that fails.
         progress: whether to show a bar; by default, on a terminal or in a notebook.
         user: whose share of the cluster to use. Only an administrator's cluster file may choose.
-        name: what its jobs are called, unless a call says otherwise; by default, as the script is.
+        name: what its jobs are called, unless a call says otherwise. By default each is named by
+            the line that made it and by what it writes, and futures by the script.
         default: False makes it Dask's scheduler only inside a ``with`` block. True keeps it open
             even if nothing refers to it.
         local: ``n_workers`` and other arguments for a ``LocalCluster`` of its own.
@@ -127,7 +129,7 @@ class Client(Publishing, SettingAside):
         outage_timeout: float | None = None,
         **local: Any,
     ) -> None:
-        self.name = name or _script_name()
+        self.name = name or naming.script_name()
         self.retries = retries
         self.timeout = timeout
         self.speculate = speculate
@@ -180,6 +182,10 @@ class Client(Publishing, SettingAside):
         return (
             f"<Client of {self._connection.cluster_file}{'' if self._close.alive else ', closed'}>"
         )
+
+    def _repr_html_(self) -> str:
+        latest = {"Latest job": job} if (job := self._connection.last_job) else {}
+        return display.cluster_card("Tidegraph client", self._connection, latest)
 
     if not TYPE_CHECKING:
 
@@ -243,16 +249,29 @@ class Client(Publishing, SettingAside):
         keep_going: bool | None = None,
         optimize_graph: bool = True,
         sync: bool = False,
+        wait: bool = True,
     ) -> Any:
         """Like ``dask.compute``: a tuple of the arguments, in order, with collections computed.
 
-        It always waits. For one argument, Dask distributed's ways of getting the bare value work
+        For one argument, Dask distributed's ways of getting the bare value work
         too: ``sync=True``, ``gather(compute(x))`` and ``compute(x).result()``. As there, one
         list, tuple or set of collections gives a list with an item for each, but of their values.
+
+        Without ``wait`` it returns at once, with a ``Future`` in place of each value, and for one
+        argument just that future. They are one job, so they finish or fail together.
         """
+        if sync and not wait:
+            raise TypeError("sync=True waits, and wait=False does not: give only one")
         is_several = len(arguments) == 1 and type(arguments[0]) in _PLAIN
-        found = _collections_in(tuple(arguments[0]) if is_several else arguments, optimize_graph)
+        found = _collections_in(
+            each := tuple(arguments[0] if is_several else arguments), optimize_graph
+        )
         given = retries, timeout, speculate, side_effects, priority, modules, name
+        if not wait:
+            job = self._start(*found.graph(), self._options(*given, keep_going), found.restore)
+            keys = [self._dispatcher.new_key("compute", self) for _ in each]
+            futures = of_jobs.futures_for(job._lighten(), keys)
+            return futures if is_several else futures[0] if len(each) == 1 else tuple(futures)
         job = self._start(*found.graph(), self._options(*given, keep_going, is_waited_for=True))
 
         def finish() -> Any:
@@ -650,6 +669,9 @@ class Client(Publishing, SettingAside):
         connection = self._connection
         if not compiled.tasks:
             return RemoteGraph.empty(connection.session(Patience()))
+        if options.name == naming.script_name():
+            name = naming.job_name(compiled.files.claims.addresses if compiled.files else ())
+            options = dataclasses.replace(options, name=name[:_LONGEST_NAME])
         remote = submission.launch(connection, compiled, plan, options)
         if remote.detached and remote.tentative:  # it has failed, and nobody could collect that
             error = Job(self, connection, remote, plan, compiled)._failure()
@@ -671,13 +693,6 @@ def _compile(dsk: Any, keys: Any, persist: bool) -> CompiledGraph:
         for call in as_settled(awaited, Deadline(None)):
             if (error := call.error()) is not None:
                 raise error
-
-
-def _script_name() -> str:
-    """Or the notebook's, which Jupyter gives to its kernels."""
-    path = getattr(sys.modules["__main__"], "__file__", None) or os.environ.get("JPY_SESSION_NAME")
-    folder, file = os.path.split(path or "python")
-    return os.path.basename(folder) if file == "__main__.py" else file
 
 
 def _collections_in(arguments: tuple[Any, ...], optimize: bool) -> Arguments:

@@ -94,6 +94,7 @@ class Connection:
         self.forwarded: dict[str, int] = {}  # as in ``Logs``; replaced, and never changed
         self.is_cluster_closed = False  # by this process, so none of its tasks is left
         self.last_job = ""  # the id of the latest
+        self.recordings: dict[object, list[str]] = {}  # each gains the id of every new job
         self._user = user or _login_name()
         self._pid = os.getpid()
         self._session: Session | None = None
@@ -244,7 +245,11 @@ class Connection:
         return ClientHello(self._user, library_versions(), processes.own_name())
 
     def joined(self, welcome: Welcome) -> None:
-        self._session = Session(self._dialer, welcome)
+        try:
+            self._session = Session(self._dialer, welcome)
+        except Exception as error:  # which would otherwise pass for the scheduler's silence
+            self._trouble = OSError(f"it answered, but this client failed: {error!r}")
+            raise
         self.is_cluster_closed = False
         self.link_changed(True)
 

@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
-from tidegraph.client import finishing, notices
+from tidegraph.client import display, finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.endings import explain, together, with_files, with_hot_key
@@ -130,6 +130,15 @@ class Job:
 
     def __repr__(self) -> str:
         return f"<Job {self.id}: {self._latest()}>"
+
+    def _repr_html_(self) -> str:
+        bar, remote = self.progress()._repr_html_(), self._remote
+        name = remote.name or (remote.view.name if remote.view else "")
+        facts = {"Name": name} if name else {}
+        if self.done() and (error := self._failure()) is not None:
+            facts["Error"] = str(error)
+        page = self.id if self._plan.tasks else ""
+        return display.card("Tidegraph job", facts, self._connection, page, bar)
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a Job cannot be sent to a task: pass its result(), or use dask.delayed")
@@ -372,7 +381,7 @@ class Job:
         total = self._plan.tasks
         view = self._remote.view or GraphView(0, "", "arriving", total)
         if not self.done():
-            outlook = view.fraction, view.seconds_left
+            outlook = view.fraction, view.seconds_left, view.unmeasured
             state = "waiting for the scheduler" if self._connection.waiting else view.state
             return Progress(view.done, total, state, view.assigned, view.recomputed, *outlook)
         if self._remote.failure is None:

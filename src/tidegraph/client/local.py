@@ -20,6 +20,7 @@ from dask.utils import parse_bytes
 from tidegraph import unsupported
 from tidegraph.client import finishing, notices
 from tidegraph.client.connection import Connection
+from tidegraph.client.display import ShownCluster
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.net import shape
 from tidegraph.net.sockets import join_address
@@ -31,7 +32,7 @@ _START_SECONDS: Final = 120.0
 _HARMLESS_KEYWORDS: Final = frozenset({"name", "processes", "scheduler_port", "silence_logs"})
 
 
-class LocalCluster:
+class LocalCluster(ShownCluster):
     """A scheduler and workers, each in a process of its own, talking over loopback.
 
     It returns once every worker has joined. Closing it, or the end of this process by any means,
@@ -78,6 +79,8 @@ class LocalCluster:
         share_libraries: bool = False,
         **ignored: Any,
     ) -> None:
+        if why := unsupported.off_linux():
+            raise ClusterError(why)
         if ignored.pop("asynchronous", False):
             raise TypeError("there is no asyncio cluster: use asyncio.to_thread")
         if names := sorted(ignored.keys() - _HARMLESS_KEYWORDS):

@@ -86,6 +86,7 @@ class RemoteGraph:
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.hot_keys: dict[int, tuple[str, int]] = {}  # by split, each with its rows
         self.view: GraphView | None = None
+        self.name = ""  # if this process submitted it
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
         self.work = forerunners.Work()
         self.is_dropped = False  # unfinished, so its runs may go on

@@ -44,6 +44,7 @@ class GraphView(msgspec.Struct, tag=True):
     fraction: float | None = None  # of its slot time, once that can be estimated
     seconds_left: float | None = None
     lacking: list[str] = []  # as in ``DriverView``, if its tasks may have no other workers
+    unmeasured: int = 0  # as in ``JobReport``
 
 
 class StopView(msgspec.Struct):

@@ -17,6 +17,7 @@ import sys
 import weakref
 from typing import Any, Final, NoReturn
 
+from tidegraph import kernel
 from tidegraph.errors import GraphError
 from tidegraph.values import sharing, unsent
 from tidegraph.values.image_loading import SET_UP
@@ -45,7 +46,7 @@ def reduce_file(file: Any) -> Any:
     if type(raw) is not io.FileIO:
         raise TypeError(f"it goes through a {type(raw).__name__}")
     file.flush()
-    path, status = os.readlink(f"/proc/self/fd/{number}"), os.fstat(number)
+    path, status = kernel.path_of(number), os.fstat(number)
     if path != os.devnull and not (stat.S_ISREG(status.st_mode) and status.st_nlink):
         raise TypeError("it is no file that has a name")
     text = (file.encoding, file.errors, _newline_of(file)) if is_text else ()
@@ -266,14 +267,14 @@ def _set_variables(dataset: Any, settings: dict[str, list[bool]]) -> None:
 
 def _descriptors_named(name: str) -> list[int]:
     found = []
-    for number in os.listdir("/proc/self/fd"):
+    for number in map(int, os.listdir("/dev/fd")):
         with contextlib.suppress(OSError):
-            path = os.readlink(f"/proc/self/fd/{number}").removesuffix(" (deleted)")
-            found += [int(number)] * (os.path.basename(path) == name)
+            path = kernel.path_of(number).removesuffix(" (deleted)")
+            found += [number] * (os.path.basename(path) == name)
     return found
 
 
 def _unchanged_path(number: int) -> str:
     if not os.fstat(number).st_nlink:
         raise TypeError("its file was replaced or removed after it was opened")
-    return os.readlink(f"/proc/self/fd/{number}")
+    return kernel.path_of(number)

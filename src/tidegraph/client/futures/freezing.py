@@ -50,10 +50,10 @@ def freeze(
         try:
             if given.next_call(row):  # whose function and keywords must be other copies
                 head = b""
-            if function is frozen.same and (supplied := _supplied(*row)) is not None:
+            if function is frozen.same and (data := supplied(*row)) is not None:
                 if randomness.is_generator(*row):
                     key.generator = copy.deepcopy(row[0])
-                yield key, Frozen(frozen.SUPPLIED, b"", supplied, ())
+                yield key, Frozen(frozen.SUPPLIED, b"", data, ())
                 continue
             if named is None:
                 named = entangled.state_of(*keywords.values())
@@ -84,7 +84,7 @@ def freeze(
         yield key, Frozen(head, shared, arguments, tuple(inputs))
 
 
-def _supplied(value: object) -> bytes | None:
+def supplied(value: object) -> bytes | None:
     """Scattered data as a task would have left it, unless it holds futures."""
     inputs: dict[Key, int] = {}
     encoded = encode(value, origins.new_name, _DataPickler, (inputs, _Generators()))

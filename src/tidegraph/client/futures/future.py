@@ -11,6 +11,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self, cast
 
 from tidegraph import unsupported
+from tidegraph.client import display
 from tidegraph.client.call_state import Call, Graph, Held, Lost, Status
 from tidegraph.client.connection import TICK
 from tidegraph.client.futures import cancelling, repeats
@@ -87,6 +88,13 @@ class Future(TaskRef):
         return f"<Future: {self.key.call.status}, key: {self.key}>"
 
     __str__ = __repr__
+
+    def _repr_html_(self) -> str:
+        facts, call = {"Key": str(self.key), "Status": self.status}, self.key.call
+        if call.status == "error":
+            facts["Error"] = str(call.error())
+        job = place[0].id if (place := call.place) else ""
+        return display.card("Tidegraph future", facts, self.client._connection, job)
 
     if not TYPE_CHECKING:
 

@@ -39,7 +39,7 @@ class Copy(NamedTuple):
 
 
 def note(copy: Copy, info: dict[str, Any], maker: str) -> None:
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError, AttributeError):  # macOS has no such call
         os.setxattr(copy.path, _NOTE, json.dumps([copy.stamp, _version(info), maker]).encode())
 
 
@@ -64,7 +64,7 @@ def is_current(copy: Copy, cache: Any, path: str, ask: Ask, maker: str) -> bool:
 
 
 def _noted(copy: Copy) -> tuple[dict[str, str], str | None]:
-    with contextlib.suppress(OSError, ValueError):
+    with contextlib.suppress(OSError, ValueError, AttributeError):
         stamp, version, maker = json.loads(os.getxattr(copy.path, _NOTE))
         if stamp == copy.stamp:
             return version, maker

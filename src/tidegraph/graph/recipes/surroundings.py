@@ -8,6 +8,7 @@ import functools
 import os
 import site
 import sys
+import tempfile
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any, Final, NamedTuple
@@ -25,10 +26,19 @@ _in_force: Final[list[Variables]] = []
 
 
 def read() -> dict[str, Any]:
-    """In a client. ``os.umask`` could be asked only by changing it under other threads."""
-    with open("/proc/self/status", "rb", buffering=0) as status:
-        umask = int(status.read(256).partition(b"\nUmask:")[2].split()[0], 8)
-    return {"argv": list(map(str, sys.argv)), "umask": umask} | _variables()._asdict()
+    """In a client."""
+    return {"argv": list(map(str, sys.argv)), "umask": _umask()} | _variables()._asdict()
+
+
+def _umask() -> int:
+    """``os.umask`` could be asked only by changing it under other threads."""
+    with contextlib.suppress(FileNotFoundError), open("/proc/self/status", "rb", 0) as status:
+        return int(status.read(256).partition(b"\nUmask:")[2].split()[0], 8)
+    os.mkdir(probe := os.path.join(tempfile.gettempdir(), f"tidegraph-{os.urandom(8).hex()}"))
+    try:
+        return ~os.stat(probe).st_mode & 0o777
+    finally:
+        os.rmdir(probe)
 
 
 def listed() -> tuple[bytes, ...]:
@@ -87,8 +97,14 @@ def _sorted_out(
 def _at_start() -> dict[bytes, bytes]:
     """A process that has changed its user may not read them, and one with a new title has none."""
     entries = []
-    with contextlib.suppress(PermissionError), open("/proc/self/environ", "rb") as file:
-        entries = [entry.partition(b"=") for entry in file.read().split(b"\0")]
+    try:
+        with contextlib.suppress(PermissionError), open("/proc/self/environ", "rb") as file:
+            entries = [entry.partition(b"=") for entry in file.read().split(b"\0")]
+    except FileNotFoundError:  # on macOS
+        import psutil
+
+        pairs = psutil.Process().environ().items()
+        entries = [(os.fsencode(name), b"=", os.fsencode(value)) for name, value in pairs]
     return {name: value for name, sign, value in reversed(entries) if name and sign} or _first_seen
 
 

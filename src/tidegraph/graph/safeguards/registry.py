@@ -383,5 +383,7 @@ SPEEDUPS: Final = (
     Speedup(
         'joblib\'s backend "dask"', _each("joblib.", "parallel_config.__init__ Parallel.__init__")
     ),
+    Speedup("saying that XGBoost cannot train on a cluster", ("xgboost._get_client",)),
+    Speedup("saying that LightGBM cannot train on a cluster", ("lightgbm._get_dask_client",)),
     Speedup("saving lazy cubes", ("iris.get_dask_array_scheduler_type",)),
 )

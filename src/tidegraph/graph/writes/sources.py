@@ -15,6 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final
 
+from tidegraph import kernel
 from tidegraph.graph import access
 from tidegraph.graph.writes import claims, skeletons, staging
 from tidegraph.values import process_ids
@@ -276,7 +277,7 @@ def _copy(descriptor: int, path: str) -> str:
             with open(copy, "wb") as writing:
                 while data := os.pread(descriptor, _BLOCK, writing.tell()):
                     writing.write(data)
-            access.copy(f"/proc/self/fd/{descriptor}", copy)
+            access.copy(f"/dev/fd/{descriptor}", copy)
             _copies[key] = copy
         return _copies[key]
 
@@ -311,7 +312,7 @@ def _descriptors() -> dict[_Inode, int]:
 
 def _path_of(descriptor: int) -> str:
     try:
-        return os.readlink(f"/proc/self/fd/{descriptor}")
+        return kernel.path_of(descriptor)
     except OSError:
         return ""
 
