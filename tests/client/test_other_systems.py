@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tidegraph import Client, SchedulerUnavailable
+from tidegraph import Client, ClusterError
 from tidegraph.client import connection
 
 
@@ -30,5 +30,5 @@ def test_a_clients_own_failure_is_not_blamed_on_the_scheduler(cluster, monkeypat
         raise FileNotFoundError("/proc/missing")
 
     monkeypatch.setattr(connection, "Session", fail)
-    with Client(cluster) as client, pytest.raises(SchedulerUnavailable, match="/proc/missing"):
+    with Client(cluster) as client, pytest.raises(ClusterError, match="/proc/missing"):
         client.status()

@@ -100,6 +100,7 @@ class Connection:
         self._session: Session | None = None
         self._linked = threading.Event()
         self._trouble: OSError | None = None  # why the latest attempt to connect failed
+        self._defect: Exception | None = None  # why the latest session could not begin
         self._closed = False
         self._loop = uvloop.new_event_loop()
         self._stop = asyncio.Event()
@@ -114,6 +115,9 @@ class Connection:
             raise ClusterError("the client is closed")
         self.refuse_forks()
         while (session := self._session) is None or (linked and not self._linked.is_set()):
+            if (defect := self._defect) is not None:
+                reason = f"the scheduler answered, but this client failed: {defect!r}"
+                raise ClusterError(reason) from defect
             if isinstance(self._trouble, Rejected) or not patience.wait(self._linked):
                 raise self.unavailable()
         return session
@@ -246,9 +250,9 @@ class Connection:
 
     def joined(self, welcome: Welcome) -> None:
         try:
-            self._session = Session(self._dialer, welcome)
+            self._session, self._defect = Session(self._dialer, welcome), None
         except Exception as error:  # which would otherwise pass for the scheduler's silence
-            self._trouble = OSError(f"it answered, but this client failed: {error!r}")
+            self._defect = error
             raise
         self.is_cluster_closed = False
         self.link_changed(True)
