@@ -84,6 +84,11 @@ class BatchCluster(Cluster):
         """Return once so many have joined. Raises ``BatchError`` if jobs keep failing to start."""
         self._fleet.wait(n_workers, parse_timedelta(timeout))
 
+    def _facts(self) -> dict[str, str]:
+        queue = self._fleet.queue
+        running = sum(job.running for job in queue)
+        return {"Batch jobs": f"{running} running, {len(queue) - running} waiting"}
+
     def _start_scheduler(self, options: dict[str, Any]) -> None:
         settings, own = scheduler_settings(options), options.get("scheduler_options", {})
         packs = absolute(own["checkpoint_dir"]) if own.get("checkpoint_dir") else None
