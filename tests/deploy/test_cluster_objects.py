@@ -53,6 +53,7 @@ def test_it_scales_to_none_and_back_without_losing_what_cannot_be_remade(kind, j
         assert client is cluster.get_client() and client.cluster is cluster
         kept = client.persist(draw())
         before = kept.compute()
+        eventually(lambda: "1 running, 0 waiting" in cluster._repr_html_())
         cluster.scale(0)
         eventually(lambda: not cluster.job_ids)
         assert [death.drained for death in client.status().cluster.deaths] == [True]

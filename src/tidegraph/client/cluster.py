@@ -13,6 +13,7 @@ from dask.utils import parse_bytes, parse_timedelta
 from tidegraph import unsupported
 from tidegraph.client import current
 from tidegraph.client.connection import Connection
+from tidegraph.client.display import ShownCluster
 from tidegraph.client.fleet import Fleet
 from tidegraph.client.supervisor import Supervisor, close_unasked
 
@@ -25,7 +26,7 @@ class JobSize(NamedTuple):
     memory: int
 
 
-class Cluster(abc.ABC):
+class Cluster(ShownCluster, abc.ABC):
     """A scheduler, and workers whose number can be set or left to follow the queue."""
 
     cluster_file: Path
