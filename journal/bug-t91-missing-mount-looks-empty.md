@@ -33,3 +33,5 @@ The test is `test_no_program_or_compiled_code_finds_a_refused_folder_empty`.
 
 **Still open.** C code inside the executor that opens a refused *file*, and ignores the error, is not seen. Its call comes from the same address as Python's. Stopping the opens without `O_CLOEXEC`, which Python always gives, would catch only part of them, and was not tried.
 Where tracing is refused, C code's listings and programs that work out their paths are not seen either. Failing closed there would refuse every program. The test is `test_what_no_recorder_sees_of_a_refused_folder`.
+
+**On the file server.** An independent tester found that a client's own disk is compared only under the same kernel. So if every worker lacks the mount of it, and none has it in `/etc/fstab`, a task lists an empty folder with no error. `test_a_clients_disk_that_every_worker_lacks_is_not_found_empty` is expected to fail for that.

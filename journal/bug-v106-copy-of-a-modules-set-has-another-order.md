@@ -25,3 +25,13 @@ Three more faults of the same rule were found and fixed with it. A set in a clas
 **Cost.** Such a copy is sorted as it is made. Up to 64 members it gets a table of its own, since `pprint` and `joblib.hash` could tell the subclass that larger ones have. Modules that name such a global are compiled again in each executor.
 
 **Since.** Narrowed with [the image](modules-as-an-image.md), which says what remains and what was tried.
+
+## An independent tester's verdict
+
+By reading. None of this was built or measured.
+
+**I find no way to tell it from a right program.** A library's set is made in C, where no hook sees it, and a worked-out value shows no order. Refusing every module that iterates over a set of text would refuse `list(set(names))`, which is ordinary and nearly always harmless.
+
+**I do see a way to make it right,** so I cannot say that the attempt failed. The spike that gives executors the script's secret reached all five forms, and was left for its cost. That cost assumes that every script whose modules make a set needs it. A set whose only uses are `in`, `len` and `sorted` lends no order, and the source can acquit those. If it cannot, the script gets the slower executors, so a needless doubt costs 3 s an executor and never an answer. Where tracing is refused, the remainder would stay. Whether that is bearable depends on how many scripts are left, which nobody has counted. Sets that hash by address would still need the lending.
+
+**The edited file can be told now.** `set_orders.following` knows when the source no longer compiles to the function, and then silently sends it as it is. It could refuse that function, and ask for a reload. That would refuse some right programs, but only those that are edited and not reloaded, and that make a set.

@@ -1916,3 +1916,19 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | 904dfa14 dates upgraded jobs to the test's present | Accepted as set-up: a real module is older than its job. The answers are unchanged. No test was found that has such a job refused for an edited function |
 | Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
 | Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
+
+## Review of the rows on mounts, set-ups and stored blobs
+
+A second independent tester, a model that wrote none of these changes, compared the old and new tests by reading.
+
+| Change | Verdict |
+|---|---|
+| Fifteen jobs go elsewhere, and the two expected failures | Stricter. Each job now runs once, and not until the worker is found out, but a lacking worker must finish nothing |
+| A task that cannot move | As strict. It no longer starts, so one way of looking stands for seven. Its case with a lacking majority is the jobs' case with three such workers |
+| A doubted worker serves others (three tests) | **Weaker, as its row says.** A worker that lacks another's bind mount was among them, and is now tried only against a client's view, and in the table. No old demand of an answer was lost |
+| The table of doubts | As strict. Each old case has a counterpart, and the one that changes sides now refuses |
+| `--no-compare-mounts` in `test_missing_mounts.py`, `test_shared_folders.py`, `test_admitted_waits.py`, `test_cli_confinement.py`, nine scripts and Icechunk's | Accepted: only the flag changes. They no longer show the default, so no test hangs or removes checkpoint storage while mounts are compared |
+| `test_doubted_workers.py`, and the two tests of the search's imports | Accepted. Their code has gone, and `test_nothing_in_a_pickle_is_called` stays |
+| A counter must be refused, and the memo is a tested one | **Not as strict.** An unguarded memo and a counter had to give the serial answer. Now the counter must raise, and the unguarded memo has no case. Such programs were right in 0.3.0: N210 has the lost demand |
+| V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
+| Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |

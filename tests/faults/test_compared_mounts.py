@@ -208,6 +208,28 @@ def test_a_lone_worker_does_not_find_its_mount_empty(rig, cover):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    "is_near",
+    [True, pytest.param(False, marks=open_bug("T91: another machine's disks are not compared"))],
+    ids=["beside the worker", "on the file server"],
+)
+def test_a_clients_disk_that_every_worker_lacks_is_not_found_empty(rig, is_near):
+    (data := rig.folder / "data").mkdir()
+    (kernel := rig.folder / "kernel").write_text(str(uuid.uuid4()))
+    elsewhere = "" if is_near else f"&& mount --bind {kernel} /proc/sys/kernel/random/boot_id"
+    within = mounting(f"-t tmpfs none {data} && touch {data}/a {elsewhere}")
+    script = (
+        "import os, sys, tidegraph\nwith tidegraph.Client(sys.argv[1]) as client:\n"
+        "    call = client.submit(os.listdir, sys.argv[2])\n"
+        "    print(call.exception() or call.result())"
+    )
+    rig.start(1)
+    command = [*within, sys.executable, "-c", script, rig.cluster_file, data]
+    shown = subprocess.check_output(command, text=True, timeout=PATIENCE)
+    expect("lacks the mount" in shown, shown)
+
+
+@pytest.mark.slow
 def test_all_workers_serve_a_cluster_that_says_it_shares_nothing(rig):
     def meet(diary, own, other):
         diary.open(own)
