@@ -1896,6 +1896,8 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
 | V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
 | `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
+| `test_slurm_planning.py`: the three tests that replaced functions of `deploy.slurm` | They replace the same methods of `SlurmJob` | The commands moved there. The demands are the same |
+||||||| feb4c137
 
 ## Review of undoing, cancelling, and the rows from 052419c6 to feb4c137
 
@@ -1932,3 +1934,12 @@ A second independent tester, a model that wrote none of these changes, compared 
 | A counter must be refused, and the memo is a tested one | **Not as strict.** An unguarded memo and a counter had to give the serial answer. Now the counter must raise, and the unguarded memo has no case. Such programs were right in 0.3.0: N210 has the lost demand |
 | V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
 | Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |
+||||||| d6f42be2
+
+
+## The manual
+
+| Check | Change |
+|---|---|
+| `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
+| `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |

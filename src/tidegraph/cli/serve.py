@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Final
 
 import click
 
-from tidegraph.cli.paths import FOLDER, STORAGE, several
+from tidegraph.cli.paths import FOLDER, STORAGE, bucket, several
 from tidegraph.cli.settings import (
     Command,
     Several,
@@ -27,6 +27,7 @@ from tidegraph.cli.settings import (
     variable_names,
 )
 from tidegraph.net import shape
+from tidegraph.net.sockets import address_of, is_wildcard
 
 if TYPE_CHECKING:
     from tidegraph.eventlog import LogSettings
@@ -116,10 +117,17 @@ _scheduler = settings(
         "outlive all workers, instead of into other workers' memory.",
     ),
     setting(
+        "--checkpoint-bucket",
+        type=bucket,
+        metavar="URL",
+        help="For workers that share no folder, such as s3://bucket/prefix. Checkpoints go there, "
+        "encrypted. The scheduler and each worker use their own credentials, as fsspec finds them.",
+    ),
+    setting(
         "--drain-space",
         type=size,
         default="4GiB",
-        help="Without --checkpoint-dir, how much of the state's disk may hold the data of draining "
+        help="Without either, how much of the state's disk may hold the data of draining "
         "workers that no other worker can take.",
     ),
     setting(
@@ -265,6 +273,12 @@ def scheduler(**options: Any) -> None:
     metavar="HOST:PORT[-PORT]",
     help="For peers.  [default: any port, on the interface that reaches the scheduler]",
 )
+@setting(
+    "--interface",
+    type=address_of,
+    metavar="NAME",
+    help="The network interface for peers, such as ib0, in place of --listen's host.",
+)
 @_advertise
 @setting("--machine", help="The same for workers that fail together.  [default: the host name]")
 @setting("--label", help="Any text, such as a batch job's id, for status --json to show.")
@@ -275,6 +289,9 @@ def worker(count: int | None, listen: tuple[str, int, int] | None, **options: An
     from tidegraph.runtime.worker.memory import machine_memory
 
     host, first, last = listen or ("", 0, 0)
+    if options["interface"] and not is_wildcard(host):
+        raise click.UsageError("--interface and the host in --listen say the same: give only one")
+    host = options["interface"] or host
     ports = last - first + 1
     if options["slots"] == _AUTO or not (options["slots"] or count or _is_sized(options)):
         cores = min(shape.usable_cores(), max(1, machine_memory() // _LEAST_SLOT_BYTES))
@@ -304,7 +321,7 @@ def up(workers: int | None, **options: Any) -> None:
     guards = guards_in_file() if options["confine"] else ()
     places = ("state-dir", "state-mirror") if options["state"] else ()
     mind_ignored("worker", vital=guards)
-    mind_ignored("scheduler", vital=("checkpoint-dir", "tls", *places))
+    mind_ignored("scheduler", vital=("checkpoint-dir", "checkpoint-bucket", "tls", *places))
     if options["slots"] == _AUTO:
         count, options["slots"] = shape.whole_machine(shape.usable_cores(), workers, alone=True)
     else:
@@ -341,6 +358,8 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
     from tidegraph.runtime.scheduler import SchedulerConfig
 
     require_on("state", "state_dir", "state_mirror")
+    if options["checkpoint_dir"] and options["checkpoint_bucket"]:
+        raise click.UsageError("give --checkpoint-dir or --checkpoint-bucket, not both")
     path: Path = options["cluster_file"]
     state_dir = options["state_dir"] or private_folder(path) / "state"
     return SchedulerConfig(
@@ -360,6 +379,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         spool_dir=options["spool_dir"],
         spool_memory=options["spool_memory"],
         checkpoint_dir=options["checkpoint_dir"],
+        checkpoint_bucket=options["checkpoint_bucket"] or "",
         state_dir=state_dir if options["state"] else None,
         drain_space=options["drain_space"],
         state_mirror=options["state_mirror"] if options["state"] else None,
