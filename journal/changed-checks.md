@@ -1895,6 +1895,7 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 |---|---|---|
 | An unnamed job's row in `test_history.py` | Its name is the file and line that made it, and not the script's | The design changed. It is still compared exactly |
 | `test_a_performance_report_is_of_the_last_job`, now `..._is_of_its_whole_block` | It also demands the block's first job, no earlier one, and a file after an error | It demands more |
+| `test_computing_a_persisted_collection_in_a_task_is_explained_...` | That task must now give the answer. The error and its advice are demanded of an optimised collection | It demands more |
 
 ## Set-ups by unknown libraries
 

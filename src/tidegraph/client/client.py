@@ -231,9 +231,10 @@ class Client(Publishing, SettingAside):
         job = self._start(dsk, keys, self._options(*given, keep_going, is_waited_for=True))
         return retrying.waiting(job, job.result)
 
-    def _start_unnoticed(self, dsk: Any, keys: Any) -> Job:
-        """For a graph that the user did not ask for, and is not waiting for."""
-        options = self._options(None, None, None, None, 0, (), None, is_asked_for=False)
+    def _start_unnoticed(self, dsk: Any, keys: Any, is_urgent: bool = False) -> Job:
+        """For a graph that the user did not ask for."""
+        priority = whole_priority(math.inf) if is_urgent else 0
+        options = self._options(None, None, None, None, priority, (), None, is_asked_for=False)
         return self._start(dsk, keys, options)._lighten()
 
     def compute(

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import itertools
+import math
 import os
 import threading
 import time
@@ -23,6 +24,7 @@ from tidegraph.client.session import Session
 from tidegraph.errors import (
     CannotRetry,
     ClusterError,
+    GraphError,
     GraphLost,
     JobCancelled,
     SchedulerUnavailable,
@@ -36,6 +38,7 @@ from tidegraph.graph.recipes.environment import pack_amendment
 from tidegraph.graph.writes import reads
 from tidegraph.graph.writes.claims import Claims, await_end, under_way
 from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.protocol.names import SMALL_GRAPH
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, AskSaved, Preamble
 from tidegraph.values import computed_text, decode
@@ -43,6 +46,12 @@ from tidegraph.values import computed_text, decode
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 _QUIET_TICKS: Final = 2  # of the scheduler, for which a failure is held back without a word
 _COPY_SECONDS: Final = 10.0
+_MOST_CARRIED: Final = 100_000_000  # bytes
+_FETCHED_AT_ONCE: Final = SMALL_GRAPH // 4  # so as not to queue behind the graph that waits for it
+_TOO_LARGE: Final = (
+    f"all that was persisted with it is over {_MOST_CARRIED // 10**6} MB, or is another user's. "
+    "Give the part that the task needs to a dask.delayed function, which then receives its value"
+)
 _AWAITS_TASKS: Final = "Waiting for the tasks that have started to finish. Ctrl-C cancels them."
 _NOT_KEPT: Final = (
     "its work is not kept. That is so if no task's own error ended it, if an at_most_once task had "
@@ -85,7 +94,9 @@ class Submitter(Protocol):
 
     def get(self, dsk: Any, keys: Any) -> Any: ...
 
-    def _start_unnoticed(self, dsk: Any, keys: Any) -> "Job": ...
+    def scatter(self, data: Any) -> Any: ...
+
+    def _start_unnoticed(self, dsk: Any, keys: Any, is_urgent: bool = False) -> "Job": ...
 
 
 class Job:
@@ -500,6 +511,8 @@ class PersistedOutputs:
         self._copying: Job | None = None  # see ``kept_classes``
         self._copied_tasks: list[int] = []
         self._copies: dict[int, Any] = {}
+        self._carried: dict[tuple[tuple[int, int], ...], list[Any]] = {}
+        self._scattered: dict[tuple[tuple[int, int], ...], Any] = {}
         self._patience = _COPY_SECONDS
         self._hold = _Hold()
         job._keep_while_writing(self._hold)
@@ -529,6 +542,32 @@ class PersistedOutputs:
 
     def fetch(self, handle: Persisted) -> Any:
         return self.job._client.get({"fetch": handle}, "fetch")
+
+    def values_of(self, tasks: tuple[tuple[int, int], ...]) -> list[Any]:
+        """Copies of these outputs, each a graph and a task, for tasks to carry: see ``carried``."""
+        if tasks not in self._carried:
+            self.job.wait()
+            if (failure := self.failure()) is not None:
+                raise failure
+            views = [self.job._connection.ask(AskProgress, x).result for x in dict(tasks)]
+            sizes = [x.held_bytes if isinstance(x, GraphView) else math.inf for x in views]
+            if sum(sizes) > _MOST_CARRIED:
+                raise GraphError(_TOO_LARGE)
+            values = []
+            for start in range(0, len(tasks), _FETCHED_AT_ONCE):
+                some = tasks[start : start + _FETCHED_AT_ONCE]
+                fetching = {("fetch", n): Persisted(*x, self) for n, x in enumerate(some)}
+                values += self.job._client._start_unnoticed(fetching, [*fetching], True).result()
+            self._carried[tasks] = values
+        return self._carried[tasks]
+
+    def future_of(self, tasks: tuple[tuple[int, int], ...]) -> Any:
+        """The same, scattered."""
+        known = self._scattered.get(tasks)
+        if known is None or known.key.call.status == "error":
+            (known,) = self.job._client.scatter([self.values_of(tasks)])
+            self._scattered[tasks] = known
+        return known
 
     def begin_to_copy(self, most_bytes: int) -> None:
         """Fetch the outputs, unless they are larger. That needs a slot, so it does not wait."""
