@@ -370,10 +370,16 @@ def in_hdf5(path, day):
 
 
 @pytest.mark.parametrize(
-    ("store", "skips"),
-    [(add, True), (add, False), pytest.param(in_hdf5, True, marks=pytest.mark.slow)],
+    ("store", "skips", "is_old"),
+    [(add, skips, is_old) for skips in (True, False) for is_old in (False, True)]
+    + [pytest.param(in_hdf5, True, False, marks=pytest.mark.slow)],
 )
-def test_nor_may_a_server_have_it_skip_part_of_one_file(client, tmp_path, crash, store, skips):
+def test_nor_may_a_server_have_it_skip_part_of_one_file(
+    client, tmp_path, crash, store, skips, is_old
+):
+    if is_old:
+        add(tmp_path / "archive", "old")
+
     class Once(socketserver.StreamRequestHandler):
         def handle(self):
             self.wfile.write(b"new" * ((day := self.rfile.readline()) not in done or not skips))
@@ -504,6 +510,22 @@ def test_files_that_a_later_job_has_seen_stay(client, tmp_path, pause, count):
         (first,), seen = draw([0]), client.submit(draw, [count - 2, count - 1]).result(PATIENCE)
     drawn = future.result(PATIENCE)
     assert drawn[-2:] == seen and drawn[0] != first
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_an_empty_mark_is_not_half_written(client, tmp_path, pause, in_place, is_shared, is_undone):
+    def begin():
+        (tmp_path / "begun").touch()
+        unless_there(text, tmp_path / "day", pause)
+
+    future = client.submit(begin) if is_undone else client.submit(in_place, begin)
+    with pause.meanwhile():
+        time.sleep(0.05)  # for the file system's clock
+        if is_shared:
+            client.submit((tmp_path / "begun").touch).result(PATIENCE)
+    future.result(PATIENCE)
+    assert tree(tmp_path) == {"begun": b"", "day": b"1\n1\n"}
 
 
 def test_a_file_that_is_mended_before_a_retry_stays(client, tmp_path):
