@@ -67,9 +67,9 @@ All are from real clusters on a busy machine, except the last row but one.
 
 | What | Target | Figure | Verdict |
 |---|---|---|---|
-| 105 kills of `cdo`, `ncap2` and `tar`, 30 of them under `timeout` | None silently wrong | 104 right. One raised, and its cause is fixed. The prototype's count for the hooks was 34 right and 30 wrong, of 100 | Met |
-| The prototype's catalogue of programs and kills | None silently wrong | All 399 kills were right, before the fixes of T220 to T227 | Met |
-| Its random programs, each killed once | None silently wrong | All 361 were right | Met |
+| 105 kills of `cdo`, `ncap2` and `tar`, 30 of them under `timeout` | None silently wrong | 104 right. One raised; after its fix, 56 more were all right. The prototype's count for the hooks was 34 right and 30 wrong, of 100 | Met |
+| The prototype's catalogue of programs and kills | None silently wrong | All 399 kills were right, before the fixes of T220 to T227. So were 76 of them again afterwards | Met |
+| Its random programs, each killed once | None silently wrong | All 533 were right | Met |
 | Creating a small file | No slower than the hooks | 9.0 and 7.7 ms, against 11.5 and 8.4. Those are medians of 30 batches of 100 files, in turns, with the machine overloaded. The best batch took 3.5 against 4.3. Before the syncing thread lingered: 10.6 and 9.0 | Met under load. On a quieter machine it was 3.3 and 4.0 against 2.9, before that change |
 | A new Zarr array of 10,000 chunks, over its unwatched time | 1.3 | 1.16: 22.7 s over 19.6. The prototype measured 2.6 for the hooks | Met, in one run |
 | ARM64 | Works | A kill, an undoing, `keep_files` and two errors were right, under QEMU with Linux 6.1 | Met, in one run |

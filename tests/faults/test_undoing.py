@@ -1,6 +1,7 @@
 """A lost run is undone whole before its task runs again, and nothing of anybody else's with it."""
 
 import contextlib
+import errno
 import fcntl
 import logging
 import logging.handlers
@@ -603,6 +604,16 @@ def test_what_a_task_removes_is_freed_once_it_will_not_run_again(cluster, tmp_pa
     with Client(cluster) as client, contextlib.suppress(ZeroDivisionError):
         client.get({"a": (lambda: (path.unlink(), ending()),)}, "a")
     eventually(lambda: (tmp_path / "twin").stat().st_nlink == 1, PATIENCE)
+
+
+def test_a_lack_of_room_names_what_undoing_takes(client, tmp_path, crash):
+    def replace():
+        path.unlink(), crash()
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    (path := tmp_path / "old").write_text("1")
+    notes = " ".join(client.submit(replace).exception(PATIENCE).__notes__)
+    assert "What a task removes takes room" in notes and "tidegraph aside" in notes
 
 
 # Turns.

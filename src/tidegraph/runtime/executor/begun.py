@@ -4,6 +4,7 @@ Its ``recorder`` sees local paths. Hooks see remote storage, and which folders a
 """
 
 import contextlib
+import errno
 import gc
 import os
 import threading
@@ -44,6 +45,8 @@ from tidegraph.runtime.executor.shards import Cell
 from tidegraph.runtime.executor.system_calls import stop_at
 
 _NOTHING: Final = Account()
+_KEPT: Final = "What a task removes takes room until it ends, or calls tidegraph.keep_files()."
+_SET_ASIDE: Final = "An earlier run's files may be taking room: see `tidegraph aside`."
 
 
 class ContestedFile(RuntimeError):
@@ -186,6 +189,11 @@ class BegunFiles:
                     error = _caused_by(refusal, error)
                 elif account.contested:
                     error = _caused_by(_contested(account), error)
+            if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+                if account.has_kept:
+                    error.add_note(_KEPT)
+                if self._inheritance.has_records:
+                    error.add_note(_SET_ASIDE)
             unfinished = [*account.written, *(file.path for file in self._unfinished())]
             if isinstance(error, UnfinishedFile):
                 self.left.named(error)
