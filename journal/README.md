@@ -98,6 +98,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Rebuilding the scheduler around a plan](rebuilt-scheduler.md)
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
+- [Parcels: a design, not yet built](parcels.md)
 - [A second process for a large cluster's sockets](switchboard.md)
 - [Exchanges are split evenly](even-splits.md)
 - [What a graph waits for goes first](crowded-links.md)
@@ -209,6 +210,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [One queue for all of CI](test-queue.md)
 - [CI in fifteen minutes](ci-in-fifteen-minutes.md)
+- [Taking three designs through CI, and what is left of them](three-designs-through-ci.md)
 - [What CI showed on bde75636](ci-on-bde75636.md)
 - [Eased checks, tried again](eased-checks-again.md)
 - [Two refusals by CI, and a history that was lost](landing.md)
@@ -223,10 +225,3 @@ N for needless failures, and K for what had been written down as a limit.
 - [A short manual, and what left it](short-manual.md)
 - [A first use, from the README alone](first-use.md)
 - [One of each, and a trial of the architecture page](one-of-each.md)
-
-## Work that is left
-
-- [Unfinished work](unfinished.md)
-- [Unfinished: cancelling](unfinished-cancelling.md)
-- [What is left of recording and undoing files](unfinished-files.md)
-- [What is left of the modules' image](unfinished-images.md)

@@ -1,4 +1,4 @@
-# K17: a failed graph that waits for its runs goes on restoring
+# K20: a failed graph that waits for its runs goes on restoring
 
 **Found by** the soak, seed 3366.
 

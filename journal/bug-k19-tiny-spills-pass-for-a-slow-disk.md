@@ -1,4 +1,4 @@
-# K16: tiny spills pass for a slow disk
+# K19: tiny spills pass for a slow disk
 
 **Found by** chaos, seed 1, in CI. A minute after the last fault, a healthy worker of four slots idled to the end of the run, while 37,000 tasks were ready.
 
