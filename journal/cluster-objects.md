@@ -19,3 +19,5 @@
 | How KEDA reads it | Through Prometheus | Directly: the scheduler's certificate does not name the service, so the token would go over an unchecked link |
 
 **Not tested.** Neither Debian nor conda-forge has a PBS server. `deploy/pbs.py` follows OpenPBS's pages for `qsub`, `qselect`, `qstat`, `qsig` and `qdel`, and has run only against `tests/deploy/stand_in.py`. There was no Kubernetes either.
+
+**Measured,** once each on a one-node Slurm 22.05. The capped user now has 1 job, and the work for a GPU none. At first a closing cluster only cancelled its jobs, whose workers then drained towards a scheduler that had gone: the queue emptied after 32.5 s. With SIGINT before the cancel it took 0.7 s.
