@@ -1782,6 +1782,8 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | A `LocalCluster` sets a half file aside as it closes, after its client has closed | After its client has closed by force | Otherwise the writer is left to finish |
 | An analyst's environment starts with as many seccomp filters as a task has | With exactly two fewer | The filters for changes of paths, and for looks at them, come with the first task |
 | A task upgrades its environment and crashes; a shell marks its first run with `mkdir`; a table's cell marks that it has gone off | The upgrade and the cell's mark are unrecorded, and the shell's is a pipe | They would be undone |
+| After a rerun has written over an archive, each input is in that or in its folder (T223) | The task fails and names the missing input, which can be got back | It cannot be told from an old output until the rerun has ended |
+| A run that is not undone has at most one file set aside (`test_undoing_programs.py`) | Likewise, besides the inputs that it had removed | T223 |
 | `test_begun_core.py` excuses a reader that races a rewriter only if the file was there as that was granted, and it lived to hear so (seeds 489 and 929) | If it was granted after the file's writer was | The scheduler cannot tell a dead run's late request from a live one's. The first condition leaves a gap between a grant and its write, and the second was a slip of the port |
 | Its runs ask that a new file be set aside if they are lost (`NEW`) | They begin it as executors now do (`MADE`). At a restart, the record of a file that its run did make becomes `NEW`, as in an earlier release's state. All assertions and seeds stay, and 3,874 files are set aside | No executor asks that any more. With it, a dead run's late request had another's whole file set aside (seed 1422, and seed 5449 on the code before) |
 
@@ -1895,6 +1897,7 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 |---|---|---|
 | An unnamed job's row in `test_history.py` | Its name is the file and line that made it, and not the script's | The design changed. It is still compared exactly |
 | `test_a_performance_report_is_of_the_last_job`, now `..._is_of_its_whole_block` | It also demands the block's first job, no earlier one, and a file after an error | It demands more |
+| `test_computing_a_persisted_collection_in_a_task_is_explained_...` | That task must now give the answer. The error and its advice are demanded of an optimised collection | It demands more |
 
 ## Set-ups by unknown libraries
 
@@ -1925,6 +1928,24 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | 904dfa14 dates upgraded jobs to the test's present | Accepted as set-up: a real module is older than its job. The answers are unchanged. No test was found that has such a job refused for an edited function |
 | Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
 | Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
+
+## Review of the rows on mounts, set-ups and stored blobs
+
+A second independent tester, a model that wrote none of these changes, compared the old and new tests by reading.
+
+| Change | Verdict |
+|---|---|
+| Fifteen jobs go elsewhere, and the two expected failures | Stricter. Each job now runs once, and not until the worker is found out, but a lacking worker must finish nothing |
+| A task that cannot move | As strict. It no longer starts, so one way of looking stands for seven. Its case with a lacking majority is the jobs' case with three such workers |
+| A doubted worker serves others (three tests) | **Weaker, as its row says.** A worker that lacks another's bind mount was among them, and is now tried only against a client's view, and in the table. No old demand of an answer was lost |
+| The table of doubts | As strict. Each old case has a counterpart, and the one that changes sides now refuses |
+| `--no-compare-mounts` in `test_missing_mounts.py`, `test_shared_folders.py`, `test_admitted_waits.py`, `test_cli_confinement.py`, nine scripts and Icechunk's | Accepted: only the flag changes. They no longer show the default, so no test hangs or removes checkpoint storage while mounts are compared |
+| `test_doubted_workers.py`, and the two tests of the search's imports | Accepted. Their code has gone, and `test_nothing_in_a_pickle_is_called` stays |
+| A counter must be refused, and the memo is a tested one | **Not as strict.** An unguarded memo and a counter had to give the serial answer. Now the counter must raise, and the unguarded memo has no case. Such programs were right in 0.3.0: N210 has the lost demand |
+| V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
+| Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |
+||||||| d6f42be2
+
 
 ## The manual
 

@@ -178,6 +178,21 @@ def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path
     first.exception(PATIENCE)
 
 
+@open_bug("V171: only tasks' looks are seen")
+def test_so_can_the_script(client, tmp_path, gate):
+    def draw():
+        if not split.exists():
+            split.write_text(os.urandom(8).hex())
+        gate()
+
+    split = tmp_path / "split"
+    future = client.submit(draw)
+    gate.executor()
+    read = split.read_text()
+    kill_at(gate)
+    expect(future.exception(PATIENCE) or split.read_text() == read, "another has been drawn")
+
+
 def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_path, gate):
     def first():
         out.mkdir(exist_ok=True)
@@ -231,7 +246,6 @@ def test_any_job_that_has_skipped_a_file_can_count_on_it(client, tmp_path, gate,
     first.exception(PATIENCE)
 
 
-@open_bug("T226: any line pays for all those that were undone")
 def test_a_later_line_does_not_stand_for_one_that_was_skipped(client, tmp_path, crash):
     def collect():
         with closing(logging.FileHandler(log)) as handler:
@@ -248,7 +262,6 @@ def test_a_later_line_does_not_stand_for_one_that_was_skipped(client, tmp_path, 
     expect(error or out.read_text() == "old ab", f"it holds {out.read_text()!r}")
 
 
-@open_bug("T227: the metadata are set aside from under another graph's chunks")
 def test_an_array_that_another_graph_has_filled_stays(client, tmp_path, gate):
     def begin():
         if not path.exists():
@@ -273,7 +286,6 @@ def test_a_task_that_has_kept_a_mark_may_make_an_hdf5_file_again(client, tmp_pat
     assert half_writers.values(half_writers.by_h5py, path) == [1, 1]
 
 
-@open_bug("T225: it waits for the scheduler between the two steps, and the line is on no record")
 def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     def sweep():
         for path in sorted(inputs.iterdir()):

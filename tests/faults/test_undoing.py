@@ -1,6 +1,7 @@
 """A lost run is undone whole before its task runs again, and nothing of anybody else's with it."""
 
 import contextlib
+import errno
 import fcntl
 import logging
 import logging.handlers
@@ -370,10 +371,16 @@ def in_hdf5(path, day):
 
 
 @pytest.mark.parametrize(
-    ("store", "skips"),
-    [(add, True), (add, False), pytest.param(in_hdf5, True, marks=pytest.mark.slow)],
+    ("store", "skips", "is_old"),
+    [(add, skips, is_old) for skips in (True, False) for is_old in (False, True)]
+    + [pytest.param(in_hdf5, True, False, marks=pytest.mark.slow)],
 )
-def test_nor_may_a_server_have_it_skip_part_of_one_file(client, tmp_path, crash, store, skips):
+def test_nor_may_a_server_have_it_skip_part_of_one_file(
+    client, tmp_path, crash, store, skips, is_old
+):
+    if is_old:
+        add(tmp_path / "archive", "old")
+
     class Once(socketserver.StreamRequestHandler):
         def handle(self):
             self.wfile.write(b"new" * ((day := self.rfile.readline()) not in done or not skips))
@@ -506,6 +513,22 @@ def test_files_that_a_later_job_has_seen_stay(client, tmp_path, pause, count):
     assert drawn[-2:] == seen and drawn[0] != first
 
 
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_an_empty_mark_is_not_half_written(client, tmp_path, pause, in_place, is_shared, is_undone):
+    def begin():
+        (tmp_path / "begun").touch()
+        unless_there(text, tmp_path / "day", pause)
+
+    future = client.submit(begin) if is_undone else client.submit(in_place, begin)
+    with pause.meanwhile():
+        time.sleep(0.05)  # for the file system's clock
+        if is_shared:
+            client.submit((tmp_path / "begun").touch).result(PATIENCE)
+    future.result(PATIENCE)
+    assert tree(tmp_path) == {"begun": b"", "day": b"1\n1\n"}
+
+
 def test_a_file_that_is_mended_before_a_retry_stays(client, tmp_path):
     future = client.submit(unless_there, text, path := tmp_path / "day", lambda: 1 / 0)
     assert isinstance(future.exception(PATIENCE), ZeroDivisionError)
@@ -581,6 +604,16 @@ def test_what_a_task_removes_is_freed_once_it_will_not_run_again(cluster, tmp_pa
     with Client(cluster) as client, contextlib.suppress(ZeroDivisionError):
         client.get({"a": (lambda: (path.unlink(), ending()),)}, "a")
     eventually(lambda: (tmp_path / "twin").stat().st_nlink == 1, PATIENCE)
+
+
+def test_a_lack_of_room_names_what_undoing_takes(client, tmp_path, crash):
+    def replace():
+        path.unlink(), crash()
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    (path := tmp_path / "old").write_text("1")
+    notes = " ".join(client.submit(replace).exception(PATIENCE).__notes__)
+    assert "What a task removes takes room" in notes and "tidegraph aside" in notes
 
 
 # Turns.
