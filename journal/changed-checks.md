@@ -1907,7 +1907,6 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
 | `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
 | `test_slurm_planning.py`: the three tests that replaced functions of `deploy.slurm` | They replace the same methods of `SlurmJob` | The commands moved there. The demands are the same |
-||||||| feb4c137
 
 ## Review of undoing, cancelling, and the rows from 052419c6 to feb4c137
 
@@ -1944,8 +1943,6 @@ A second independent tester, a model that wrote none of these changes, compared 
 | A counter must be refused, and the memo is a tested one | **Not as strict.** An unguarded memo and a counter had to give the serial answer. Now the counter must raise, and the unguarded memo has no case. Such programs were right in 0.3.0: N210 has the lost demand |
 | V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
 | Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |
-||||||| d6f42be2
-
 
 ## The manual
 
@@ -1953,3 +1950,37 @@ A second independent tester, a model that wrote none of these changes, compared 
 |---|---|
 | `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
 | `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |
+
+## Review of the rows from feb4c137 to e8fafdb0, and of the simulator's checks
+
+An independent reader, a model that wrote none of these changes, compared the old and new tests, and ran none.
+That included all changes since fbb0a38b to chaos, the simulator and the planted bugs. It did not include the scripts of `tests/bugs`, or `test_module_values.py`.
+
+| Change | Verdict |
+|---|---|
+| T223's test | **Weaker in one respect.** The old test, an expected failure, wanted each input in the archive or its folder. Now one is only set aside. But the error must name it and its bytes must come back, so nothing is lost or silent |
+| `test_undoing_programs.py` | As strict: at most one file leaves the tree, and no byte is lost. Only the count of further copies is taken from the code's own report |
+| Two fewer seccomp filters | As strict. The count is exact |
+| An unnamed job's name, and a persisted collection in a task | As strict, and stricter |
+| A performance report | Stricter about its contents. But its block now always raises, so only `test_browser.py`, which needs Chromium, tries one that ends well |
+| `test_slurm_planning.py`, and the manual's two tests | As strict. `test_no_commit_is_named` is stricter |
+| Two tests of the dashboard want `StillRunning`; unrecorded marks in `test_leases.py` and `test_inner_values.py` | As strict. No assertion has gone |
+| The simulator's rules for leave, for finishing runs under a cap, and for dropped data with a reader | As strict for the new design, apart from the three checks below |
+| A fork's upload | Mended. The test compares the object again, and the whole upload is empty there |
+| The latest set-ups, and checkpoints in a bucket | They only add cases. `test_packs.py` follows a new argument and a moved function |
+| Chaos | No limit, timing or seed changes, and each change has a row |
+
+Three of the simulator's checks are looser than their rows say.
+
+| Check | What it no longer objects to | What would restore it |
+|---|---|---|
+| `Witness.follows_a_stop` | A graph with effects that starts beside a cancelled run of a job with `keep_seconds`. The core has no such exception. Also another client's graph, if the cancelling client left after the order, though the core then holds it back | Exempt a kept job only for other clients, and add a graph to `_orphans` when its client leaves. Or give `test_a_later_graph_with_effects_comes_after_a_cancelled_writer` both cases |
+| `Ending.CANCELLED` in `failures.py` | That ending for any closed graph that no importer needs, though only one with effects has a new reason for it | Excuse a closed graph there only if it has effects |
+| Removal in `deadlines.py` | A cancelled or closed harmless graph that stays until its workers answer. The row says that it is removed at once, which `test_gathering.py` demands of one closed graph | Wait for `has_runs` only if the graph has effects, or has failed or is retired, as before |
+
+These changes have no row.
+
+- The audit lets a failed graph stay for a worker that has yet to return from a restart. That is the design's, and `test_finishing.py` demands it.
+- Two workloads in three have a refuge, so fewer seeds run with nowhere to save. Operators' cancellations of odd-numbered graphs are forced, and workloads with caps end by cancelling slow writers. No check is eased for these.
+- `test_slurm_cluster.py` ran the only Python example of `deploying.md`. It still runs that one, but not the new one for `PBSCluster`.
+- A gate's mark in `test_worker_process.py` is unrecorded, with the same assertions.
