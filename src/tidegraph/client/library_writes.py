@@ -98,24 +98,39 @@ def may_be_set(variable: Path) -> bool:
 
 def is_only_a_memo(variable: Path) -> bool:
     """Whether each function of its package that names it would fill it, so that none can tell."""
-    homes = [x for x in list(sys.modules) if package_of(x) == package_of(variable[0])]
-    users = [y for x in homes for y in _users(variable, (x,))]
-    sets = any(y.place[: len(variable)] == variable for x in users for y in _writes(x, 2))
-    filled = (_memos.get(at(x), set()) for x in users)
-    return bool(users) and not sets and all(variable in x for x in filled)
+    users = _users(variable, package_of(variable[0]))
+    return bool(users) and all(
+        all(y.place[: len(variable)] != variable for y in _writes(x, 2))
+        and variable in _memos.get(at(x), ())
+        for x in users
+    )
 
 
-def _users(variable: Path, home: Path = ()) -> list[Path]:
-    """The functions of a module that name it, and its own methods."""
-    home, functions = home or variable[:1], list[Path]()
-    for name, x in dict(getattr(at(home), "__dict__", ())).items():
-        is_class = issubclass(type(x), type)
-        if type(x) is FunctionType and x.__module__ == home[0]:
-            functions.append((*home, name))
-        elif variable[1:] == (name,) or (is_class and x.__module__ == home[0]):
-            functions += ((*home, name, y) for y in vars(x if is_class else type(x)))
-    codes = {x: y.__code__ for x in functions if type(y := at(x)) is FunctionType}
-    return [x for x, y in codes.items() if variable[1:] == x[1:2] or variable[-1] in names_in(y)]
+def _users(variable: Path, package: str = "") -> list[Path]:
+    """The functions of its module, or else of a package, that name it, and its own methods."""
+    found = _functions_of(package or variable[0], bool(package), len(sys.modules))
+    methods = _methods(variable) if len(variable) == 2 else []
+    return list(dict.fromkeys([*found.get(variable[-1], ()), *methods]))
+
+
+@functools.cache
+def _functions_of(home: str, is_package: bool, _count: int) -> dict[str, list[Path]]:
+    """By each name that they use."""
+    functions, found = list[Path](), dict[str, list[Path]]()
+    for module in [x for x in list(sys.modules) if package_of(x) == home] if is_package else [home]:
+        for name, x in dict(getattr(at((module,)), "__dict__", ())).items():
+            if (type(x) is FunctionType or issubclass(type(x), type)) and x.__module__ == module:
+                path = module, name
+                functions += [path] if type(x) is FunctionType else _methods(path)
+    for path in functions:
+        for name in set(names_in(at(path).__code__)):
+            found.setdefault(name, []).append(path)
+    return found
+
+
+def _methods(path: Path) -> list[Path]:
+    kind = x if issubclass(type(x := at(path)), type) else type(x)
+    return [(*path, name) for name in vars(kind) if type(at((*path, name))) is FunctionType]
 
 
 def _writes(path: Path, calls: int) -> set[_Write]:
