@@ -1899,7 +1899,6 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
 | `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
 | `test_slurm_planning.py`: the three tests that replaced functions of `deploy.slurm` | They replace the same methods of `SlurmJob` | The commands moved there. The demands are the same |
-||||||| feb4c137
 
 ## Review of undoing, cancelling, and the rows from 052419c6 to feb4c137
 

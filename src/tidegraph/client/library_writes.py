@@ -120,7 +120,7 @@ def _functions_of(home: str, is_package: bool, _count: int) -> dict[str, list[Pa
     for module in [x for x in list(sys.modules) if package_of(x) == home] if is_package else [home]:
         for name, x in dict(getattr(at((module,)), "__dict__", ())).items():
             if (type(x) is FunctionType or issubclass(type(x), type)) and x.__module__ == module:
-                path = module, name
+                path: Path = module, name
                 functions += [path] if type(x) is FunctionType else _methods(path)
     for path in functions:
         for name in set(names_in(at(path).__code__)):

@@ -298,7 +298,7 @@ def _is_given_the_variables(frame: FrameType) -> bool:
     """As an argument, and not by a default or by its own code."""
     caller, (names, _, keywords, values) = frame.f_back, inspect.getargvalues(frame)
     given = [values.get(x) for x in names]
-    given += named.values() if type(named := values.get(keywords or "")) is dict else ()
+    given += rest.values() if type(rest := values.get(keywords or "")) is dict else ()
     is_named = caller is not None and "environ" in caller.f_code.co_names
     return (
         is_named and "environ" not in frame.f_code.co_names and any(x is os.environ for x in given)
