@@ -1891,6 +1891,14 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `tests/scheduler/test_doubted_workers.py` | Removed | No worker sends that refusal, and the core's handling of it has gone. `test_compared_mounts.py` tests what replaces it |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
 
+## Jobs' names, and reports of a block
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| An unnamed job's row in `test_history.py` | Its name is the file and line that made it, and not the script's | The design changed. It is still compared exactly |
+| `test_a_performance_report_is_of_the_last_job`, now `..._is_of_its_whole_block` | It also demands the block's first job, no earlier one, and a file after an error | It demands more |
+| `test_computing_a_persisted_collection_in_a_task_is_explained_...` | That task must now give the answer. The error and its advice are demanded of an optimised collection | It demands more |
+
 ## Set-ups by unknown libraries
 
 | Before | Now | Why |
@@ -1942,3 +1950,12 @@ A second independent tester, a model that wrote none of these changes, compared 
 | A counter must be refused, and the memo is a tested one | **Not as strict.** An unguarded memo and a counter had to give the serial answer. Now the counter must raise, and the unguarded memo has no case. Such programs were right in 0.3.0: N210 has the lost demand |
 | V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
 | Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |
+||||||| d6f42be2
+
+
+## The manual
+
+| Check | Change |
+|---|---|
+| `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
+| `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |

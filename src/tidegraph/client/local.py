@@ -10,6 +10,7 @@ from typing import Any, Final
 
 from dask.utils import parse_bytes, parse_timedelta
 
+from tidegraph import unsupported
 from tidegraph.client import notices
 from tidegraph.client.cluster import Cluster, JobSize
 from tidegraph.client.connection import Connection
@@ -77,6 +78,8 @@ class LocalCluster(Cluster):
         share_libraries: bool = False,
         **ignored: Any,
     ) -> None:
+        if why := unsupported.off_linux():
+            raise ClusterError(why)
         if ignored.pop("asynchronous", False):
             raise TypeError("there is no asyncio cluster: use asyncio.to_thread")
         if names := sorted(ignored.keys() - _HARMLESS_KEYWORDS):
