@@ -36,6 +36,12 @@ def test_a_set_up_of_a_library_that_partly_travels_is_right_or_raises(outcome, l
     expect_right_or_a_remedy(outcome(EXCUSED[library]))
 
 
+@open_bug("V180: all of `signal` is taken to be of no concern to a task")
+def test_a_modules_handler_of_a_signal_is_right_or_raises(outcome):
+    module = "import signal\nsignal.signal(signal.SIGALRM, signal.SIG_IGN)\n"
+    expect_right_or_a_remedy(outcome(module + "def get(): signal.raise_signal(signal.SIGALRM)"))
+
+
 def test_a_class_that_its_base_registers_is_right_or_raises(outcome):
     module = "import yaml\nclass Site(yaml.YAMLObject): yaml_tag = '!Site'\n"
     module += "SITE = Site()\nSITE.height = 2\n"
