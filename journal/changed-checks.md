@@ -1928,6 +1928,13 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
 | Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
 
+## The manual
+
+| Check | Change |
+|---|---|
+| `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
+| `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |
+
 ## Review of the rows on mounts, set-ups and stored blobs
 
 A second independent tester, a model that wrote none of these changes, compared the old and new tests by reading.

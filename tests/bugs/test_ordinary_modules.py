@@ -31,28 +31,31 @@ EXCUSED = {
 }
 
 
-@open_bug("V180: all of these libraries' state is taken to travel")
 @pytest.mark.parametrize("library", EXCUSED)
 def test_a_set_up_of_a_library_that_partly_travels_is_right_or_raises(outcome, library):
     expect_right_or_a_remedy(outcome(EXCUSED[library]))
 
 
-@open_bug("V181: a class statement is not taken for a call of its base's library")
+@open_bug("V180: all of `signal` is taken to be of no concern to a task")
+def test_a_modules_handler_of_a_signal_is_right_or_raises(outcome):
+    module = "import signal\nsignal.signal(signal.SIGALRM, signal.SIG_IGN)\n"
+    expect_right_or_a_remedy(outcome(module + "def get(): signal.raise_signal(signal.SIGALRM)"))
+
+
 def test_a_class_that_its_base_registers_is_right_or_raises(outcome):
     module = "import yaml\nclass Site(yaml.YAMLObject): yaml_tag = '!Site'\n"
     module += "SITE = Site()\nSITE.height = 2\n"
     expect_right_or_a_remedy(outcome(module + "def get(): return yaml.dump(SITE)"))
 
 
-@open_bug("V182: what a class makes is taken to be wholly the module's")
 def test_a_change_to_a_librarys_class_through_an_instance_is_right_or_raises(outcome):
     module = "from pandas.tseries.holiday import USFederalHolidayCalendar as C\nDAYS = C()\n"
     module += "DAYS.rules.pop(0)\ndef get(): return len(C().holidays('2020', '2021'))"
     expect_right_or_a_remedy(outcome(module))
 
 
-@open_bug("V183: a library that reads a variable for the analyst gets the worker's")
-def test_variables_that_own_code_hands_to_a_library_are_the_scripts(tmp_path, monkeypatch):
+@pytest.mark.parametrize("whose", ["the operator's", "the script's"])
+def test_variables_that_own_code_hands_to_a_library_are_the_scripts(tmp_path, monkeypatch, whose):
     (tmp_path / "h.py").write_text(
         "import configparser, os\ndef get():\n"
         "    return configparser.ConfigParser(os.environ, strict=False).defaults().get('scenario')"
@@ -60,6 +63,23 @@ def test_variables_that_own_code_hands_to_a_library_are_the_scripts(tmp_path, mo
     monkeypatch.setenv("SCENARIO", "the operator's")
     with LocalCluster(1, slots=1, dashboard_address=None) as own:
         monkeypatch.delenv("SCENARIO")
+        if whose == "the script's":
+            monkeypatch.setenv("SCENARIO", whose)
+        script = start_script(tmp_path, COMPARES.format(""), own.cluster_file, cwd=tmp_path)
+        shown = script.communicate()[0].strip()
+    assert script.returncode == 0
+    expect(not shown.startswith("('wrong'"), shown)
+
+
+@open_bug("V183: a library that reads a variable for the analyst gets the worker's")
+def test_a_variable_that_a_library_names_from_a_prefix_is_the_scripts(tmp_path, monkeypatch):
+    (tmp_path / "h.py").write_text(
+        "import click\n@click.command()\n@click.option('--scale', default=1)\n"
+        "def main(scale): return scale\n"
+        "def get(): return main([], auto_envvar_prefix='LAB', standalone_mode=False)"
+    )
+    with LocalCluster(1, slots=1, dashboard_address=None) as own:
+        monkeypatch.setenv("LAB_SCALE", "10")
         script = start_script(tmp_path, COMPARES.format(""), own.cluster_file, cwd=tmp_path)
         shown = script.communicate()[0].strip()
     assert script.returncode == 0
@@ -90,7 +110,6 @@ print(sum(x.callcount for x in profile.getstats()))
 """
 
 
-@open_bug("N212: the whole library is read again for each variable that has changed")
 def test_judging_an_unknown_library_is_linear_in_its_size(tmp_path):
     def calls(size):
         (library := tmp_path / str(size) / "lab").mkdir(parents=True)

@@ -24,12 +24,13 @@ _KINDS: Final = {
         lz4 zstandard""",
     "climate and maps": """
         cftime cf_units cf_xarray pint pint_xarray iris xclim metpy gsw xesmf pyproj shapely cartopy
-        geopandas pyogrio fiona rasterio rioxarray affine regionmask""",
+        geopandas pyogrio fiona rasterio rioxarray affine regionmask h3 astropy""",
     "drawing": "matplotlib mpl_toolkits pylab cycler kiwisolver contourpy seaborn cmocean PIL",
     "configuration and plumbing": """
         yaml ruamel toml tomli tomlkit orjson ujson msgpack msgspec pydantic pydantic_core attr
         attrs click typer rich tqdm loguru jinja2 markupsafe dateutil pytz tzdata packaging
-        psutil regex wrapt xxhash cloudpickle typing_extensions pytest hypothesis""",
+        psutil regex wrapt xxhash cloudpickle typing_extensions pytest hypothesis
+        tenacity cachetools pendulum holidays""",
 }
 _KNOWN: Final = frozenset(" ".join(_KINDS.values()).split())
 _STANDARD: Final = frozenset(map(package_of, sys.stdlib_module_names))

@@ -537,7 +537,11 @@ class Program:
                     yield Guard(scope, scope.node.body, frozenset([scope.node.name]))
         name = scope.node.name
         wrappers = {k for k, x in vars(scope.source.module).items() if _is_cache_of(x, name)}
-        replaced = {name} & self._flags & scope.source.written  # another module's is a namesake
+        given = (y for x in self.sources.values() for y, _ in x.attributes.get(name, ()))
+        is_replaced = name in self._flags and (
+            name in scope.source.written or any(type(x) is not Scope for x in given)
+        )
+        replaced = {name} if is_replaced else set()  # and not just a variable's namesake
         if flags := frozenset(wrappers | (replaced - scope.given.keys())):
             yield Guard(scope, scope.node.body, flags)
         for index, node in enumerate(scope.statements):

@@ -3,12 +3,14 @@
 import contextlib
 import logging
 import sys
+import warnings
 from collections.abc import Callable, Collection, Iterator
 from typing import Any, Final, NamedTuple
 
 from tidegraph.values.image_loading import is_refused
 
 _NEVER_SENT: Final = "tidegraph", "_pytest"
+_LOG_WARNING: Final = vars(logging)["_showwarning"]
 
 
 class Configured(NamedTuple):
@@ -18,6 +20,7 @@ class Configured(NamedTuple):
     disabled: bool
     handlers: tuple[Any, ...]
     filters: tuple[Any, ...]
+    has_warnings: bool = False  # after ``logging.captureWarnings``
 
 
 noted: list[Any] = []
@@ -44,6 +47,9 @@ def read(own: Collection[str]) -> list[Any]:
             filters = () if is_librarys else tuple(x.filters)
             if handlers or x.level or not is_librarys:
                 found.append(Configured(x, x.level, x.propagate, x.disabled, handlers, filters))
+    if warnings.showwarning is _LOG_WARNING:
+        x = logging.getLogger("py.warnings")
+        found.append(Configured(x, x.level, x.propagate, x.disabled, (), (), has_warnings=True))
     return found
 
 
@@ -61,7 +67,10 @@ def applied(found: list[Any]) -> Iterator[None]:
     with contextlib.ExitStack() as undo:
         undo.callback(logging.disable, logging.root.manager.disable)
         logging.disable(found[0])
-        for logger, level, propagate, disabled, handlers, filters in found[1:]:
+        for logger, level, propagate, disabled, handlers, filters, has_warnings in found[1:]:
+            if has_warnings:
+                undo.callback(setattr, warnings, "showwarning", warnings.showwarning)
+                warnings.showwarning = _LOG_WARNING
             undo.callback(logger.setLevel, logger.level)
             undo.callback(vars(logger).update, propagate=logger.propagate, disabled=logger.disabled)
             logger.setLevel(level)
@@ -94,11 +103,12 @@ def _can_write(handler: Any) -> bool:
 
 def _take_back(found: list[Any]) -> None:
     """Or the next image's tasks, whose flags are as the script has them, would add them again."""
-    known = {id(x.logger): x for x in found[1:]}
+    known = {(id(x.logger), x.has_warnings): x for x in found[1:]}
     for name, x in list(logging.root.manager.loggerDict.items()):
         is_own = isinstance(x, logging.Logger) and name.partition(".")[0] not in sys.modules
         if is_own and isinstance(x, logging.Logger) and (x.handlers or x.level):
             own = tuple(each for each in x.handlers if _is_sent(each, (), is_librarys=False))
-            known[id(x)] = Configured(x, x.level, x.propagate, x.disabled, own, tuple(x.filters))
+            now = Configured(x, x.level, x.propagate, x.disabled, own, tuple(x.filters))
+            known[id(x), False] = now
             x.handlers = [each for each in x.handlers if each not in own]
     found[1:] = known.values()

@@ -12,13 +12,14 @@ import contextlib
 import fnmatch
 import functools
 import hashlib
+import inspect
 import itertools
 import os
 import re
 import sys
 import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.graph.recipes import imports
@@ -254,7 +255,7 @@ def _for_others(value: Any) -> Any:
 
 def _start(original: Any, *arguments: Any, **named: Any) -> Any:
     """A program that is given a copy of the variables has the worker's, as it would without."""
-    if isinstance(given := named.get("env"), dict):
+    if isinstance(given := named.get("env"), dict | _Guarded):
         named["env"] = _for_a_program(given)
     return original(*arguments, **named)
 
@@ -278,9 +279,27 @@ _programs: Final = Hooks(
 
 
 def _is_asked_by_own_code() -> bool:
-    """Or by code that was handed ``os.getenv``. A library rightly takes the worker's variables."""
+    """Or by code that it handed ``os.getenv`` or ``os.environ``.
+
+    Otherwise a library rightly takes the worker's variables.
+    """
     frame, called = sys._getframe(1), ""
     while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
         frame, called = frame.f_back, frame.f_code.co_name
     is_handed = called == "getenv" and not any(called in x for x in frame.f_code.co_names)
-    return is_handed or authors.are_analysts(frame.f_globals)
+    if is_handed or authors.are_analysts(frame.f_globals):
+        return True
+    while (caller := frame.f_back) and not authors.are_analysts(caller.f_globals):
+        frame = caller
+    return caller is not None and _is_given_the_variables(frame)
+
+
+def _is_given_the_variables(frame: FrameType) -> bool:
+    """As an argument, and not by a default or by its own code."""
+    caller, (names, _, keywords, values) = frame.f_back, inspect.getargvalues(frame)
+    given = [values.get(x) for x in names]
+    given += rest.values() if type(rest := values.get(keywords or "")) is dict else ()
+    is_named = caller is not None and "environ" in caller.f_code.co_names
+    return (
+        is_named and "environ" not in frame.f_code.co_names and any(x is os.environ for x in given)
+    )
