@@ -22,26 +22,22 @@ from benchmarks.support.clusters import await_workers, meanwhile
 from benchmarks.support.processes import signal_trees
 from benchmarks.support.report import Row, benchmark, figure
 from benchmarks.support.slow_s3 import SlowS3, storage_options
+from benchmarks.workloads.tasks import slowly
 from tidegraph import Client
 
 _SIDE = 128  # of a chunk, which so has 131 kB
 _LOSSES = {"notice": 1.5, "none": 2.0}  # the most that each may take, over the calm time
 
 
-def _slowly(block: Any, seconds: float) -> Any:
-    time.sleep(seconds)
-    return block
-
-
 def _job(name: str, chunks: int, seconds: float) -> Any:
     """Half of its time is before the step that needs all of the data, and half after."""
     data = da.random.default_rng(0).random((chunks * _SIDE, _SIDE), chunks=_SIDE)
-    data = data.map_blocks(_slowly, seconds, meta=data._meta)
+    data = data.map_blocks(slowly, seconds, meta=data._meta)
     if name == "two-pass":
         data = data - data.mean(axis=0)
     else:
         data, seconds = data.rechunk((-1, 1)), seconds * chunks / _SIDE
-    return (data.map_blocks(_slowly, seconds, meta=data._meta) ** 2).sum(axis=0)
+    return (data.map_blocks(slowly, seconds, meta=data._meta) ** 2).sum(axis=0)
 
 
 class _Pool(contextlib.ExitStack):
