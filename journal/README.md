@@ -137,6 +137,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [What to spill, and how far to load ahead](what-to-spill.md)
 - [Subprocesses and tmpfs count as memory](memory-outside-the-executor.md)
 - [Checkpoints on shared storage, and keeping a freed slot](packs.md)
+- [Buckets: for checkpoints, and conditions beyond S3](buckets.md)
 - [Where the time went in real workloads](data-speed.md)
 - [Where a night's processor time goes](night-account.md)
 - [A worker's own bundles, and what a new link costs](own-bundles.md)

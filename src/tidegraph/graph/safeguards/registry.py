@@ -318,6 +318,8 @@ PUBLIC: Final = (
     *_each("fsspec.AbstractFileSystem.", "cat cat_file get get_file pipe pipe_file rm rm_file"),
     *_each("fsspec.", "AbstractFileSystem.__reduce__"),
     *_each("fsspec.", "AsyncFileSystem._rm LocalFileSystem.rm ArrowFSWrapper.rm"),
+    *_each("gcsfs.", "GCSFileSystem.rm GCSFileSystem._rm ExtendedGcsFileSystem._rm"),
+    *_each("adlfs.", "AzureBlobFileSystem.rm AzureBlobFileSystem._rm"),
     *_each("fsspec.", "sync OpenFiles.__enter__"),
     *_each("fsspec.CachingFileSystem.", "clear_cache clear_expired_cache pop_from_cache"),
     *_each("fsspec.WholeFileCacheFileSystem.", "cat open_many commit_many"),
