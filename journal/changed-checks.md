@@ -1896,6 +1896,8 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
 | V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
 | `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
+| `test_slurm_planning.py`: the three tests that replaced functions of `deploy.slurm` | They replace the same methods of `SlurmJob` | The commands moved there. The demands are the same |
+||||||| feb4c137
 
 ## Review of undoing, cancelling, and the rows from 052419c6 to feb4c137
 
@@ -1916,3 +1918,10 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | 904dfa14 dates upgraded jobs to the test's present | Accepted as set-up: a real module is older than its job. The answers are unchanged. No test was found that has such a job refused for an edited function |
 | Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
 | Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
+
+## The manual
+
+| Check | Change |
+|---|---|
+| `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
+| `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |
