@@ -52,7 +52,7 @@ class _Request(BaseHTTPRequestHandler):
             self.end_headers()
             self.wfile.write(text)
 
-    do_HEAD = do_PUT = do_POST = do_DELETE = do_GET  # noqa: N815
+    do_HEAD = do_PUT = do_POST = do_DELETE = do_GET
 
 
 class Cloud(contextlib.ExitStack):

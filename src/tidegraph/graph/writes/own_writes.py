@@ -252,10 +252,12 @@ def _of_store(kind: str) -> dict[str, Hook]:
     return {f"{kind}.{name}": hook for name, hook in changes.items()}
 
 
-def _of_bucket(kind: str) -> dict[str, Hook]:
-    """These delete many objects at once, with no conditions."""
-    return {f"{kind}.rm": _checked, f"{kind}._rm": _checked_later}
-
+# These delete many objects at once, with no conditions.
+_OF_BUCKETS: Final[dict[str, dict[str, Hook]]] = {
+    "gcsfs.core": {"GCSFileSystem.rm": _checked, "GCSFileSystem._rm": _checked_later},
+    "gcsfs.extended_gcsfs": {"ExtendedGcsFileSystem._rm": _checked_later},
+    "adlfs.spec": {"AzureBlobFileSystem.rm": _checked, "AzureBlobFileSystem._rm": _checked_later},
+}
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "zarr.storage": _of_store("LocalStore") | _of_store("FsspecStore") | _of_store("ObjectStore"),
@@ -264,8 +266,6 @@ HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
     "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},
     "fsspec.implementations.arrow": {"ArrowFSWrapper.rm": _remove_files},
-    "gcsfs.core": _of_bucket("GCSFileSystem"),
-    "gcsfs.extended_gcsfs": {"ExtendedGcsFileSystem._rm": _checked_later},
-    "adlfs.spec": _of_bucket("AzureBlobFileSystem"),
+    **_OF_BUCKETS,
     "s3fs.core": {"S3FileSystem._bulk_delete": _bulk_delete},
 }
