@@ -252,13 +252,6 @@ def _of_store(kind: str) -> dict[str, Hook]:
     return {f"{kind}.{name}": hook for name, hook in changes.items()}
 
 
-# These delete many objects at once, with no conditions.
-_OF_BUCKETS: Final[dict[str, dict[str, Hook]]] = {
-    "gcsfs.core": {"GCSFileSystem.rm": _checked, "GCSFileSystem._rm": _checked_later},
-    "gcsfs.extended_gcsfs": {"ExtendedGcsFileSystem._rm": _checked_later},
-    "adlfs.spec": {"AzureBlobFileSystem.rm": _checked, "AzureBlobFileSystem._rm": _checked_later},
-}
-
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "zarr.storage": _of_store("LocalStore") | _of_store("FsspecStore") | _of_store("ObjectStore"),
     **{f"zarr.core.buffer.{x}": {"NDBuffer.all_equal": _is_fill} for x in ("core", "cpu")},
@@ -266,6 +259,16 @@ HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
     "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},
     "fsspec.implementations.arrow": {"ArrowFSWrapper.rm": _remove_files},
-    **_OF_BUCKETS,
     "s3fs.core": {"S3FileSystem._bulk_delete": _bulk_delete},
 }
+# These delete many objects at once, with no conditions.
+HOOKS.update(
+    {
+        "gcsfs.core": {"GCSFileSystem.rm": _checked, "GCSFileSystem._rm": _checked_later},
+        "gcsfs.extended_gcsfs": {"ExtendedGcsFileSystem._rm": _checked_later},
+        "adlfs.spec": {
+            "AzureBlobFileSystem.rm": _checked,
+            "AzureBlobFileSystem._rm": _checked_later,
+        },
+    }
+)
