@@ -8,4 +8,6 @@
 
 **In 2cd11efb.** Right.
 
+**Fixed.** It raises: the debt has the bytes to compare.
+
 **Tests.** `tests/bugs/test_undone_neighbours.py`.

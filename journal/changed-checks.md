@@ -1782,6 +1782,8 @@ A lost run is now undone whole, so what used to be an error is a right answer, a
 | A `LocalCluster` sets a half file aside as it closes, after its client has closed | After its client has closed by force | Otherwise the writer is left to finish |
 | An analyst's environment starts with as many seccomp filters as a task has | With exactly two fewer | The filters for changes of paths, and for looks at them, come with the first task |
 | A task upgrades its environment and crashes; a shell marks its first run with `mkdir`; a table's cell marks that it has gone off | The upgrade and the cell's mark are unrecorded, and the shell's is a pipe | They would be undone |
+| After a rerun has written over an archive, each input is in that or in its folder (T223) | The task fails and names the missing input, which can be got back | It cannot be told from an old output until the rerun has ended |
+| A run that is not undone has at most one file set aside (`test_undoing_programs.py`) | Likewise, besides the inputs that it had removed | T223 |
 | `test_begun_core.py` excuses a reader that races a rewriter only if the file was there as that was granted, and it lived to hear so (seeds 489 and 929) | If it was granted after the file's writer was | The scheduler cannot tell a dead run's late request from a live one's. The first condition leaves a gap between a grant and its write, and the second was a slip of the port |
 | Its runs ask that a new file be set aside if they are lost (`NEW`) | They begin it as executors now do (`MADE`). At a restart, the record of a file that its run did make becomes `NEW`, as in an earlier release's state. All assertions and seeds stay, and 3,874 files are set aside | No executor asks that any more. With it, a dead run's late request had another's whole file set aside (seed 1422, and seed 5449 on the code before) |
 
@@ -1889,6 +1891,14 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | `tests/scheduler/test_doubted_workers.py` | Removed | No worker sends that refusal, and the core's handling of it has gone. `test_compared_mounts.py` tests what replaces it |
 | `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
 
+## Jobs' names, and reports of a block
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| An unnamed job's row in `test_history.py` | Its name is the file and line that made it, and not the script's | The design changed. It is still compared exactly |
+| `test_a_performance_report_is_of_the_last_job`, now `..._is_of_its_whole_block` | It also demands the block's first job, no earlier one, and a file after an error | It demands more |
+| `test_computing_a_persisted_collection_in_a_task_is_explained_...` | That task must now give the answer. The error and its advice are demanded of an optimised collection | It demands more |
+
 ## Set-ups by unknown libraries
 
 | Before | Now | Why |
@@ -1897,7 +1907,6 @@ An independent reviewer, a model that wrote none of these changes, read the entr
 | V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
 | `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
 | `test_slurm_planning.py`: the three tests that replaced functions of `deploy.slurm` | They replace the same methods of `SlurmJob` | The commands moved there. The demands are the same |
-||||||| feb4c137
 
 ## Review of undoing, cancelling, and the rows from 052419c6 to feb4c137
 
@@ -1919,9 +1928,59 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
 | Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
 
+## Review of the rows on mounts, set-ups and stored blobs
+
+A second independent tester, a model that wrote none of these changes, compared the old and new tests by reading.
+
+| Change | Verdict |
+|---|---|
+| Fifteen jobs go elsewhere, and the two expected failures | Stricter. Each job now runs once, and not until the worker is found out, but a lacking worker must finish nothing |
+| A task that cannot move | As strict. It no longer starts, so one way of looking stands for seven. Its case with a lacking majority is the jobs' case with three such workers |
+| A doubted worker serves others (three tests) | **Weaker, as its row says.** A worker that lacks another's bind mount was among them, and is now tried only against a client's view, and in the table. No old demand of an answer was lost |
+| The table of doubts | As strict. Each old case has a counterpart, and the one that changes sides now refuses |
+| `--no-compare-mounts` in `test_missing_mounts.py`, `test_shared_folders.py`, `test_admitted_waits.py`, `test_cli_confinement.py`, nine scripts and Icechunk's | Accepted: only the flag changes. They no longer show the default, so no test hangs or removes checkpoint storage while mounts are compared |
+| `test_doubted_workers.py`, and the two tests of the search's imports | Accepted. Their code has gone, and `test_nothing_in_a_pickle_is_called` stays |
+| A counter must be refused, and the memo is a tested one | **Not as strict.** An unguarded memo and a counter had to give the serial answer. Now the counter must raise, and the unguarded memo has no case. Such programs were right in 0.3.0: N210 has the lost demand |
+| V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
+| Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |
+
 ## The manual
 
 | Check | Change |
 |---|---|
 | `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
 | `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |
+
+## Review of the rows from feb4c137 to e8fafdb0, and of the simulator's checks
+
+An independent reader, a model that wrote none of these changes, compared the old and new tests, and ran none.
+That included all changes since fbb0a38b to chaos, the simulator and the planted bugs. It did not include the scripts of `tests/bugs`, or `test_module_values.py`.
+
+| Change | Verdict |
+|---|---|
+| T223's test | **Weaker in one respect.** The old test, an expected failure, wanted each input in the archive or its folder. Now one is only set aside. But the error must name it and its bytes must come back, so nothing is lost or silent |
+| `test_undoing_programs.py` | As strict: at most one file leaves the tree, and no byte is lost. Only the count of further copies is taken from the code's own report |
+| Two fewer seccomp filters | As strict. The count is exact |
+| An unnamed job's name, and a persisted collection in a task | As strict, and stricter |
+| A performance report | Stricter about its contents. But its block now always raises, so only `test_browser.py`, which needs Chromium, tries one that ends well |
+| `test_slurm_planning.py`, and the manual's two tests | As strict. `test_no_commit_is_named` is stricter |
+| Two tests of the dashboard want `StillRunning`; unrecorded marks in `test_leases.py` and `test_inner_values.py` | As strict. No assertion has gone |
+| The simulator's rules for leave, for finishing runs under a cap, and for dropped data with a reader | As strict for the new design, apart from the three checks below |
+| A fork's upload | Mended. The test compares the object again, and the whole upload is empty there |
+| The latest set-ups, and checkpoints in a bucket | They only add cases. `test_packs.py` follows a new argument and a moved function |
+| Chaos | No limit, timing or seed changes, and each change has a row |
+
+Three of the simulator's checks are looser than their rows say.
+
+| Check | What it no longer objects to | What would restore it |
+|---|---|---|
+| `Witness.follows_a_stop` | A graph with effects that starts beside a cancelled run of a job with `keep_seconds`. The core has no such exception. Also another client's graph, if the cancelling client left after the order, though the core then holds it back | Exempt a kept job only for other clients, and add a graph to `_orphans` when its client leaves. Or give `test_a_later_graph_with_effects_comes_after_a_cancelled_writer` both cases |
+| `Ending.CANCELLED` in `failures.py` | That ending for any closed graph that no importer needs, though only one with effects has a new reason for it | Excuse a closed graph there only if it has effects |
+| Removal in `deadlines.py` | A cancelled or closed harmless graph that stays until its workers answer. The row says that it is removed at once, which `test_gathering.py` demands of one closed graph | Wait for `has_runs` only if the graph has effects, or has failed or is retired, as before |
+
+These changes have no row.
+
+- The audit lets a failed graph stay for a worker that has yet to return from a restart. That is the design's, and `test_finishing.py` demands it.
+- Two workloads in three have a refuge, so fewer seeds run with nowhere to save. Operators' cancellations of odd-numbered graphs are forced, and workloads with caps end by cancelling slow writers. No check is eased for these.
+- `test_slurm_cluster.py` ran the only Python example of `deploying.md`. It still runs that one, but not the new one for `PBSCluster`.
+- A gate's mark in `test_worker_process.py` is unrecorded, with the same assertions.

@@ -94,11 +94,13 @@ class Connection:
         self.forwarded: dict[str, int] = {}  # as in ``Logs``; replaced, and never changed
         self.is_cluster_closed = False  # by this process, so none of its tasks is left
         self.last_job = ""  # the id of the latest
+        self.recordings: dict[object, list[str]] = {}  # each gains the id of every new job
         self._user = user or _login_name()
         self._pid = os.getpid()
         self._session: Session | None = None
         self._linked = threading.Event()
         self._trouble: OSError | None = None  # why the latest attempt to connect failed
+        self._defect: Exception | None = None  # why the latest session could not begin
         self._closed = False
         self._loop = uvloop.new_event_loop()
         self._stop = asyncio.Event()
@@ -113,6 +115,9 @@ class Connection:
             raise ClusterError("the client is closed")
         self.refuse_forks()
         while (session := self._session) is None or (linked and not self._linked.is_set()):
+            if (defect := self._defect) is not None:
+                reason = f"the scheduler answered, but this client failed: {defect!r}"
+                raise ClusterError(reason) from defect
             if isinstance(self._trouble, Rejected) or not patience.wait(self._linked):
                 raise self.unavailable()
         return session
@@ -244,7 +249,11 @@ class Connection:
         return ClientHello(self._user, library_versions(), processes.own_name())
 
     def joined(self, welcome: Welcome) -> None:
-        self._session = Session(self._dialer, welcome)
+        try:
+            self._session, self._defect = Session(self._dialer, welcome), None
+        except Exception as error:  # which would otherwise pass for the scheduler's silence
+            self._defect = error
+            raise
         self.is_cluster_closed = False
         self.link_changed(True)
 
@@ -277,7 +286,8 @@ class Connection:
     def dial_failed(self, error: OSError) -> None:
         self._trouble = error
         session, welcome = self._session, self._dialer.welcome
-        if session and session.graphs and welcome and welcome.state_dir and not self.waiting:
+        is_news = not (self.waiting or self.is_cluster_closed)
+        if session and session.graphs and welcome and welcome.state_dir and is_news:
             self.waiting = True
             logger.warning(
                 "Tidegraph's scheduler is away; waiting up to %g s for it to come back%s (%s).",

@@ -76,7 +76,7 @@ class Fleet:
         self.failures = 0  # rounds that had one, since things last went well
         self.trouble = ""
         self._least = self._most = 0
-        self._queue = jobs.queued()
+        self.queue = jobs.queued()  # as of the latest round
         self._unproven: set[str] = set()  # jobs of ours that no worker has joined from yet
         self._proven: set[str] = set()
         self._false_starts = 0  # jobs that have ended unproven, since one last joined
@@ -126,7 +126,7 @@ class Fleet:
 
     def _workers(self, report: StatusReport) -> dict[str, list[WorkerView]]:
         """Those of each job that has any."""
-        job_of = self.jobs.job_of(report, [*{q.id for q in self._queue} | self._unproven])
+        job_of = self.jobs.job_of(report, [*{q.id for q in self.queue} | self._unproven])
         by_job = defaultdict(list)
         for worker in report.cluster.workers:
             if worker.worker in job_of:
@@ -152,7 +152,7 @@ class Fleet:
 
     def _adjust(self, now: float) -> None:
         try:
-            self._queue = self.jobs.queued()
+            self.queue = self.jobs.queued()
         except BatchError:
             self._unheard += 1
             raise
@@ -165,7 +165,7 @@ class Fleet:
         if workers:
             self.demand.learn(next(iter(workers.values()))[0])
         wanted = max(self._least, min(self._most, self.demand.jobs(now, report.cluster)))
-        staying = [q for q in self._queue if not self._is_leaving(q, workers.get(q.id, []))]
+        staying = [q for q in self.queue if not self._is_leaving(q, workers.get(q.id, []))]
         # The others count towards the most, but do no work. They may yet bring values back.
         away = self._proven - workers.keys()
         useful = [q for q in staying if not (q.suspended or q.id in away)]
@@ -209,7 +209,7 @@ class Fleet:
 
     def _review_starts(self, now: float, workers: dict[str, list[WorkerView]]) -> None:
         """Notice jobs that end, or hold a node, without giving us a worker."""
-        present = {q.id for q in self._queue}
+        present = {q.id for q in self.queue}
         self._retired &= present
         self._proven = (self._proven | workers.keys()) & present
         if has_joined := not self._unproven.isdisjoint(workers):
@@ -224,7 +224,7 @@ class Fleet:
                 self._failed(trouble)
             else:  # most likely it was preempted, which says nothing about the next
                 logger.warning("Replacing a job: %s", trouble)
-        empty = [q.id for q in self._queue if q.running and q.id not in workers]
+        empty = [q.id for q in self.queue if q.running and q.id not in workers]
         self._empty_since = {job_id: self._empty_since.get(job_id, now) for job_id in empty}
         for job_id, since in self._empty_since.items():
             if now - since > _JOIN_SECONDS:

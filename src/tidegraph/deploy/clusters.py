@@ -59,9 +59,9 @@ class BatchCluster(Cluster):
             logs = absolute(options["log_directory"]) if "log_directory" in options else None
             jobs = BatchJobs(self.cluster_file, job, options.get("job_name", "tidegraph"), logs)
             self._fleet = jobs.fleet(TARGET_SECONDS, _IDLE_SECONDS, _POLL_SECONDS)
-            supervisor.end_workers = partial(jobs.end, self._fleet)
+            supervisor.end_workers = partial(jobs.end, self._fleet, drain=cluster_file is not None)
             if cluster_file is None:
-                supervisor.ask("run_at_the_end", job.cancelling_all(jobs.name), job.environment())
+                supervisor.ask("run_at_the_end", job.stopping_all(jobs.name), job.environment())
             if n_workers:
                 self.scale(n_workers)
         except BaseException:
@@ -83,6 +83,11 @@ class BatchCluster(Cluster):
     def wait_for_workers(self, n_workers: int, timeout: float | str | None = None) -> None:
         """Return once so many have joined. Raises ``BatchError`` if jobs keep failing to start."""
         self._fleet.wait(n_workers, parse_timedelta(timeout))
+
+    def _facts(self) -> dict[str, str]:
+        queue = self._fleet.queue
+        running = sum(job.running for job in queue)
+        return {"Batch jobs": f"{running} running, {len(queue) - running} waiting"}
 
     def _start_scheduler(self, options: dict[str, Any]) -> None:
         settings, own = scheduler_settings(options), options.get("scheduler_options", {})
