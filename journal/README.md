@@ -137,6 +137,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [What a death costs: checkpoints, and when to recompute](recovery.md)
 - [Checkpoints on shared storage, and keeping a freed slot](packs.md)
+- [Buckets: for checkpoints, and conditions beyond S3](buckets.md)
 - [Graphs that outlast their workers](steady-deaths.md)
 - [A death at the end of a reduction, and the order of a drain](deaths-at-the-end.md)
 - [When the whole pool leaves](stranded-values.md)
