@@ -220,8 +220,10 @@ N for needless failures, and K for what had been written down as a limit.
 - [Workers from Slurm](slurm.md)
 - [Cluster objects, and one measure of demand](cluster-objects.md)
 - [The dashboard](dashboard.md)
+- [Working from a notebook](notebooks.md)
 - [Seeing why a job is slow, at no cost by the task](job-pages.md)
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
 - [A short manual, and what left it](short-manual.md)
+- [A manual that an analyst can read](plain-manual.md)
 - [A first use, from the README alone](first-use.md)
 - [One of each, and a trial of the architecture page](one-of-each.md)

@@ -3,6 +3,35 @@
 [The manual's changelog](../docs/changelog.md) keeps only the upgrade steps that still hold. These are the whole entries, as they were written.
 0.3.0 is commit 2cd11efb, 0.2.0 is af1c33f2, and the release before it is e273d4d. `git show e273d4d:docs/changelog.md` has the upgrade steps up to that one.
 
+## The fixes of 0.4.0
+
+- `tidegraph slurm` asks for no jobs that a cap or a missing resource would keep idle. It counts suspended jobs, and `SBATCH_` variables no longer override its options.
+- A scheduler starts while its `--checkpoint-dir` hangs (H108). Changing users on a file system without locks says so.
+- A standby replaces a scheduler that most workers cannot reach, though it still has its storage.
+- Cancelling no longer destroys an archive that a pool's worker is adding to (T157), or completes half an upload (T148). No task of a closed client or of dropped data changes a file afterwards, unless an error has said so (T151, T147).
+- A rerun no longer skips a half-written file or folder, whatever wrote it (T116, T165). Tasks on different machines no longer mix their contents of one scratch file (V86).
+- A worker that spills many tiny values is no longer left idle as if its disk were slow (K19).
+- A join whose [hot key's partition](../docs/from-dask.md#rechunks-and-shuffles) outgrows memory is merged in pieces on disk. If it still cannot fit, the error names the key.
+- A graph of quick tasks gets its share beside long ones. So does a user beside a run that outlasts its owner's share, and a graph beside its own user's longer tasks.
+- A job's report names every cause that took 15% of its time or more, and not only two.
+- A detached job can read what dropped persisted data has finished, though another of its tasks has raised.
+- Tasks have every value of your own modules as the script has it, whatever its name or size, and an import's effects on files and databases are never repeated.
+- Tasks have the options of xclim, scikit-learn, Matplotlib and every other library with `set_options`, `set_config`, `rcParams` or donfig.
+- Tasks have the [environment variables](../docs/your-code.md#environment-variables) that your code names, and your warning filters as they are (N137, N152).
+- Deleting the cluster file of 0.2.0 before an upgrade no longer loses its datasets and jobs. The sentinels in those are your script's.
+- What a Zarr append left unfilled under 0.2.0 raises when it is read.
+- A function that is marked `at_most_once` runs once, though several bags, arrays or delayeds are made from its frame.
+- With Zarr 3.5, an array that a lost run had half filled no longer passes for whole, and two lazy appends may share a chunk.
+- With Zarr 3.5, a silent writer's late request can no longer fill a chunk that a later write left empty.
+- With fsspec 2027.1, text that is appended to gets one byte order mark, as in a serial run.
+- With fsspec 2027.1, a `filecache` can decompress, a replaced `.tar.bz2` can be read, and caches' copies are checked for staleness however they are fetched.
+- With xarray 2026.12, a task no longer reads a replaced netCDF file through a handle that its executor still had.
+- With a Dask that is newer than 2027.1, a seeded `sample` of sorted, persisted data picks the serial rows.
+- On Python 3.13, an object of a script's class is no longer taken for random, a script's `singledispatchmethod` can be sent, and `Path.glob` is refused just when an earlier graph has yet to write what it seeks. With SciPy 1.18, a spline is not taken for random either.
+- An asynchronous read, such as `load_async`, no longer takes the fill values of a failed append to Zarr for data.
+- T88: programs and compiled code no longer find fences, drafts or staging folders among your files.
+- T56: no task reads an old copy in a named fsspec cache on its worker.
+
 ## 0.3.0
 
 These are the changes since 0.2.0. This release still gave its own version as 0.2.0.
