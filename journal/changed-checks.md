@@ -1951,13 +1951,6 @@ A second independent tester, a model that wrote none of these changes, compared 
 | V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
 | Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |
 
-## The manual
-
-| Check | Change |
-|---|---|
-| `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
-| `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |
-
 ## Review of the rows from feb4c137 to e8fafdb0, and of the simulator's checks
 
 An independent reader, a model that wrote none of these changes, compared the old and new tests, and ran none.

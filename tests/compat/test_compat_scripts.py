@@ -1,5 +1,6 @@
 """What a script that was written for Dask distributed does around its computations."""
 
+import contextlib
 import os
 import pickle
 import urllib.request
@@ -76,11 +77,13 @@ def test_what_compute_gave_is_refused_where_dask_would_give_its_value(client, us
     assert pickle.loads(pickle.dumps(computed)) == ([1, 2],)
 
 
-def test_a_performance_report_is_of_its_whole_block(client, tmp_path):
+@pytest.mark.parametrize("divisor", [1, 0])
+def test_a_performance_report_is_of_its_whole_block(client, tmp_path, divisor):
+    ending = contextlib.nullcontext() if divisor else pytest.raises(ZeroDivisionError)
     client.compute(dask.delayed(abs)(-1), name="the-earlier-one")
-    with pytest.raises(ZeroDivisionError), tidegraph.performance_report(tmp_path / "report.html"):
+    with ending, tidegraph.performance_report(tmp_path / "report.html"):
         client.compute(dask.delayed(abs)(-1), name="the-first-one")
-        client.compute(dask.delayed(divmod)(1, 0), name="the-last-one")
+        client.compute(dask.delayed(divmod)(1, divisor), name="the-last-one")
     page = (tmp_path / "report.html").read_text()
     assert "the-first-one" in page and "the-last-one" in page and "the-earlier-one" not in page
 
