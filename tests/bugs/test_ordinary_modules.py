@@ -101,6 +101,21 @@ def test_a_declarative_model_can_be_used(outcome):
     expect(shown == "right", shown)
 
 
+@open_bug("N213: a script's `ctypes` library is pickled, and fails without naming the cause")
+def test_a_scripts_ctypes_library_is_right_or_named(outcome):
+    script = """
+        import ctypes, sys, dask, tidegraph
+        LIBC = ctypes.CDLL("libc.so.6")
+        with tidegraph.Client(sys.argv[1], progress=False):
+            try:
+                print(dask.delayed(lambda: LIBC.abs(-2))().compute())
+            except Exception as error:
+                print(error)
+    """
+    shown = outcome("", script)
+    expect(shown == "2" or "LIBC" in shown, shown)
+
+
 COUNTS_CALLS = """
 import cProfile, h
 from tidegraph.client import set_ups
