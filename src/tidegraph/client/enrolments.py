@@ -12,6 +12,7 @@ from typing import Any, Final
 
 from tidegraph.client.library_state import ATOMS, is_cache, package_of
 from tidegraph.values.image_loading import ATTRIBUTE, ITEM, MEMBER, Route, enrol
+from tidegraph.values.image_numba import is_jitclass
 
 _TABLES: Final = dict, weakref.WeakValueDictionary
 _CODE: Final = FunctionType, BuiltinFunctionType, MethodDescriptorType, property, classmethod
@@ -44,6 +45,8 @@ def _searched(packages: set[str], own: Collection[str]) -> dict[str, list[Step]]
 
 def _told_of(kind: type, own: Collection[str]) -> set[str]:
     """The libraries whose code ran as it was defined. Python's own keep no such table."""
+    if is_jitclass(kind):  # numba makes it again, with its entries
+        return set()
     hooks = [x for x in kind.__mro__[1:] if "__init_subclass__" in vars(x)]
     homes = {str(x.__module__) for x in (*hooks, *type.mro(type(kind)))}
     if not (told := {x for x in homes if _is_library(x, own)}):
@@ -90,7 +93,8 @@ class _Search:
     def _home_of(self, value: Any, depth: int = 0) -> str:
         """The own module of a class that it is, holds, or is itself an object of."""
         if issubclass(kind := type(value), type):
-            return value.__module__ if value.__module__ in self._own else ""
+            is_copied = value.__module__ in self._own and not is_jitclass(value)
+            return value.__module__ if is_copied else ""
         if depth >= _DEEPEST or not gc.is_tracked(value) or issubclass(kind, ModuleType):
             return ""
         if kind is FunctionType:
