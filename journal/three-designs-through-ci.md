@@ -1,6 +1,6 @@
 # Taking three designs through CI
 
-**The problem.** [The image](modules-as-an-image.md), [the kernel's record](kernel-records-what-a-run-wrote.md) and [cancelling](cancelling-does-not-interrupt.md) were built apart. None had been through all of CI, which takes over 25 minutes of a whole machine.
+**The problem.** [The image](modules-as-an-image.md), [the kernel's record](kernel-records-what-a-run-wrote.md) and [cancelling](cancelling-does-not-interrupt.md) were built apart. None had been through all of CI, which takes about half an hour of a whole machine.
 
 ## The runs
 
@@ -13,6 +13,7 @@
 | 285a96b9 | Stopped at 3,839 passed | The installed demo, N151, and two right modules that were refused for calling psutil |
 | 531207ca | Stopped | None of its own. A separate soak had found [K20](bug-k20-failed-graph-keeps-restoring.md) |
 | d087b7e2 | Stopped at 146 passed | T93's script got a SIGINT after 2 s, from a sender that was not found. It passed alone. Tests on a real Slurm, which cancel by that signal, ran beside it, and the machine's process ids wrap within a minute. That is the likely cause, and unproven |
+| 6de08636 | Stopped at 2,773 passed | A `jitclass` could not be loaded. The fix of V181 sent its entries in numba's tables, which numba makes again by itself |
 
 **One failure of chaos is not explained.** A separate run of chaos (seed 1) had six cores of a busy machine, and its source was changed while it ran. One large graph took 98 s after the last fault, where 60 are allowed. Its log shows that it had its share of the slots, and that tasks took about 2.5 times as long as usual. A quiet benchmark found no such cost in a task (1.4 processor seconds against 1.2 to 1.5), so the load is the likely cause. That is unproven.
 
