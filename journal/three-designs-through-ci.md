@@ -14,8 +14,29 @@
 | 531207ca | Stopped | None of its own. A separate soak had found [K20](bug-k20-failed-graph-keeps-restoring.md) |
 | d087b7e2 | Stopped at 146 passed | T93's script got a SIGINT after 2 s, from a sender that was not found. It passed alone. Tests on a real Slurm, which cancel by that signal, ran beside it, and the machine's process ids wrap within a minute. That is the likely cause, and unproven |
 | 6de08636 | Stopped at 2,773 passed | A `jitclass` could not be loaded. The fix of V181 sent its entries in numba's tables, which numba makes again by itself |
+| d1b4b171 | Whole, in 24 min 40 s on 32 idle cores. 9,455 passed | Chaos alone: see below |
 
-**One failure of chaos is not explained.** A separate run of chaos (seed 1) had six cores of a busy machine, and its source was changed while it ran. One large graph took 98 s after the last fault, where 60 are allowed. Its log shows that it had its share of the slots, and that tasks took about 2.5 times as long as usual. A quiet benchmark found no such cost in a task (1.4 processor seconds against 1.2 to 1.5), so the load is the likely cause. That is unproven.
+## Chaos still misses its bound
+
+A job of the kind "large persisted random" (seed 241123851117999, as in [K15](bug-k15-turns-and-hung-checkpoint-storage.md)) went on for 88 s without a fault, where 60 are allowed. Every other check of chaos held.
+An earlier run on a busy machine had taken 98 s for the same kind of job. That was put down to the load, which was a wrong guess.
+
+A replay of the scheduler's log shows two graphs of one client, each of 100,000 tasks. By their progress, the second reads the first.
+
+| Seconds since the job began | First graph | Second graph | Another client's large graph |
+|---|---|---|---|
+| 19 | 34,352 done | 14,456 done, and nothing ready | 32,290 done |
+| 51 | 83,367 | The same | 84,075 |
+| 59 | 98,585 | 20,943 | 99,416 |
+| 91 | | 97,376 | |
+
+So the two ran in turn, each at about 1,800 to 2,400 tasks a second, and as fast as the other client's. A task took about 0.47 ms of a slot. The user had some twenty graphs and 32 to 52 of the 80 slot-seconds in each 8 s, and all users together had only 44 to 59. Chaos used 3.9 of its 6 cores. With only large graphs left, the cluster ran up to 12,000 tasks a second.
+
+**The cause is not known.** Three things are worth trying, and none has been:
+
+- Find where a third of the slots' time goes, since it is billed to nobody.
+- Compare a task's cost under chaos with that before the three designs, when this job met its bound. A quiet benchmark found 1.4 processor seconds against 1.2 to 1.5.
+- Let a graph that waits for its source lend its weight to that source.
 
 **What was wrong with the method.** Restarting for each fix kept chaos and the soak, which come last, from running at all. One run that is left to end finds more than three that are stopped.
 
