@@ -60,14 +60,16 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
         job = history.job
         unread = all(importer.job.removed for importer in history.importers)
         is_over = job.has_failed and not witness.has_runs(job.graph)
+        has_effects = not job.plan.harmless or job.plan.writes or job.plan.at_most_once
+        must_stay = has_effects and witness.has_runs(job.graph)
         has_ended = job.cancelled or (job.spool_failed and not job.has_failed)
-        if is_over or (has_ended and not witness.has_runs(job.graph)):
+        if is_over or (has_ended and not must_stay):
             yield _AT_ONCE, "removing a graph that has failed", job.plan
-        if unread and (job.retired or job.closed) and not witness.has_runs(job.graph):
+        is_gone = not witness.has_runs(job.graph) if job.retired else job.closed and not must_stay
+        if unread and is_gone:
             yield _AT_ONCE, "removing a graph that has ended", job.plan
         g = scheduler.core.graphs.get(job.graph)
         is_assigned = any(job.graph in x.runs.values() for x in scheduler.ledgers.values())
-        has_effects = not job.plan.harmless or job.plan.writes or job.plan.at_most_once
         if g and g.is_failing and not (has_effects and (is_assigned or witness.has_runs(g.id))):
             yield _AT_ONCE, "reporting a failure", job.plan
         is_owed = any(x.tickets for x in scheduler.ledgers.values())

@@ -133,7 +133,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
         case Ending.CANCELLED:
-            if (job.retired or job.closed) and not any(x.needs_source for x in history.importers):
+            has_effects = not plan.harmless or plan.writes or plan.at_most_once
+            is_let_go = job.retired or (job.closed and has_effects)
+            if is_let_go and not any(x.needs_source for x in history.importers):
                 return True
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)

@@ -523,8 +523,10 @@ class Witness:
         return any(
             history.job.graph in list(self.histories)[count:]
             and self.user(self.histories[graph]) == self.user(history)
-            and (client_of(graph) == client_of(history.job.graph) or graph in self._orphans)
-            and not self.histories[graph].job.plan.keep_seconds
+            and (
+                client_of(graph) == client_of(history.job.graph)
+                or (graph in self._orphans and not self.histories[graph].job.plan.keep_seconds)
+            )
             for graph, count in self._unanswered_stops(control.Manner.STOP)
         )
 
