@@ -1984,3 +1984,5 @@ These changes have no row.
 - Two workloads in three have a refuge, so fewer seeds run with nowhere to save. Operators' cancellations of odd-numbered graphs are forced, and workloads with caps end by cancelling slow writers. No check is eased for these.
 - `test_slurm_cluster.py` ran the only Python example of `deploying.md`. It still runs that one, but not the new one for `PBSCluster`.
 - A gate's mark in `test_worker_process.py` is unrecorded, with the same assertions.
+
+Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
