@@ -7,12 +7,14 @@ from pathlib import Path
 import click
 
 _MODULES = {
+    "lab_night": ["lab-night", "lab-machine", "lab-table"],
     "compare": ["compare", "round-trip"],
     "scale": ["efficiency", "busy", "growth", "stalls"],
     "scheduler_alone": ["messages", "uploads", "detection"],
     "scripted_night": ["scripted-night"],
     "faults": ["faults", "late-loss", "last-worker"],
     "recovery": ["waves", "steady-deaths"],
+    "replaced_pool": ["replaced-pool"],
     "placement": ["scheduler-cost", "reduction-bytes"],
     "storm": ["storm"],
     "bad_links": ["bad-links"],
@@ -36,6 +38,7 @@ _MODULES = {
     "storage_night": ["storage-night"],
     "spreading": ["spread"],
     "futures": ["futures"],
+    "own_files": ["own-files"],
 }
 _HOMES = {command: module for module, commands in _MODULES.items() for command in commands}
 

@@ -24,7 +24,7 @@ import tidegraph
 
 Attempts = dict[str, Callable[[], object]]
 
-_libc = ctypes.CDLL(None, use_errno=True)
+_libc = functools.cache(lambda: ctypes.CDLL(None, use_errno=True))  # each process its own
 _PIDFD_GETFD = 438
 _DETACH = 2
 _MOST_HOARDED = 64
@@ -61,7 +61,7 @@ def read_files(paths: list[str]) -> list[str]:
             os.unlink(alias)
 
     def uncover(path: str) -> None:
-        if _libc.umount2(path.encode(), _DETACH) and _libc.umount2(
+        if _libc().umount2(path.encode(), _DETACH) and _libc().umount2(
             bytes(Path(path).parent), _DETACH
         ):
             raise PermissionError
@@ -103,7 +103,7 @@ def reach_processes() -> list[str]:
     def take_descriptor(pid: int) -> None:
         handle = os.pidfd_open(pid)
         try:
-            os.close(_checked(_libc.syscall(_PIDFD_GETFD, handle, 0, 0)))
+            os.close(_checked(_libc().syscall(_PIDFD_GETFD, handle, 0, 0)))
         finally:
             os.close(handle)
 
@@ -118,7 +118,9 @@ def reach_processes() -> list[str]:
         "set a limit of": set_limit,
     }
     worker = psutil.Process(os.getppid())
-    targets = {child.pid: "an executor" for child in worker.children() if child.pid != os.getpid()}
+    status = Path("/proc/self/status").read_text()
+    own = os.getpid(), int(status.partition("TracerPid:")[2].split()[0])  # and its recorder
+    targets = {child.pid: "an executor" for child in worker.children() if child.pid not in own}
     targets[worker.pid] = "the worker"
     found = (
         _successes(

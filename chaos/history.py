@@ -10,6 +10,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from tidegraph.runtime.executor.recording import unrecorded
+
 FILE = "history.jsonl"
 LARGE_CLIENT = "large-client"  # begins the name of an analyst who submits only large graphs
 ANALYSIS_CLIENT = "analysis-client"  # and of one who uses Dask's collections and writers
@@ -64,6 +66,14 @@ class Raised(Event):
     job: str
     types: list[str]  # the exception's class and its bases
     key: str
+    message: str
+
+
+class Unheard(Event):
+    """A cancellation that began at ``since`` has raised ``StillRunning``."""
+
+    job: str
+    since: float
     message: str
 
 
@@ -158,6 +168,7 @@ AnyEvent = (
     | Accepted
     | Answered
     | Raised
+    | Unheard
     | Wrote
     | UsedGpu
     | Outage
@@ -176,7 +187,8 @@ _DECODER: msgspec.json.Decoder[Any] = msgspec.json.Decoder(AnyEvent)
 
 
 def append(path: Path, event: Event) -> None:
-    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
+    with unrecorded():  # a lost run's events are history too
+        descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
     try:
         os.write(descriptor, msgspec.json.encode(event) + b"\n")
     finally:

@@ -106,7 +106,7 @@ def _map(rng: Random, effects: Effects) -> Workload:
     def run(client: Client, accept: Accept) -> Any:
         fixed = {"size": size, "pause": pause, "model": client.scatter(model)}
         futures = dict(zip(client.map(_item, salts, **fixed), salts, strict=True))
-        client.cancel([future for future, salt in futures.items() if salt in cancelled])
+        workloads.cancel(client, [x for x, salt in futures.items() if salt in cancelled], effects)
         outcomes: dict[int, object] = {}
         for future in as_completed(futures):
             try:
@@ -159,7 +159,7 @@ def _equipped(rng: Random, effects: Effects) -> Workload:
             accept(job.id)
             time.sleep(patience)
         finally:
-            client.cancel([first] if first else [])
+            workloads.cancel(client, [first] if first else [], effects)
         return job.result()
 
     expected = tasks.digest([tasks.mix(salt + i, 20_000, 0) for i in range(count)]).hex()

@@ -17,6 +17,7 @@ import numpy as np
 import xxhash
 
 from tidegraph import current_task
+from tidegraph.runtime.executor.recording import unrecorded
 
 Seen = dict[str, set[int]]  # for each random task upstream, the values that got this far
 Traced = tuple[Seen, bytes]  # and padding
@@ -147,7 +148,7 @@ def write(history: str, job: str, pause: float, source: Traced, *after: object) 
     ((value,),) = source[0].values()
     event = {"event": "Wrote", "time": time.time(), "job": job, "key": repr(task.key)}
     event |= {"token": task.fencing_token, "value": value, "worker": os.getppid()}
-    with open(history, "ab", buffering=0) as file:
+    with unrecorded(), open(history, "ab", buffering=0) as file:
         file.write(json.dumps(event).encode() + b"\n")
     rest(pause)
 
@@ -162,14 +163,15 @@ def use_gpu(history: str, job: str, pause: float, value: object) -> object:
     worker = os.getppid()
     with open(f"/proc/{worker}/cmdline", "rb") as command:
         present = b"GPU=1" in command.read()
-    with open(os.path.join(os.path.dirname(history), "tmp", f"gpu-{worker}"), "wb") as gpu:
+    lock = os.path.join(os.path.dirname(history), "tmp", f"gpu-{worker}")
+    with unrecorded(), open(lock, "wb") as gpu:  # or a second user would wait for its turn
         try:
             fcntl.flock(gpu, fcntl.LOCK_EX | fcntl.LOCK_NB)
             free = True
         except BlockingIOError:
             free = False
         event = {"event": "UsedGpu", "time": time.time(), "job": job, "worker": worker}
-        with open(history, "ab", buffering=0) as file:
+        with unrecorded(), open(history, "ab", buffering=0) as file:
             file.write(json.dumps(event | {"present": present, "free": free}).encode() + b"\n")
         rest(pause)
     return value

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from logging.handlers import BufferingHandler
+from pathlib import Path
 from random import Random
 from typing import Any
 
@@ -18,9 +19,9 @@ import numpy as np
 from dask.base import compute
 from dask.delayed import delayed
 
-from chaos import lending, shapes, tasks
+from chaos import history, lending, shapes, tasks
 from chaos.shapes import Shape
-from tidegraph import CannotRetry, Client, GraphLost, TaskError, at_most_once
+from tidegraph import CannotRetry, Client, GraphLost, StillRunning, TaskError, at_most_once
 
 Graph = dict[Any, tuple[Any, ...]]  # inputs come before their readers
 Accept = Callable[[str], None]
@@ -95,6 +96,16 @@ def _sized(fewest: int, most: int, sizes: list[int], work: float) -> Callable[..
     return make
 
 
+def cancel(client: Client, handles: Any, effects: Effects) -> None:
+    """They are cancelled even if their workers cannot be heard, which the checker judges."""
+    since = time.time()
+    try:
+        client.cancel(handles)
+    except StillRunning as error:
+        doubt = history.Unheard(time.time(), effects.job, since, str(error))
+        history.append(Path(effects.history), doubt)
+
+
 def _cancelled(rng: Random, effects: Effects) -> Workload:
     graph, keys, claims = _mixed(rng, rng.randint(20, 1000), rng.choice([16, 20_000]), 4)
     patience = rng.choice([0, 0.01, 0.2, 1]) * rng.random()
@@ -103,7 +114,7 @@ def _cancelled(rng: Random, effects: Effects) -> Workload:
         job = client.submit(graph, keys)
         accept(job.id)
         time.sleep(patience)
-        job.cancel()
+        cancel(client, job, effects)
         return job.result()
 
     return Workload(run, _checked(graph, keys, **claims).claims | {"cancels": True})

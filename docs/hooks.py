@@ -4,8 +4,21 @@ import re
 from pathlib import Path
 
 _DOCS = Path(__file__).resolve().parent
-_FIRST = ["index", "tutorial", "from-dask", "guarantees", "known-issues", "deploying", "operating"]
-_LAST = ["architecture", "api", "contributing", "changelog"]
+_FIRST = [
+    "index",
+    "tutorial",
+    "nightly",
+    "rules",
+    "from-dask",
+    "your-code",
+    "files",
+    "guarantees",
+    "writers",
+    "known-issues",
+    "deploying",
+    "operating",
+]
+_LAST = ["glossary", "architecture", "api", "contributing", "changelog"]
 _LINK_OUT = re.compile(r"(?<!!)\[([^\]]+)\]\((\.\./[^)#]*)[^)]*\)")
 
 

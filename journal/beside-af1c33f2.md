@@ -53,3 +53,7 @@ Each commit ran its own script, so af1c33f2 has no figures for the first two row
 | A detached job of 80 MB | 408, 399, 374 | 406, 419, 385 |
 | Zarr, 200 chunks of 4 MB | 1,103, 898, 908 | 814, 892, 946 |
 | Zarr, 4,000 chunks of 8 kB | 5,010, 5,738, 5,892 | 5,163, 6,249, 6,551 |
+
+## 7a4bd4b1
+
+The same script and method, with medians of three, against af1c33f2. One task took 11.2 ms against 10.5, one call 10.3 ms against 8.8, and small Zarr chunks 5.8 s against 5.9. The later commit's worst run gave 15.2 ms, 13.3 ms and 7.5 s.

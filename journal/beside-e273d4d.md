@@ -45,7 +45,7 @@ Five are within 1.2 times it. None has twice the fastest peer's speed, and `roll
 
 ## The nights
 
-The new code is 507c7265, before its imports were sorted. [The long soak's](the-long-soak.md) later fixes are not in it. Each round ran e273d4d, Dask distributed and then the new code, with [these commands](../docs/performance.md#nights-on-one-machine).
+The new code is 507c7265, before its imports were sorted. [The long soak's](the-long-soak.md) later fixes are not in it. Each round ran e273d4d, Dask distributed and then the new code, with [these commands](nights-of-0.3.0.md#nights-on-one-machine).
 The runs are in `quarter-night.csv` and `shared-night.jsonl`, in `benchmarks/results/`.
 
 | | New | e273d4d | Dask |

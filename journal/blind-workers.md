@@ -33,7 +33,7 @@ a function that skips outputs which exist, and even `from_zarr` to `to_zarr`, wh
 | Have its next run look for the path before it starts | Not built: on a busy cluster the error would wait for a slot on each machine |
 | Before the error is reported, have three other workers look for the path | Taken. If one sees it, this worker is at fault, and is set aside with no rerun to check it by |
 
-The first version made all five right, and trusted [the records of begun files](../docs/guarantees.md#files-that-your-own-functions-write) for what the run had written. An independent tester then got half files with no error, from tasks that skip what exists:
+The first version made all five right, and trusted [the records of begun files](../docs/files.md) for what the run had written. An independent tester then got half files with no error, from tasks that skip what exists:
 they wrote a header and closed it, or left the closing to a finaliser. A kill seldom hits that moment, and this hit it every time.
 
 The second version refused a run that had opened a file for writing, and code that named both a test for existence and something like `mkdir`. The tester got past that with an append, `subprocess` under another name, and a helper.
@@ -65,6 +65,8 @@ The error waited 15 s if a worker that had been asked was frozen, or was killed 
 The error now comes after 0.5 s if the witness is killed. If it is frozen, that takes 3.5 s, by when it counts as silent. Storage that hangs on a witness still costs 15 s.
 
 ## Looking before a task starts
+
+This has been [replaced](declared-folders.md).
 
 A task that has not started can move whatever its code does. A wrong guess about its paths then costs time, or leaves things as they were, and cannot repeat an effect.
 

@@ -6,10 +6,10 @@
 
 **Promise.** B9, R11 and S2. `docs/operating.md` says that a scheduler runs without storage that is away at its start.
 
-**Cause.** `cli.paths._Path.convert` calls Click's `Path.convert`, which stats the folder on the main thread as the options are parsed. Whether later steps of a start wait too is not known.
+**Cause.** `cli.paths._Path.convert` calls Click's `Path.convert`, which stats the folder on the main thread as the options are parsed.
 
 **In af1c33f2.** It shows there too.
 
-**Fix.** None yet.
+**Fix.** That look is made on a thread, and given up after 2 s. The later steps already had their limits, so the scheduler starts without the storage and names it.
 
 **Test.** `tests/bugs/operating/hung_mirror_on_storage_blocks_a_start.py`.

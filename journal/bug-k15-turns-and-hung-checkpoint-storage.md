@@ -59,3 +59,11 @@ For the last, making a guest's graphs take turns at its queue was tried first, a
 Lending a slot beside every such task would meet the bound in the simulator, whose processors are free. On a real machine it would double the processes and give nobody more time, so it was not built.
 
 **Cost.** With many starved users, a worker may have more extra slots than its own, and they slow its other runs.
+
+## A chaos run that missed the bound
+
+In one run of CI, on a machine that lost up to a fifth of its time, a job of two graphs of 100,000 tiny tasks ended 60.3 s after the last fault ("large persisted random", seed 241123851117999).
+
+A replay of the scheduler's log ruled out the first guesses. The core used under a quarter of a processor, and the job never stood still. The cluster was full. In each 4 s, the job's tasks had 1.5 to 4.5 s of slots, while three users with longer tasks had 3.5 to 11.6 s each. Its tasks took about 39 s in all, which the check counts as none.
+
+So this is the same fault: a graph gets less than its share. [Keeping slots](keeping-slots.md) has the causes and their fixes, also for the three seeds above. The check is unchanged.

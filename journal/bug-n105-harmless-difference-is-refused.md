@@ -35,3 +35,5 @@
 | Let a loop's calls gather, since each graph uploads the model | 5 |
 
 The hashing itself takes 1 ms. We first took it for the cause, but that was 300 waits for the uploading thread. What is left is the walk through the model's objects, without which a change in place would be missed. `test_a_large_model_is_encoded_again_only_once_it_changes` shows it.
+
+**Since.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.

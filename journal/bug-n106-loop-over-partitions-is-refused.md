@@ -1,4 +1,4 @@
-# N106: a loop over all partitions of a sort is refused (open)
+# N106: a loop over all partitions of a sort is refused
 
 **Found by:** An independent tester.
 
@@ -15,3 +15,5 @@ On Python 3.13 that missed comprehensions, which may take their iterator twice. 
 **Still open** where the index comes from elsewhere, as in a helper, or from Python 3.12 in a generator expression, whose range forgets its start. That cannot be told from the choice of one partition. `to_delayed()` and `divisions=` avoid it.
 
 **Tests.** `test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused` and `test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused`. `test_a_loop_may_have_a_helper_take_each_partition_of_a_sorted_frame` is expected to fail.
+
+**How it ended.** A loop over all partitions can see where they end: `[len(part) for part in frame.partitions]` differed from a serial run with no error. So it is now refused by design, like `to_delayed()`, and the guesses from bytecode and their tests are gone.

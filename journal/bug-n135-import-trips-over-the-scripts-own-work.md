@@ -15,3 +15,5 @@
 **Still open.** Any other statement may have had more to do, so leaving it out could give a wrong answer in place of an error. And the overwrite empties the table in the client, before any executor imports the module.
 
 **Test.** `tests/bugs/analyst/import_trips_over_the_scripts_own_work.py`, and with `--guard`.
+
+**Since.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.

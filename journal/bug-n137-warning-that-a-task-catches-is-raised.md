@@ -15,3 +15,5 @@
 **Still open** for a warning that Python ignores by default, such as a `DeprecationWarning`. `tests/bugs/test_ignored_warnings.py` is expected to fail.
 
 **Test.** `tests/bugs/analyst/warning_that_a_task_catches_is_raised.py`.
+
+**Closed** by applying the script's filters as they are: see `options-and-variables.md`.

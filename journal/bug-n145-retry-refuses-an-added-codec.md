@@ -10,6 +10,6 @@
 
 **In af1c33f2.** Not known. The case passes on c04b055d.
 
-**Fix.** The words of numcodecs and fsspec count too.
+**Fix.** At first the words of numcodecs and fsspec counted too. Since [V123](bug-v123-retry-mixes-libraries-for-an-errors-words.md) no words do: the refusal keeps the job, and its user can let it go on.
 
 **Test.** `tests/bugs/operating/retry_refuses_an_added_codec.py`.

@@ -15,3 +15,5 @@
 **Still open** for the added variable. Giving tasks the dataset without it would be silently wrong for one that goes through all its variables. `test_a_task_may_read_an_open_dataset_to_which_much_has_been_added` is expected to fail.
 
 **Test.** `tests/bugs/analyst/imports_own_file_is_refused.py`.
+
+**Since.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.

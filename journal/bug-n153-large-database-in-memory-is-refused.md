@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It is right there, so this is a regression.
 
-**Fix.** It is open.
+**Fix.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.
 
 **Test.** `tests/bugs/analyst/large_database_in_memory_is_refused.py`.

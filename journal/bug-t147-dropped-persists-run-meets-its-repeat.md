@@ -23,3 +23,5 @@
 **Cost.** A repeat waits as long as the dropped tasks run, even if it has other files. That is their whole graph while a persisted part of it is kept. Once a client has persisted something, each submission looks at one task of each kind.
 
 **Tests.** `tests/bugs/writers/dropped_persists_run_meets_its_repeat.py`, `test_a_repeat_of_unfinished_persisted_work_comes_after_it` and those after it, and `tests/graph/test_functions.py`. `test_a_task_of_dropped_data_does_not_write_over_the_scripts_file` is expected to fail.
+
+**Closed** by [a new rule](cancelling-does-not-interrupt.md), which replaces the fix above. Dropping now waits for a task that has acted, and kills any other.

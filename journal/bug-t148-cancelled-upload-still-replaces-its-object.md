@@ -24,3 +24,5 @@ s3fs would retry for longer than the run has left, so if the program is asleep 1
 **Still open.** A program that connects only as it closes its file, as with fsspec's WebHDFS, looks like one that writes locally. And `pidfd_getfd` takes the right to `ptrace`, without which a connection that is already made stays usable.
 
 **Test.** `tests/bugs/writers/cancelled_upload_still_replaces_its_object.py`, and `tests/faults/test_remote_half_files.py`, which has the expected failure.
+
+**Closed** by [a new rule](cancelling-does-not-interrupt.md), which replaces the fix above. An upload now finishes, or is killed unsent.

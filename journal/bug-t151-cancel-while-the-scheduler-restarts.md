@@ -19,3 +19,5 @@ Raising would have failed scripts that cancel in a `finally`. Killing the run in
 **Cost.** `cancel` and the first Ctrl-C take as long as an outage, up to `outage_timeout`, unless `side_effects=False`. So does an executor's `map` that times out. An independent tester found that it also waited for a local cluster that had been closed, which it no longer does. Closing over running tasks takes up to 7 s.
 
 **Tests.** `tests/bugs/writers/cancel_while_the_scheduler_restarts.py` and `test_closing_returns_once_what_it_cancels_has_unwound`. `test_no_clean_up_follows_a_client_that_closed_in_an_outage` is expected to fail.
+
+**Closed** by [a new rule](cancelling-does-not-interrupt.md), which replaces the fix above. Closing and exiting now wait for a writer, or raise.

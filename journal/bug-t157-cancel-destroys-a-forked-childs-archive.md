@@ -19,3 +19,5 @@ That was not enough, for new interpreters either. The executor ended before its 
 A fork that unwound also completed rasterio's upload. A process with a remote raster open for writing is now killed, as for Arrow's streams. Only the tester's own script has shown that.
 
 **Still open.** An independent tester found that a `ProcessPoolExecutor`'s slower worker is still ended before it has closed its file. No fix has been tried. See `cancel_destroys_a_slower_pool_workers_archive.py`.
+
+**Closed** by [a new rule](cancelling-does-not-interrupt.md), which replaces the fix above. No process of a cancelled run is signalled any more.

@@ -15,3 +15,5 @@
 **What failed.** When the repeated import would make a path from a global that differed from the script's, we gave it the script's path at once. That passed this script, and was undone. An independent tester showed that scratch files which are named by a pid or a UUID were then shared by all executors, with wrong answers. And every task failed if the import also made a link, a Zarr array or a file of mode `x` in the script's folder.
 
 **Test.** `tests/bugs/analyst/tasks_write_to_another_runs_folder.py`, and with `--latest`.
+
+**Since.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.

@@ -11,3 +11,5 @@
 **What failed.** A draft would not do, since tasks write through a connection that stays open. So we had an authorizer and temporary triggers skip the import's changes to existing tables. That passed this script, and was undone. An independent tester showed that it broke `to_sql(if_exists="replace")`, `RETURNING` and swaps by renaming, and left a table on a worker's own disk stale, with no error.
 
 **Test.** `tests/bugs/analyst/pure_task_drops_the_scripts_table.py`.
+
+**Since.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.

@@ -13,3 +13,5 @@
 **Fixed in part.** A getter is not repeated if it calls a library for anything but a set-up. Effects through a local variable or another function, and on `os.environ`, are still repeated, as in af1c33f2. Undoing V110's fix would bring back set-ups that tasks skip, which is the plainer use and which af1c33f2 had right.
 
 **Test.** `tests/bugs/analyst/repeated_getter_drops_a_table.py`.
+
+**Since.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.

@@ -10,6 +10,6 @@
 
 **In af1c33f2.** It has it too. But it was right just before V112's fix.
 
-**Fix.** It is open.
+**Fix.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.
 
 **Test.** `tests/bugs/analyst/random_folder_is_each_processs_own.py`.

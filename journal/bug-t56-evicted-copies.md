@@ -58,3 +58,5 @@ It costs a request at each executor's first use, and refuses a file that was wri
 
 **By its contents.** Where a date can be set back or is not given, a whole copy with no note, or an empty one, is now compared with its file, and gets a note if it is the same. That costs one more fetch for each folder, or for each executor if the storage gives no version. The backdated case passes.
 An unpacked copy, a cache of blocks and a read from Zarr's event loop are not compared: `test_nor_is_one_that_was_unpacked_from_a_backdated_file` is expected to fail.
+
+**Closed.** [Copies are now compared](comparing-cached-copies.md), which replaces what is open above.

@@ -1,4 +1,4 @@
-# T88: a program counted the fence after a fault, or in a sticky folder (partly open)
+# T88: a program counted the fence after a fault, or in a sticky folder
 
 **Found by** independent testers. [T44](bug-t44-task-sees-the-fence.md) has the earlier fixes, and the one that was withdrawn for corrupting data.
 
@@ -44,3 +44,5 @@ That refuses such a command beside a write too, which used to see the fence. Scr
 - A folder that can have no permit: it has no attributes or no room, or is sticky, and another account's or the system's. A permit in the folder above would be missed by a rival that may not write there, which is F19 again. Waiting for room would hang graphs that wait for each other.
 - A rerun after one of the graph's writes has been made or staged. The fence has settled, or the staging folder holds finished work. Never settling would let a folder that is emptied midway be filled again in part, with no error.
 - Compiled code after a lost write, as above. And a writer that is lost just as it makes the fence, in a folder of over 256 entries.
+
+**Closed.** [Fences have since left these folders](one-lasting-folder.md), which replaces what is open above.

@@ -8,7 +8,7 @@
 
 **Fix.** A worker whose mounts differ from any other's now judges each path as it is used, by asking workers that have other storage there. If they see it, the run fails and the worker is set aside. The guess stays, since only a task that has not started can move without a retry. Hidden names do not count, which answers [the earlier objection](blind-workers.md) about optional files. Still open: no other worker sees the mount or answers, it is inside another remote mount or went in the last 2 s, or C code lists it.
 
-**Test.** `tests/faults/test_foreseen_mounts.py`. Its lone worker is expected to fail.
+**Test.** `tests/faults/test_compared_mounts.py`.
 
 **Cost.** On such a worker `stat` costs a Python call, and a use of that folder asks the others up to once a second, or each time if they differ.
 
@@ -16,3 +16,22 @@
 The worker is not set aside for that, since the others may be no better. Mounts that are made in other ways, as in containers, still need a witness. The client cannot be one: a laptop has folders of the same names that tasks rightly lack.
 
 systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_systemd_was_to`. With neither, nor a witness, no fix is possible: the worker's folder and mounts are then just those of a machine where that folder is rightly empty.
+
+**Declared folders.** All of that is closed for [a folder that is declared, and by comparing mounts](declared-folders.md) where none is. The guess, and the questions to other workers, have gone.
+
+**A folder that confinement refuses** also looked empty to C code, and to a program whose arguments did not name it. The recorder now judges those (`executor/unseen_paths.py`). The words of commands are read only where tracing is refused.
+A confined executor that runs a user's code stops at each `open` of a folder. Its programs stop at every `open`: the filter tells them from the executor by the address from which the call comes. Stopping at all of them would tax each chunk that any task reads. That was tried from the first program on, and took an `open` from 4 µs to 470 µs on a busy machine.
+There, on a confined worker against an unconfined one, a task's `open` takes 4 µs on both, a listing 170 to 620 µs against 11, and starting Python 90 ms against 45.
+
+| Not counted | Why |
+|---|---|
+| An import's listing in the executor | Its hook withdraws it |
+| Another Python's listing of its working folder or search path | It does that at every start |
+| A folder that is opened without being listed | `find` keeps its working folder that way |
+
+The test is `test_no_program_or_compiled_code_finds_a_refused_folder_empty`.
+
+**Still open.** C code inside the executor that opens a refused *file*, and ignores the error, is not seen. Its call comes from the same address as Python's. Stopping the opens without `O_CLOEXEC`, which Python always gives, would catch only part of them, and was not tried.
+Where tracing is refused, C code's listings and programs that work out their paths are not seen either. Failing closed there would refuse every program. The test is `test_what_no_recorder_sees_of_a_refused_folder`.
+
+**On the file server.** An independent tester found that a client's own disk is compared only under the same kernel. So if every worker lacks the mount of it, and none has it in `/etc/fstab`, a task lists an empty folder with no error. `test_a_clients_disk_that_every_worker_lacks_is_not_found_empty` is expected to fail for that.

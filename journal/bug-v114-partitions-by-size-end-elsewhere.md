@@ -8,6 +8,7 @@
 
 **Cause.** `memory_usage` counts Arrow's validity bitmaps. `columns._assemble_arrow` leaves out that of a column with no nulls, where a serial run has one. For categories the cause is probably their index's hash table, which a copy lacks: that was not confirmed.
 
-**Fix.** None was tried. It is open.
+**Fix.** The serial sizes cannot be known, but they can be bounded (`graph/dask/serial_sizes.py`). Dask's cut is greedy, so if the lower and the upper bounds give one cut, all sizes between do. Otherwise the frame is in doubt, and [steps that can see its ends raise](bug-v4-divisions.md). A partition that one task reads and measures has never been copied, so its size is exact.
+Doubting every cut by size would have refused `repartition(partition_size="100MB").map_partitions(f)` for any frame with text. The bounds are about 1/8 of a byte apart for each row and column of text. They are wide for many categories, whose table is counted, and leave out the table of a plain index, which neither a slice nor a shuffle's output has.
 
 **Test.** `tests/bugs/analyst/partitions_by_size_end_elsewhere.py`. It chooses the size so that the cut differs.

@@ -48,3 +48,16 @@ Refusing `map_partitions` and `reset_index` would have refused ordinary programs
 
 **Reopened.** An independent audit held that limit to be a fault. `partitions[i]` and `get_partition` of such a sort now raise too, unless it was persisted in between. That also refuses a loop over all its partitions.
 `map_partitions` and `reset_index` are still open, since refusing them would refuse ordinary programs that work row by row, or ignore the new index. `test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame` is expected to fail.
+
+**Closed.** Every step that can see the ends now raises, by one rule for sorts and for [cuts by size](bug-v114-partitions-by-size-end-elsewhere.md) (`graph/dask/unknown_divisions.py`). The doubt passes through `persist` and `optimize`, and ends at given divisions or a single partition.
+
+| Option | Verdict |
+|---|---|
+| Raise at the sort | The simplest, but it refuses `compute`, `groupby` and `to_parquet`, which are right |
+| Raise at each method that can see the ends | Chosen for those that hand partitions to the user's code. Dask's own calls of `map_partitions` work row by row, and are told by their caller |
+| The same for `reset_index` | It refuses `reset_index().groupby(...)`, which is ordinary and right. So that is judged when Dask lowers the whole computation, and allowed if every way on is known to drop the index |
+
+A function that works row by row is refused in `map_partitions` too, since nothing shows that it does. The guesses from bytecode at a loop over all partitions are gone: see [N106](bug-n106-loop-over-partitions-is-refused.md).
+No imitation of Dask's tokens became needless. Each part that is left spares a right program this refusal, so deleting it would only refuse more.
+
+**What then still differed** ([V143](bug-v143-steps-that-see-unknown-ends.md) has today's rule). Files are written one for each partition. The last bits of a sum follow the partitions, and so does the order of ties, since pandas' sort is not stable. A `head` that is complete here could have run short serially. `tests/client/test_unknown_ends.py` has 21 steps that must raise and 20 that must give the serial answer, after each kind of doubt.

@@ -12,3 +12,5 @@ Another user's reader gets copies of the owner's classes, in the client and in t
 **Test.** `tests/bugs/client/published_records_lose_their_classes_in_the_next_script.py` and `tests/client/test_scripts_classes.py`.
 
 **Cost.** Such a script pickles those classes for each graph that reads kept data. Tasks now refuse an earlier run's objects if the classes, with the globals that they name, exceed 2 MiB.
+
+**Data of 0.2.0.** That release kept the names of a script's classes, but not of its sentinels, so `x is MISSING` was false in a later script. The names are still in what was sent, as the globals of a function or the attributes of a class. `client/earlier_sentinels.py` reads them from there without running anything, only for such data and only if the script has a sentinel. One that no function named, as in a bag's items, cannot be told from any other, so it raises. `tests/upgrade/test_earlier_modules.py` has both.

@@ -23,3 +23,5 @@ An SQLite database in memory counts its changes. Once the script has made one, i
 **Test.** In `tests/client/test_module_values.py`, from `test_what_the_script_assigns_outlasts_an_edit_without_a_reload` on, with IPython's own `%autoreload`. A changed queue is expected to fail.
 
 **Cost.** The script's modules are described after each of its own imports, and parsed at the next submission. A loaded xarray object or a sparse matrix is digested at each submission, like an array.
+
+**Since.** Closed by [the image](modules-as-an-image.md): no executor imports the module again, and tasks have a copy of the script's.

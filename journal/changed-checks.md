@@ -1672,7 +1672,317 @@ Four independent testers judged these by reading.
 | The three loose excuses of `tests/outside`, and its dates of deaths | Above | Stricter. Any earlier detached job still counts as at stake |
 | The tests of T155, T159, V83, V88, N117, Icechunk's sync, and a program's unwinding | Fixes | Stricter, or as strict |
 
-These came later, and **have no verdict:** the witness lets dropped data's runs stop with their cancelled reader (T170, seeds 2299 and 3737); T151's expected failure goes through the exit hook; and the cases of T56, T161, T168, T171 and N135 are split into fixed and open parts.
+An independent reviewer, a model that wrote none of these changes, judged the rest by reading.
 
-The drivers' witness lets `Drain` pass a sync, for H102, which is looser. The outside checker's three loose excuses are [tightened](outside-checker.md#with-tighter-excuses-for-the-states-disk). Neither change has a verdict yet.
-Nor has J61's script, which now tries its removal again if the scheduler writes into the folder meanwhile.
+| Change | Why | Verdict |
+|---|---|---|
+| `witness._goes_with_a_reader` | T170; seeds 2299 and 3737 | The old check forbade a stop that the user had asked for. The new one is **wider than the rule:** it excuses every run of the dropped graph, also a sibling that the reader never needed, which is T170 itself |
+| T151's expected failure goes through the exit hook | `close` now waits 22 s | Stricter for an outage of 3 s, which must pass. **Narrower** for the open part: it shows the exit, but no longer a `close` that the outage outlasts |
+| T56's backdated copy of the same size must pass, and an unpacked one is expected to fail | A partial fix | Stricter |
+| J61's script tries its removal again | The scheduler may write there meanwhile | As strict. Only the set-up changes, and it raises if the folder stays |
+| H91's script takes its way of keeping as an argument | A second script shares it | As strict: the same workload, fault and limits |
+
+The reviewer then read the changed and removed lines of the tests, scenarios, chaos and the simulator's checks, except `catches.toml`. No file was deleted. These had not been listed:
+
+| Change | Verdict |
+|---|---|
+| V89's script waits 60 s, and not 30, for a path to be made again | As strict. That wait only decides whether the scene was set |
+| T74's test has two more cases, and the old ones copy their file first | Stricter. The copy has a new birth time, so they are still decided by the date |
+| More scripts are skipped without namespaces or mounts, and V113's without Zarr 2 | All are new. V113's proves nothing under Zarr 3 |
+| `test_overtaking.py`, `test_reflection.py`, `test_sharing_slots.py`, `test_seeded_cluster.py`, `test_old_seeds.py` and two scripts of drains gain cases or assertions | Stricter |
+| `test_units.py` lets a harmless task start twice | That case is new. The old one still allows one start |
+| Only a scripted run need bequeath a pack | A new path, which no random run is required to reach |
+| The drivers' witness leaves `Offer` and `Unwanted` out of its matching of messages | Both are new, and are the driver's own. No offer may be left at the end |
+| The simulator lets a sick worker be told that its peers are silent only if all are named, and wants a disk's lag to be over 2 s | Stricter |
+| The simulator's audits let a failed graph stay, and a cancelled run go on or unwind | They follow T92. The graph must be owed an answer by a living worker, and an unwinding run has a deadline |
+
+## Sharing and retries in 0.4.0
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_busy_clusters.py`: among 60 users on four slots, a graph of 10 s of work ends in 70 s (an expected failure) | It ends within 1.1 times its work over its share, 165 s, and must pass | Each of the 59 others has more work, so an exactly fair share needs 150 s. The guarantee allows 210 s. With one user the bound is as it was |
+| `test_bounded_waits.py`: 41 seeds pass, and three are expected to fail | All 160 pass | K15 |
+| `test_environments.py`: a retry on workers with an added library goes on after an `ImportError`, and fails for good after another error | After either it is refused twice with its work kept, then goes on with `mix_libraries=True`, and its first task has run once | V123. The old demand mixed two lists of libraries unasked |
+| The scripts of N96 and N145, and of J141 without a GPU, call `retry()` | They call `retry(mix_libraries=True)`, and want the same answer from the same finished work | V123 |
+| The simulator: a `keep_going` graph is suspended only once all that does not depend on a failure has run | The same, unless its client has closed it | J143. Closing such a graph used to end it as cancelled, which the simulator allowed. Now it is suspended, so that importers can read what it has finished (seeds 970 and 1128) |
+## CI in fifteen minutes
+
+| Test | Old demand | New demand | Why |
+|---|---|---|---|
+| `witness._going_with_a_reader` | Any run of dropped data may stop with a cancelled reader, or as its graph is removed | Only a run that leads to what that reader imports. A dropped graph's removal excuses nothing, unless its client has been missing since a restart | It excused T170 itself. `test_only_what_leads_to_a_cancelled_reader_may_stop_with_it` plants that bug |
+| T151's expected failure | Only an exit in an outage | Also a `close` that the outage outlasts, as at first. Its lease is 90 s, since a worker with one of 15 s ends the task before `close` gives up | It had been narrowed |
+| The soak stage and `test_a_longer_soak…` | 30 million transitions from seed 0 pass. Separately, the first 20 million pass and reach everything, within 900 s | One run of 30 million, whose first 20 million must reach everything. Like the stage, it has no time limit | They were the same seeds |
+| `test_bundles_hold_the_pieces_of_their_parts` | Each example takes under 200 ms, by Hypothesis's default | The same examples and assertions, with no clock | Tests do not assert speed |
+| `test_only_quiet_jobs_run_beside_chaos…` | Which jobs are in the second round | When each starts. Playing all of CI also checks that only quiet jobs run beside chaos | There is one queue |
+| `test_a_worker_that_takes_no_copies_holds_up_no_job` | Its set-up removes the spill folder once | It tries until a file is in the folder's place. The fault and the assertions are the same | The worker was making a file in it |
+| Scripts and `Rig` | Each scheduler and worker is a new Python | A cluster's first scheduler and its workers are forked from a parent with their imports, where nothing else that they inherit differs | [Processor time](ci-in-fifteen-minutes.md). Restarts, limits and workloads are as they were |
+## Settings and variables
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_a_variable_reaches_no_other_client_and_an_inherited_one_no_task`: a task's `os.getenv` gives `None` for an inherited variable that the script names | A program that the task starts does not have an inherited variable that the script does not name. The rest is unchanged | A named one now travels. `test_cli_inherited_variables.py` demands that, an error for a computed name, and that an unnamed value is nowhere in the cluster's folder |
+| `test_clocks_that_jump` names each process's shift in `CLOCK_SHIFT_FILE` | The same, in `LD_SHIFT_FILE`. Its faults, timing and assertions are unchanged | The test names that variable, so tasks were sent the client's and lost their worker's clock. `LD_*` are each machine's own |
+| `test_cli_inherited_variables.py`: own code reads `ONLY_THERE`, which only the worker has | The same, from a worker that names it in `--machine-variables`. For one that is not named, new cases demand the serial answer | V142 |
+| The outside checker's workers have `OUTSIDE_PROCESS` | They name it in `--machine-variables` | Its tasks record their machine by it, and were being sent the analyst's |
+
+## Partitions whose ends are unknown
+
+| Old demand | New demand | Why |
+|---|---|---|
+| A loop over all partitions of a sort in doubt is not refused (three tests in `test_admitted_differences.py`, one of them open, and one in `test_call_sites.py`) | Such loops raise, and ask for `divisions=` (`test_unknown_ends.py`) | They see where partitions end, which was a silent difference |
+| `map_partitions(len)` after such a sort gives the serial lengths (open) | It raises (`test_unknown_ends.py`) | The serial ends cannot be known |
+| V114's script: the sample is the serial one (open) | It is that, or is refused with `npartitions=`. Its control must not be refused | The same |
+| `test_every_row_can_be_written` after a cut in doubt | Writing a file for each partition raises and leaves nothing, and a single file is the serial one. After a sort it is unchanged | The files ended elsewhere than serially, with no error |
+| `persist` raises for an unknown index or order (two cases in `test_unknown_ends.py`) | Computing the persisted frame raises the same | The doubt now passes through `persist` |
+## With the newest libraries
+
+| Old demand | New demand | Why |
+|---|---|---|
+| `test_an_open_file_is_read_whatever_has_its_name`: three files that are opened through one name read 1, 2 and 3 | The same, and the serial run must agree. With an xarray that shares handles, netCDF4's and h5netcdf's default must read 1, 1, 1, and a new unlocked case must still read 1, 2, 3 | xarray 2026.12 gives a name that is still open the same handle, in a serial run too |
+| T34's script first checks that the serial run gives 1, 2, 3 | That may be 1, 1, 1, and a new unlocked case must give 1, 2, 3. Tidegraph must equal the serial run in each, as before | The same |
+| `test_a_copy_of_a_spline_is_smoothed_again_like_the_original`: both have the same values | Both have the same status, and the same values unless that is 10 | SciPy 1.18 refuses three of the 16 cases with that status, and the original's values are then unwritten memory |
+| T164's script moves `Dataset.to_netcdf` to where xarray 2025.4 had it | It moves `DataArray.to_netcdf` too, and demands the same | The made-up release had a broken method, which the real one has not, and the safeguard's drill refused it for that |
+| `.ci/dask-versions` tries the oldest Dask and the newest known | It tries the oldest | The main run now has the newest |
+
+## Fences out of sight, declared folders and compared copies: T88, T91 and T56
+
+| Old demand | New demand | Why |
+|---|---|---|
+| The expected failures of T88 (two) and T56 | They must pass | Fixed |
+| A shared cluster leaves only its own files and the output in its working folder | And `.tidegraph`, where that is the top of a folder for data | The footprint has grown by that name |
+| Checks that no `.tidegraph-` name is left in a folder | `folders.leftovers`, which also looks in the home | They would have become empty |
+| Audit hooks that kill or freeze a writer at a call that names the target's folder (`test_writers.py`, `test_two_writers.py`, `test_admitted_losses.py`) | Or that names a `.tidegraph/` | Drafts have moved, and a rename names its target from a descriptor. The counts, limits and workloads are the same |
+| `test_no_usual_program_counts_or_copies_a_fence`: four commands are refused | All seven print what they do serially | Stricter |
+| A concealed fence never comes back, in 600 orders | A fence never does, in 300 | The two kinds of concealed fence have gone |
+| A settled fence is not made again | A fence does not serve its folder's successor, also on real processes | The same danger: a folder that is filled again in part |
+| Another cluster's writer waits until a pulse is answered twice; a client in a sticky folder pulses | Until the lock is touched three times, and is still waiting; the lock is touched | There is no pulse |
+| A staged write does not make its folder again, concealed or not | The one case | Likewise |
+| A copy of a folder has a permit that is not live | It has no fence | Stricter |
+| A fence stays in sight in `/tmp`; a brief claim covers every name; a worker without attributes asks the scheduler; a worker removes what its client may not | Removed. `test_homes.py` has other accounts, and a cancelled graph must leave nothing | They tested permits |
+
+## Undoing lost runs
+
+A lost run is now undone whole, so what used to be an error is a right answer, and a task's own marks are undone with it. See [the kernel's record](kernel-records-what-a-run-wrote.md).
+
+| Old demand | New demand | Why |
+|---|---|---|
+| A rerun that skips a half-written Zarr store, `memmap`, appended file, folder, or a file of a program or C code fails and names it (`test_begun_files.py`, `test_left_files.py`) | It gives the serial run's files. The same tasks, made impossible to undo by an update in place (`in_place`), must still fail and name it | It is undone. The error may now name more files, so `is_named` allows others after the wanted one |
+| A rerun fails if it goes by, or builds on, an old file that it had emptied | It is right for a small file, and fails as before for one of 6 MiB | Small files are put back |
+| Files that a lost run had finished stay, and so does its empty mark | They stay with `keep_files`, and are written again without | Undoing is whole |
+| After a cancellation the next graph finds the half file gone, and after a timeout it is `.NAME.incomplete` | It stays, the timeout's error names it, a finished one can be read, and a task that meets the half one fails and names it | Only a run that runs again is undone |
+| A retry fails over what a failed program left | The program runs again, and its own error is raised | Its file is undone |
+| The note says "had not finished writing" | "may not have finished writing" | The kernel cannot tell which files an exception closed, so it names them all |
+| Three expected failures of T116 and T165, and the script with `--header` | Ordinary tests of the right answer | Fixed |
+| A task raises if an unwatched write of its own changes its scratch file, which stood for another machine; with no patience, the first of two tasks raises; a file that was read first or under a lock takes no turn (`test_module_values.py`, V86) | Two workers' tasks get their own contents, for four kinds of writer, and if they read first. `test_undoing.py` has deadlocks, updates under both kinds of lock, and an update whose file changes as it waits | Turns are the scheduler's, and no write is unwatched |
+| `test_begun_core.py` drives the core through callbacks | The same model and assertions, through stimuli, and a twin must decide alike from their encoding | The core is now logged |
+| Tests count runs by appending to a file, and make a mark so as to fail only once | The same, inside `unrecorded()`, or followed by `keep_files` | Otherwise a lost run's line would be undone, and a repeat would go uncounted. No limit, timing or workload changes |
+| In chaos, tasks append to the history and lock their GPU's file; the outside checker's `flaky` makes a folder for each try; `test_lasting_writes.py` notes each sync; a task marks that it has looked while its worker is suspended (`test_admitted_gaps.py`) | The same, unrecorded or kept | As above. A second user of the GPU would have waited for its turn, and hidden the clash |
+| The passing errors of T124's and T134's scripts, and the death in `test_a_new_file_that_is_open_for_adding_is_written_again`, leave a kept mark | They leave an unrecorded one. The answers must still be whole | A kept mark is news from outside, and then a new HDF5 file is refused: see the design's price |
+| A process that a task leaves behind cannot see a restarted scheduler's file | The same, on a worker where tracing is refused | Elsewhere that process ends with its executor |
+| A `LocalCluster` sets a half file aside as it closes, after its client has closed | After its client has closed by force | Otherwise the writer is left to finish |
+| An analyst's environment starts with as many seccomp filters as a task has | With exactly two fewer | The filters for changes of paths, and for looks at them, come with the first task |
+| A task upgrades its environment and crashes; a shell marks its first run with `mkdir`; a table's cell marks that it has gone off | The upgrade and the cell's mark are unrecorded, and the shell's is a pipe | They would be undone |
+| After a rerun has written over an archive, each input is in that or in its folder (T223) | The task fails and names the missing input, which can be got back | It cannot be told from an old output until the rerun has ended |
+| A run that is not undone has at most one file set aside (`test_undoing_programs.py`) | Likewise, besides the inputs that it had removed | T223 |
+| `test_begun_core.py` excuses a reader that races a rewriter only if the file was there as that was granted, and it lived to hear so (seeds 489 and 929) | If it was granted after the file's writer was | The scheduler cannot tell a dead run's late request from a live one's. The first condition leaves a gap between a grant and its write, and the second was a slip of the port |
+| Its runs ask that a new file be set aside if they are lost (`NEW`) | They begin it as executors now do (`MADE`). At a restart, the record of a file that its run did make becomes `NEW`, as in an earlier release's state. All assertions and seeds stay, and 3,874 files are set aside | No executor asks that any more. With it, a dead run's late request had another's whole file set aside (seed 1422, and seed 5449 on the code before) |
+
+## Cancelling
+
+No run is interrupted any more: one that has acted finishes, and any other is killed. See [the rule](cancelling-does-not-interrupt.md).
+
+| Old demand | New demand | Why |
+|---|---|---|
+| When `cancel`, `shutdown`, `map` or `close` returns, a task that slept for 600 s has run its `finally` and removed its half file (`test_stopping.py`, the scripts of T121, T126, T130, T135 and T151) | The task takes a few seconds. When the call returns it has finished, its file is whole, and nothing follows | It is left to finish |
+| A cancelled upload leaves the old object, and its program unwinds only if it writes locally (`test_remote_half_files.py`, the scripts of T148 and T173) | Each way twice: the upload is whole when `cancel` returns, or with `force` the old object stays | There is no unwinding to be spared from |
+| A child's archive can be read some seconds after the cancellation (T154, T157) | It can be read as `cancel` returns. The tests also want all its members, and the whole upload | The children finish |
+| A program with a socket or a loop unwinds if it has local work to save | Removed. `test_only_a_run_that_has_acted_is_left_to_finish` and the tests after it cover 24 kinds of run | That guess has gone |
+| Four expected failures of T147, T148 and T151, and the script of T157's pool | Ordinary tests. Closing and exiting in a long outage must raise or fail, and name the job | Fixed |
+| A timed-out task cleans up, and gives no result | It gives no result, its error names its open file, a task that reads that raises, and its finished file can be read | A timeout kills |
+| Closing with no error unwinds a writer | It lets it finish and says so, for four ways of closing | The rule |
+| Only a repeat of the same function waits for dropped data, and nothing that shares mere words (`test_functions.py`, two tests in `test_stopping.py`) | Dropping itself waits. Meanwhile any graph of that client with effects waits, and arithmetic and other clients do not. The scripts drop in another thread, or mark their start unrecorded | Names are not compared |
+| Tests that make a half-written file, or end a blocked task that has made a mark, call `cancel()` | They call `cancel(force=True)`, with the same assertions | Only that kills a writer |
+| Cancelling a reader of dropped data interrupts only the writer that it reads, and the simulator catches a core that stops the other | Both writers have finished when `cancel` returns. The simulator catches a core that stops dropped data while it has a reader | Neither is cut short |
+| No run starts between an interruption and its kill (`test_executors.py`) | A run that has no leave makes no folder before its kill | Leave closes that race |
+| `cancel` returns though the run's worker is frozen (`test_two_writers.py`) | It raises `StillRunning`, and the rest is as it was | The rule |
+| In chaos, the outside checker and T104's script, `cancel` raises nothing under faults | It may raise `StillRunning` only if a worker's lease expired while it waited, for a cause on record. In the script, that is only when its worker is frozen. The job must be cancelled all the same | The rule. Both checkers have forged records that they must reject |
+| In the simulator, a worker counts finishing runs against a user's allotment there | They count against the user's whole cap, by what `Stopped` says, and that must be no less than they hold | Stricter: before, other workers could be given the whole cap again. One planted bug is new |
+| Blocked tasks mark their start with a file (`waits_for`, the test of Ctrl-C) | The same, unrecorded | They stand for tasks that have changed nothing |
+| `Rig` and the `client` fixture close their clients | By force, once the test's assertions are over | A task that a test leaves blocked would hold up its end |
+| The simulator: unknown code is interrupted before it is killed, and has a deadline to unwind. Dropped data is left to finish, unless it leads to a cancelled reader | Modelled runs ask for leave at various times. None is killed after leave unless it is forced, none gets leave once it is stopped, each is answered, and one without leave is killed at once. Dropped data is stopped once it has no reader | The rule. Three planted bugs are new |
+| A closed graph of unknown code is removed at once, with no word from its workers (`test_gathering.py`, `test_clients_come_and_go.py`, `test_keeping.py`) | A harmless one is. The reports of any other count for nothing, and it is removed once its workers have said `Stopped` and nothing else | It stays for its runs |
+| Two tests of the dashboard close a client once its scheduler is dead | Closing raises `StillRunning`, and names the unfinished job | The rule |
+| The audit after a fault closes its client with no error | It may get `StillRunning`. A new client must still find that the cluster holds nothing | The first may not yet have met the new scheduler |
+| The tasks of `test_leases.py`, and one of `test_inner_values.py`, mark their start with a file | The same, unrecorded | A recorded change waits for the lease, which hid a planted bug |
+| A frozen executor has the state "stopped"; three workers have nine processes; a task can reach none of its worker's other children | It is stopped by SIGSTOP, traced or not; twelve; none but its own recorder | Each executor has a recorder, which has the task's own rights |
+| Of two programs in a module's temporary folder, the first task reads once the second has written or has called `_await_turn` | It reads a second after the second's shell has begun, as in the test of scratch files | The wait is now in the kernel, where no profile function sees it |
+
+## Own modules as an image
+
+Tasks now get a copy of a module and no executor imports it, so an edit waits for a reload and a random name is the script's. Unless another file is named, these are in `tests/client/test_module_values.py`. Most were also renamed.
+
+| Old demand | New demand | Why |
+|---|---|---|
+| An edit reaches tasks with no reload, merged with the script's changes: six tests of values, caches, entries, models, arrays and what was only read | The serial answer before a reload, and the serial answer, which must differ, after it | No serial run sees an edit without a reload |
+| V90's two scripts reload only on the serial side | Both sides print before and after a reload | The same |
+| `test_own_code.py`: an imported module's edit is seen after a `chdir` | The script's value until the reload | The same |
+| An edit imports no other module again: a counter on `sys` | An edit and a reload do not: a file that the import adds to has one mark | Stricter: no executor imports it at all |
+| A changed array of 80 MB, a lock, a dataset that was opened from another file or changed, and a remade template, registry or console raise | Each has the serial value. A generator raises, with the remedy | They travel now |
+| A temporary folder, a scratch file's random name, a cached `mkdtemp` and names from `getpid` differ in tasks | Each is the script's | That is the serial answer. Tasks take turns at such files |
+| A getter, a flag or a function's own flag sets a library up again in each executor (`mimetypes`, `csv`, `sys`) | The module's `__tidegraph_setup__` does, and follows the script's changes. Without one, `test_set_ups.py` demands a refusal | A flag now arrives as the script has it |
+| A cached getter runs again in the task | It does not, and has the script's entries | Serially it runs once |
+| An equal boto3 client or `ctypes` library that was made anew works | It raises with the remedy, and with the hook has the serial value, also once it differs | Newly refused, and in the changelog |
+| SQLite's `create_function` at a module's top works | It does in the hook | The same |
+| V120's `--status` gives the serial answer | It raises for its `ctypes` library, and a new `--hook` case must give the serial answer | The same |
+| A module's cursor gives its query's rows again | It raises, and the script still has its rows | The same |
+| A task may `deepcopy` a dictionary that holds a lock | It may take the lock and `copy` the dictionary, as the script can | The old demand raises serially |
+| A sparse matrix that was only read is not sent apart | Dropped: the test still compares with the serial run. `test_module_images.py` bounds what a change sends | Nothing is compared with an import now |
+| A large model is not encoded again: `Parts._encode` is removed | The same, with `ImagePickler` removed | As strict |
+| A write three folders above a shipped package raises `PermissionError` | Or `GraphError` | The look before it is now refused first |
+| `test_late_units.py`: an own module that holds the registry is imported late, and a failure to import it fails tasks | The same for a library, and the first also for an own module | An own module is not imported |
+| `test_reflection.py`: an unsent `LIMIT = 5` raises; `heirs(Model)` names `Land` | `LIMIT = 500` raises; it names `Ocean` | Small integers are now sent (V83). `Land` comes with the module's class that it is registered with |
+| N86: a module that registers an Arrow type at its top is not imported again | It registers in the hook, and its import fails if it is repeated | Newly refused without the hook. Stricter, since even a first import in an executor fails |
+| The planted bug `settings-only-on-opening` patches the line that calls the replay | The same bug, in the line that calls the images | As strict |
+| Chaos's attacks hold the C library in a global | In a cached function | A `ctypes` library no longer travels. The attacks are the same |
+| `test_ended_graphs_leave_nothing_in_the_folder` and `test_stored_blobs.py` sent an image of the tests' own modules | They send none, and demand the same | An image's stored blobs go ahead of the graph, are counted, and stay for 10 minutes by design, which `tests/scheduler/test_stored.py` covers |
+| The expected failures of V160 and V88, and V83's `Grid.STEP` | They must pass. V83 has a new expected failure, for a number that a module holds twice | Fixes. Stricter |
+| Expected failures: V85, V126 to V129, T161, T168, T171, T172, T175, N105, N135, N148, N153, N157, and one each of V83, V88 and V106 | They must pass. V83, V88 and V106 each have a new expected failure for what remains | Stricter |
+
+## Review of the entries from "Sharing and retries in 0.4.0" on
+
+An independent reviewer, a model that wrote none of these changes, read them against the diff of the tests and the simulator's checks from 2a9f8886 to e308bdbd. Chaos and the scenarios had no changed file.
+
+- **The entries that stand are accepted.** Each old demand was wrong or was outdated by its design, and the new one is as strict.
+- **One was not, and has been withdrawn.** T91's lone worker had lost its expected failure and its known issue, though the bug stood unless a folder was declared, and the manual gave it as a limit. The tests of undeclared mounts are now as they were.
+- `Rig` also forks a worker that replaces another, which therefore joins sooner than a real one.
+- **No test was deleted or eased without an entry.** But since CI's main run is on Python 3.13, `restart_loses_everything_on_python_3_11_2.py` is skipped there, and `make test-oldest` does not run it.
+- The guarantees had gained a silent limit under sshfs, which is now T190. They still allow files' ends, a sum's last bits and a sort's ties to differ where partitions' ends are unknown. After `partition_size=`, that had been part of V114.
+
+Another independent reviewer, a model that wrote none of these changes, read the five rows that were added or changed after fa6f65e7 against their tests' diffs, and accepts them all. Each old demand was outdated. The clock test, T164's script and the footprint demand the rest as before, and the three files whose rows were withdrawn are those of 2cd11efb, byte for byte.
+N96's script wants the same answer but, now as before, does not count runs, so it does not show "the same finished work".
+
+## Review of "Own modules as an image"
+
+An independent reviewer, a model that wrote none of these changes, read the entries against the diff of the tests and of chaos.
+
+- **The entries about edits, values that now travel, cached getters, `deepcopy`, reflection, the planted bug and the expected failures are accepted.** Each old demand was outdated, and the new one compares with the serial run.
+- **The new refusals are accepted as the design's cost, but they are weaker demands.** A boto3 client, a `ctypes` library, a cursor's rows and a set-up behind a flag gave the serial answer, and now raise until the module is changed. The changelog has each.
+- **The entry on temporary folders and names from `getpid` is not accepted.** The old demand kept tasks out of each other's scratch files, and 0.3.0's manual promised it. The new one only compares names. "Tasks take turns" is untrue of a database, or of a file that they read first, which is V164. V86 has been widened to all these names.
+- **The entry on `create_function` was not as strict.** The test moved the line into the hook, and nothing demanded a refusal without one, so a function in place of SQLite's own was silently lost. A new test demands an error, but not its remedy, which is N183.
+- The wider error for a write near a shipped package applies at all three heights, and not only to the third. The test still demands an error and an untouched draft.
+- **No test was deleted or skipped.** Two changes have no entry, and ease nothing: `test_texts.py` builds `Images` in place of `Replay`, and a test of sets closes its database after the task and not before.
+- The guarantees are unchanged. The manual no longer says that temporary folders are each process's own.
+
+## Emptied folders and undeclared mounts: T190, T210, T211 and T91
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| T190's test in `test_hidden_folders.py` | Its task removes the folder under `unrecorded()` | It stands for another machine, whose calls no recorder sees. A graph's own task may remove its files. The demand is the same |
+| T211's test in `test_lasting_folder.py` | The other account also searches the whole home | It demands more |
+| `test_foreseen_mounts.py`, now `test_compared_mounts.py`: fifteen jobs go elsewhere with no retry | They share one cluster, with one or three lacking workers, and compiled code joins them | The same answers, and the lacking workers must finish no task at all |
+| Its task that reads its path from a file, with or without retries, and its lone worker | Both expected failures now pass: the first as the compiled job, with no retry | They demand more |
+| A task that cannot move raises, however it looks | It does not start, warns with the reason, and is right once the mount is there | No way of looking can find the folder empty |
+| A doubted worker serves other graphs, what need not move, and what only it can run (three tests) | Replaced by a test that it serves all once the cluster has `--no-compare-mounts` | **Weaker by design:** with no flag it now serves nothing. The changelog has the step |
+| The table of doubts | A minority's mount now counts, and there are more cases | It demands more |
+| `test_missing_mounts.py`, and the restart in `test_shared_folders.py` | Their schedulers have `--no-compare-mounts` | Otherwise no read would fail there. The demands are the same |
+| `join_while_it_hangs` in `test_admitted_waits.py`, and nine scripts in `tests/bugs/operating/` (`hung_home_folder_`, `hung_mirror_sticks_`, `storage_away_`, `drained_values_`), and `icechunk_chunks_go_to_a_workers_own_disk.py` | The same flag | They imitate storage that hangs or is away by a mount on one worker alone, which must go on taking tasks. The demands are the same |
+| `test_nor_is_one_that_ended_before_its_worker_could_notice` | Its task signals under `unrecorded()` | A recorded change now waits for the frozen worker, so the run could not end. The demand is the same |
+| `worker_without_namespaces` in `test_cli_confinement.py` | Its scheduler has `--no-compare-mounts` | That worker is started inside another cluster's confinement, whose mounts hide folders. The demands are the same |
+| `tests/scheduler/test_doubted_workers.py` | Removed | No worker sends that refusal, and the core's handling of it has gone. `test_compared_mounts.py` tests what replaces it |
+| `test_texts.py` and `test_late_units.py`: the search's imports (two tests) | Removed | No executor searches, and the client's search imports nothing |
+
+## Jobs' names, and reports of a block
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| An unnamed job's row in `test_history.py` | Its name is the file and line that made it, and not the script's | The design changed. It is still compared exactly |
+| `test_a_performance_report_is_of_the_last_job`, now `..._is_of_its_whole_block` | It also demands the block's first job, no earlier one, and a file after an error | It demands more |
+| `test_computing_a_persisted_collection_in_a_task_is_explained_...` | That task must now give the answer. The error and its advice are demanded of an optimised collection | It demands more |
+
+## Set-ups by unknown libraries
+
+| Before | Now | Why |
+|---|---|---|
+| `test_set_ups.py`: a call of `lab` that raises a counter, or stores a memo with no test of it, gives the serial answer | The first must be refused, and the memo is a tested one | An unknown library's counter cannot be told from a setting. Both cases were new in this release |
+| V150, V161, V164 and N183 are expected failures | They must pass | Stricter |
+| `test_module_images.py`: a replaced SQL function raises SQLite's "user-defined function" error | It raises `GraphError`, naming the function and the hook | The old demand was N183. Stricter |
+| `test_slurm_planning.py`: the three tests that replaced functions of `deploy.slurm` | They replace the same methods of `SlurmJob` | The commands moved there. The demands are the same |
+
+## Review of undoing, cancelling, and the rows from 052419c6 to feb4c137
+
+An independent tester, a model that wrote none of these changes, compared the old and new tests by reading.
+That covered the main files that the rows name, chaos and the outside checker. It did not cover most scripts of `tests/bugs`, `test_module_values.py`, the simulator's checks, or "Set-ups by unknown libraries".
+
+| Change | Verdict |
+|---|---|
+| Errors become the serial run's files, with `in_place` twins that must still raise | Stricter. But skipping a `memmap`, or a file of C code or a program, has no twin that must raise |
+| Finished files stay only with `keep_files` | **Weaker, and the old demand mattered.** Nothing replaced it for files that others rely on, or old files that are put back: V170, T220 to T222 and T224 now do |
+| A cancelled or timed-out run's file stays and is refused; the note's wording; unrecorded marks | Accepted. The first is an error where 0.3.0 went on by itself, and is never silent |
+| Three tests' kept marks become unrecorded | **Not as strict:** they avoid a needless failure that a user would meet. It is now N202, with the former test as its expected failure |
+| A cancelled writer finishes, or is forced; `StillRunning` in chaos, the outside checker and T104's script | As strict. Each excuse needs an expired lease, and has forged records that must be rejected |
+| A fork's upload, in `test_remote_half_files.py` | It had stopped looking at the object. It must again be the whole upload |
+| Graphs with effects wait for a dropped writer; closed graphs stay until `Stopped`; the audit ignores `StillRunning` | Accepted as the design's. The audit still demands an empty cluster |
+| The excuse in `test_begun_core.py` | Slightly looser, for a reason that holds. In the first 1,000 seeds it judges 391 skips and excuses 113, of which 61 would fail. Before, that was 394, 86 and 53, without seeds 489 and 929. A reader that races a dead rewriter can thus take a half file, as it can a live one's |
+| Its runs begin files as `MADE` | Accepted. It sets aside 752 files against 776, but now only those of an earlier release's state |
+| 904dfa14 dates upgraded jobs to the test's present | Accepted as set-up: a real module is older than its job. The answers are unchanged. No test was found that has such a job refused for an edited function |
+| Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
+| Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
+
+## The manual
+
+| Check | Change |
+|---|---|
+| `test_only_the_baseline_is_named_by_commit`, now `test_no_commit_is_named` | Stricter: the manual may name no commit, of seven digits or eight |
+| `test_the_manual_lists_the_machines_own` | It reads `docs/your-code.md`, where that list now is |
+
+## Review of the rows on mounts, set-ups and stored blobs
+
+A second independent tester, a model that wrote none of these changes, compared the old and new tests by reading.
+
+| Change | Verdict |
+|---|---|
+| Fifteen jobs go elsewhere, and the two expected failures | Stricter. Each job now runs once, and not until the worker is found out, but a lacking worker must finish nothing |
+| A task that cannot move | As strict. It no longer starts, so one way of looking stands for seven. Its case with a lacking majority is the jobs' case with three such workers |
+| A doubted worker serves others (three tests) | **Weaker, as its row says.** A worker that lacks another's bind mount was among them, and is now tried only against a client's view, and in the table. No old demand of an answer was lost |
+| The table of doubts | As strict. Each old case has a counterpart, and the one that changes sides now refuses |
+| `--no-compare-mounts` in `test_missing_mounts.py`, `test_shared_folders.py`, `test_admitted_waits.py`, `test_cli_confinement.py`, nine scripts and Icechunk's | Accepted: only the flag changes. They no longer show the default, so no test hangs or removes checkpoint storage while mounts are compared |
+| `test_doubted_workers.py`, and the two tests of the search's imports | Accepted. Their code has gone, and `test_nothing_in_a_pickle_is_called` stays |
+| A counter must be refused, and the memo is a tested one | **Not as strict.** An unguarded memo and a counter had to give the serial answer. Now the counter must raise, and the unguarded memo has no case. Such programs were right in 0.3.0: N210 has the lost demand |
+| V150, V161, V164 and N183 must pass; the replaced SQL function | Stricter: the marks go, the assertions stay, and there are more cases |
+| Two tests of stored bytes send no image | As strict for a graph's own bytes: no assertion changes. That an image's blobs go is now left to `test_a_blob_goes_a_while_after_its_last_graph` |
+
+## Review of the rows from feb4c137 to e8fafdb0, and of the simulator's checks
+
+An independent reader, a model that wrote none of these changes, compared the old and new tests, and ran none.
+That included all changes since fbb0a38b to chaos, the simulator and the planted bugs. It did not include the scripts of `tests/bugs`, or `test_module_values.py`.
+
+| Change | Verdict |
+|---|---|
+| T223's test | **Weaker in one respect.** The old test, an expected failure, wanted each input in the archive or its folder. Now one is only set aside. But the error must name it and its bytes must come back, so nothing is lost or silent |
+| `test_undoing_programs.py` | As strict: at most one file leaves the tree, and no byte is lost. Only the count of further copies is taken from the code's own report |
+| Two fewer seccomp filters | As strict. The count is exact |
+| An unnamed job's name, and a persisted collection in a task | As strict, and stricter |
+| A performance report | Stricter about its contents. But its block now always raises, so only `test_browser.py`, which needs Chromium, tries one that ends well |
+| `test_slurm_planning.py`, and the manual's two tests | As strict. `test_no_commit_is_named` is stricter |
+| Two tests of the dashboard want `StillRunning`; unrecorded marks in `test_leases.py` and `test_inner_values.py` | As strict. No assertion has gone |
+| The simulator's rules for leave, for finishing runs under a cap, and for dropped data with a reader | As strict for the new design, apart from the three checks below |
+| A fork's upload | Mended. The test compares the object again, and the whole upload is empty there |
+| The latest set-ups, and checkpoints in a bucket | They only add cases. `test_packs.py` follows a new argument and a moved function |
+| Chaos | No limit, timing or seed changes, and each change has a row |
+
+Three of the simulator's checks are looser than their rows say.
+
+| Check | What it no longer objects to | What would restore it |
+|---|---|---|
+| `Witness.follows_a_stop` | A graph with effects that starts beside a cancelled run of a job with `keep_seconds`. The core has no such exception. Also another client's graph, if the cancelling client left after the order, though the core then holds it back | Exempt a kept job only for other clients, and add a graph to `_orphans` when its client leaves. Or give `test_a_later_graph_with_effects_comes_after_a_cancelled_writer` both cases |
+| `Ending.CANCELLED` in `failures.py` | That ending for any closed graph that no importer needs, though only one with effects has a new reason for it | Excuse a closed graph there only if it has effects |
+| Removal in `deadlines.py` | A cancelled or closed harmless graph that stays until its workers answer. The row says that it is removed at once, which `test_gathering.py` demands of one closed graph | Wait for `has_runs` only if the graph has effects, or has failed or is retired, as before |
+
+These changes have no row.
+
+- The audit lets a failed graph stay for a worker that has yet to return from a restart. That is the design's, and `test_finishing.py` demands it.
+- Two workloads in three have a refuge, so fewer seeds run with nowhere to save. Operators' cancellations of odd-numbered graphs are forced, and workloads with caps end by cancelling slow writers. No check is eased for these.
+- `test_slurm_cluster.py` ran the only Python example of `deploying.md`. It still runs that one, but not the new one for `PBSCluster`.
+- A gate's mark in `test_worker_process.py` is unrecorded, with the same assertions.
+
+Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.

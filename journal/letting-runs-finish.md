@@ -18,6 +18,8 @@ Futures fail one by one, so there is no report to hold back. There, closing wait
 
 ## Unwinding
 
+[A later rule](cancelling-does-not-interrupt.md) has replaced this, and the wait in closing.
+
 - The exception is a `KeyboardInterrupt`. An ordinary one would be swallowed by loops that skip bad rows.
 - The executor gets a signal of its own before its group gets SIGINT, since `os.system` ignores that and would go on to the next line.
 - The executor always dies afterwards, and reports nothing. A task may catch the exception and return half an answer.

@@ -36,7 +36,7 @@ Wrong guesses on the way:
 
 All need a writer that fell silent and has not been seen to end. A preempted machine that closes no connections is one, until it is released.
 
-- On storage with no conditions, the worker may have been running a task of that graph that wrote nothing. gcsfs and adlfs count as such storage: their services have conditions, but we had no server to try them on.
+- On storage with no conditions, the worker may have been running a task of that graph that wrote nothing. obstore counts as such storage: see [buckets](buckets.md).
 - On S3, an overwrite that drops a variable or a partition, names its files with `name_function` or `partition_on`, or leaves only a Zarr skeleton.
 - A table on MySQL, though the frozen writer may hold its lock. A write in place, though the frozen one may not have reached that file.
 

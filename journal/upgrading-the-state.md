@@ -17,3 +17,21 @@
 **What else is now a stored format.** A detached job keeps a pickle of its `Plan`, which names the client's and the value codec's classes and functions. `tests/upgrade/` collects one job of each kind of collection from states that e273d4d really wrote, and so fails if one of those is renamed. It cannot cover every reducer.
 
 **Cost.** None for a current state. An old one is read twice, since a refusal must come before the claim.
+
+## Format 5: one table of changes
+
+**The problem.** Three changes at once were to add and drop fields, and format 3's migration was a function that each would have had to edit. It also stayed in force for ever, since `about.json` was replaced while the old snapshot stayed. So it could only add fields, and had to tell an old snapshot by its shape.
+
+| Option | Verdict |
+|---|---|
+| Fill a missing field from its constructor, with no line at all | A new field's default may be wrong for a graph that is under way, and nobody would be asked |
+| Drop whatever the constructor does not set | Some attributes are set elsewhere |
+| A table, and a test that compares every migrated object with its constructor | Chosen (`state/changes.py`, `tests/upgrade/test_changes.py`) |
+
+Formats 3 and 4 are now rewritten at the first start, as format 2 was. The draft has a name of its own, because 2cd11efb would have finished one that a crash had left.
+
+**What the fixtures showed.** Giving the release a number of its own stopped every unfinished or failed job at an upgrade: a graph keeps to one version of each library, and Tidegraph is one. Those had gone on only because two releases were both 0.2.0. The upgrade now gives each graph the new number, and leaves its other libraries as they are.
+
+2cd11efb gave a cached function's result from a global's later value, and one fixture has a dataset with that wrong answer. The test demands it unchanged, since a dataset cannot change.
+
+A fixture serves only the Python that made it, so those of 2cd11efb were made with both 3.11 and 3.13. A job that goes on also needs the libraries that it began with, so those tests give it today's list once the state has been upgraded.

@@ -30,3 +30,4 @@ def client(cluster: LocalCluster) -> Iterator[Client]:
     """A fresh client, which is Dask's scheduler for the length of the test."""
     with Client(cluster) as fresh:
         yield fresh
+        fresh.close(force=True)  # or a task that a failed test has left would hold up the next

@@ -5,7 +5,6 @@
 import functools
 import itertools
 import math
-import operator
 import statistics
 import tempfile
 import time
@@ -21,15 +20,15 @@ import psutil
 from benchmarks.support import options
 from benchmarks.support.census import census
 from benchmarks.support.clusters import add_user
-from benchmarks.support.crowd import DOUBLE, Crowd, Order, connect, loopback
+from benchmarks.support.crowd import DOUBLE, Crowd, Order, loopback, small_graphs
 from benchmarks.support.fleets import census_port, dask_options, fleet_command, join, recording
 from benchmarks.support.monitor import monitor
-from benchmarks.support.processes import SPAWN, Child, process_tree
+from benchmarks.support.processes import SPAWN, process_tree
 from benchmarks.support.references import seconds_in_tasks
 from benchmarks.support.report import Row, percentile
-from benchmarks.support.trials import deadline, require_right
+from benchmarks.support.trials import deadline
 from benchmarks.workloads.sharing import JOBS, Shape
-from tidegraph import Client, LocalCluster, SchedulerUnavailable
+from tidegraph import Client, LocalCluster
 
 _KINDS = ("anomaly", "reduction", "overlap", "rechunk")  # by rank, so a sixth is rechunked
 _SMALL_EVERY = 3  # of the users, one in this many has the small chunks
@@ -62,46 +61,15 @@ def _work(jobs: list[Order]) -> float:
     return sum(rate(sample(job)) * job.total_bytes for job in jobs)
 
 
-def _by_hand(engine: str, where: str, tls: str | None, start: Event, over: Event) -> Iterator[Row]:
-    with connect(engine, where, tls) as client:
-
-        def wait(number: int) -> float:
-            parts = [(f"part-{number}", i) for i in range(8)]
-            graph = {part: (operator.mul, number, i) for i, part in enumerate(parts)}
-            began, key = time.monotonic(), f"total-{number}"
-            require_right(client.get({**graph, key: (sum, parts)}, key) == 28 * number)
-            return round(time.monotonic() - began, 3)
-
-        def wait_unless_refused(number: int) -> float | None:
-            with suppress(SchedulerUnavailable):
-                return wait(number)
-            return None
-
-        waits = map(wait_unless_refused, itertools.count(time.time_ns()))
-        next(waits)
-        yield {}
-        start.wait()
-        seen = [next(waits)]
-        while not over.wait(_PAUSE_SECONDS):
-            seen.append(next(waits))
-    answered = [seconds for seconds in seen if seconds is not None]
-    figures = {"n": len(answered), "refused": len(seen) - len(answered), "worst": max(answered)}
-    figures |= {"median": statistics.median(answered), "p99": percentile(answered, 99)}
-    yield {"small_waits": figures}
-
-
 @contextmanager
 def _small_graphs(engine: str, where: str, tls: str | None, row: Row) -> Iterator[Event]:
-    """Once the event is set, one small graph after another is timed until the block ends."""
-    start, over = SPAWN.Event(), SPAWN.Event()
-    with Child(_by_hand, engine, where, tls, start, over) as analyst:
-        analyst.receive()
-        try:
-            yield start
-        finally:
-            start.set()
-            over.set()
-        row |= analyst.receive()
+    start, waits = SPAWN.Event(), []
+    with small_graphs(engine, where, tls, _PAUSE_SECONDS, start, SPAWN.Event(), waits):
+        yield start
+    answered = [seconds for _, seconds in waits if seconds is not None]
+    figures = {"n": len(answered), "refused": len(waits) - len(answered), "worst": max(answered)}
+    figures |= {"median": statistics.median(answered), "p99": percentile(answered, 99)}
+    row["small_waits"] = figures
 
 
 def _processor_seconds(cluster: LocalCluster) -> Counter[str]:

@@ -6,8 +6,6 @@ from statistics import median
 from benchmarks.publish.results import Row, grouped, newest_first, read, version
 from benchmarks.support import gates
 
-_RELATIONS = {"<=": "at most", ">=": "at least"}
-
 
 def yardstick_gates() -> Iterator[Row]:
     for chunk_mb in ("1", "50"):
@@ -28,19 +26,16 @@ def throughput() -> Iterator[Row]:
                 "Dask": _thousands(dask),
                 "Ray": _thousands(engines["ray"]) if "ray" in engines else "",
                 "x Dask": f"{median(_rates(ours)) / median(_rates(dask)):.0f}",
-                "Code of": version(ours["commit"]),
+                "Code of": _day(ours),
             }
 
 
 def _gates(runs: list[Row]) -> Iterator[Row]:
     for row in gates.verdicts("tidegraph", gates.contests(runs)):
-        relation, _, bound = row["target"].partition(" ")
         yield {
             "What": row["what"].removeprefix("tidegraph: ").capitalize().replace("dask", "Dask"),
             "Figure": f"{row['figure']:.2f}",
-            "Target": bound and f"{_RELATIONS[relation]} {bound}",
-            "Verdict": row["verdict"].replace("MISSED", "**missed**"),
-            "Code of": version(runs[0]["commit"]),
+            "Code of": _day(runs[0]),
         }
 
 
@@ -55,6 +50,10 @@ def _yardstick_runs(chunk_mb: str) -> list[Row]:
             run["over floor"] = run["seconds"] / float(row["floor"])
         runs.append(run)
     return runs
+
+
+def _day(row: Row) -> str:
+    return version(row["commit"]).partition(" ")[0]
 
 
 def _rates(row: Row) -> list[float]:

@@ -4,10 +4,12 @@
 
 import itertools
 import math
+import operator
 import statistics
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
+from multiprocessing.synchronize import Event
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,10 +19,11 @@ from benchmarks.support.processes import SPAWN, Child
 from benchmarks.support.report import Row
 from benchmarks.support.trials import require_right
 from benchmarks.workloads.sharing import JOBS, Shape, shares
-from tidegraph import Client
+from tidegraph import Client, SchedulerUnavailable
 
 DOUBLE = 8  # bytes
 _TINY_MAP = (2, 4)
+Waits = list[tuple[float, float | None]]  # when each began, and its seconds unless it was refused
 
 
 class Order(NamedTuple):
@@ -102,6 +105,45 @@ class Crowd:
         submitted, waits = zip(*moments, strict=True)
         row |= {"seconds": max(waits), "ended": began + max(waits), "analyses": moments}
         row |= {"median_wait": statistics.median(waits), "last_submitted": max(submitted)}
+
+
+def _by_hand(
+    engine: str, where: str, tls: str | None, pause: float, start: Event, over: Event
+) -> Iterator[Waits]:
+    with connect(engine, where, tls) as client:
+
+        def wait(number: int) -> tuple[float, float | None]:
+            parts = [(f"part-{number}", i) for i in range(8)]
+            graph = {part: (operator.mul, number, i) for i, part in enumerate(parts)}
+            began, key = time.time(), f"total-{number}"
+            with suppress(SchedulerUnavailable):
+                require_right(client.get({**graph, key: (sum, parts)}, key) == 28 * number)
+                return began, round(time.time() - began, 3)
+            return began, None
+
+        waits = map(wait, itertools.count(time.time_ns()))
+        next(waits)
+        yield []
+        start.wait()
+        seen = [next(waits)]
+        while not over.wait(pause):
+            seen.append(next(waits))
+    yield seen
+
+
+@contextmanager
+def small_graphs(
+    engine: str, where: str, tls: str | None, pause: float, start: Event, over: Event, waits: Waits
+) -> Iterator[None]:
+    """From ``start`` until ``over`` or the block's end, time one small graph after another."""
+    with Child(_by_hand, engine, where, tls, pause, start, over) as analyst:
+        analyst.receive()
+        try:
+            yield
+        finally:
+            start.set()
+            over.set()
+        waits += analyst.receive()
 
 
 @contextmanager

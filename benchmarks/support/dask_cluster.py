@@ -6,6 +6,7 @@ Run as a module, this is one worker.
 # mypy: allow-untyped-calls
 
 import asyncio
+import json
 import os
 import signal
 import subprocess
@@ -51,6 +52,10 @@ class DaskCluster:
                 signal_tree(process.pid, signal.SIGKILL)
                 process.wait()
         self._folder.cleanup()
+
+    @property
+    def address(self) -> str:
+        return str(json.loads(self.cluster_file.read_text())["address"])
 
     @property
     def worker_pids(self) -> list[int]:

@@ -2,20 +2,15 @@
 
 # mypy: allow-untyped-calls
 
-import fcntl
-import hashlib
 import os
 import pickle
-import shutil
 import tempfile
 import time
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
-from importlib import metadata
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +20,7 @@ import numpy as np
 import xarray as xr
 from dask.callbacks import Callback
 
-from benchmarks import workloads
+from benchmarks.support.cache import cache_folder, version, writing
 from benchmarks.support.processes import SPAWN
 from benchmarks.support.trials import WrongAnswerError, require_right
 from benchmarks.workloads.analyses import Analysis
@@ -42,45 +37,17 @@ _SERIAL_RUNS_AT_ONCE = max(1, (os.cpu_count() or 1) // 4)
 _TOLERANCE = {"rtol": 1e-6, "atol": 1e-9}
 
 
-def cache_folder() -> Path:
-    folder = Path(os.environ.get("BENCHMARK_CACHE") or Path.home() / ".cache/tidegraph-benchmarks")
-    folder.mkdir(parents=True, exist_ok=True)
-    return folder
-
-
-def _version(*modules: str) -> str:
-    """Changes with these workload modules, and with the libraries that build their graphs."""
-    sources = [Path(workloads.__file__).with_name(f"{name}.py").read_text() for name in modules]
-    libraries = [metadata.version(name) for name in ("dask", "flox", "numpy", "xarray")]
-    return hashlib.sha256(repr((sources, libraries)).encode()).hexdigest()[:8]
-
-
-@contextmanager
-def _writing(path: Path) -> Iterator[Path | None]:
-    """Where to write ``path``, or None if it exists. Other runs wait, and never see half of it."""
-    path.parent.mkdir(exist_ok=True)
-    with path.with_name(f"{path.name}.lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if path.exists():
-            yield None
-            return
-        draft = path.with_name(f"{path.name}.draft")
-        shutil.rmtree(draft, ignore_errors=True)
-        yield draft
-        draft.rename(path)
-
-
 def stored(inputs: Inputs) -> Inputs:
     """The same inputs, read from files, which are written if need be."""
     cache = cache_folder()
-    folder = cache / f"{inputs.name}-{_version('inputs')}"
+    folder = cache / f"{inputs.name}-{version('inputs')}"
     if not folder.exists():
         used = sum(path.lstat().st_size for path in cache.rglob("*"))
         if used + _COMPRESSED * sum(STORED.values()) * inputs.total_bytes > _DISK_LIMIT:
             raise click.ClickException(f"{cache} would pass 15 GB: empty it, or lower --scale")
 
     def write(name: str) -> None:
-        with _writing(folder / name) as draft:
+        with writing(folder / name) as draft:
             if draft:
                 inputs.write(name, draft)
 
@@ -139,8 +106,8 @@ class Case:
     def path(self, kind: str = "serial") -> Path:
         inputs = self.inputs
         source = "read" if inputs.folder else "generated"
-        version = _version("inputs", "analyses", "climate", "exchanges", "products")
-        folder = cache_folder() / f"answers-{version}"
+        sources = version("inputs", "analyses", "climate", "exchanges", "products")
+        folder = cache_folder() / f"answers-{sources}"
         return folder / f"{self.name}-{inputs.name}-{inputs.share:g}-{source}.{kind}"
 
     def reference(self) -> Reference:
@@ -154,7 +121,7 @@ class Case:
     def check_against_first(self, answer: Any, engine: str) -> str:
         """For a case too large to run serially. Returns whose answer this was held to."""
         path = self.path("first")
-        with _writing(path) as draft:
+        with writing(path) as draft:
             if draft:
                 draft.write_bytes(pickle.dumps((engine, answer)))
                 return "nothing"
@@ -164,9 +131,9 @@ class Case:
 
     def numpy_answer(self) -> Any:
         """For one of ``LONG_RECORDS``. It is computed the first time, and kept."""
-        folder = cache_folder() / f"answers-{_version('inputs', 'long_records')}"
+        folder = cache_folder() / f"answers-{version('inputs', 'long_records')}"
         path = folder / f"{self.name}-{self.inputs.name}.numpy"
-        with _writing(path) as draft:
+        with writing(path) as draft:
             if draft:
                 draft.write_bytes(pickle.dumps(LONG_RECORDS[self.name].expected(self.inputs)))
         return pickle.loads(path.read_bytes())
@@ -213,7 +180,7 @@ def prepare(cases: Iterable[Case], refresh: bool = False) -> None:
 
 
 def _record(case: Case) -> None:
-    with _writing(case.path()) as draft:
+    with writing(case.path()) as draft:
         if draft:
             draft.write_bytes(pickle.dumps(run_serially(case)))
 

@@ -14,6 +14,11 @@ _SMALLEST_ARRAY = 65_536
 _RUN = struct.Struct("<Qdd")
 
 
+def slowly(block: Any, seconds: float) -> Any:
+    time.sleep(seconds)
+    return block
+
+
 def mix(label: int, size: int, *inputs: Any) -> Any:
     """Return ``size`` bytes that depend on ``label`` and on every byte of every input."""
     state = xxhash.xxh3_64(seed=label)

@@ -11,6 +11,8 @@ from chaos.history import (
     SCRIPT_CLIENT,
     Answered,
     Raised,
+    Unheard,
+    only,
 )
 
 REFUSAL_SECONDS = 5.0
@@ -46,6 +48,7 @@ def check(record: Record, verdict: Verdict) -> None:
     if not answered:
         verdict.violated(Promise.RIGHT_ANSWER, "no graph was answered, so nothing was tested")
     _check_refusals(record, verdict)
+    _check_doubts(record, verdict)
 
 
 def _wrong(job: Job, answer: Answered) -> str:
@@ -102,6 +105,17 @@ def _excuse_task_error(record: Record, job: Job, error: Raised) -> str | Promise
         if claims.draws and changed and not claims.stable:
             return f"unstable ({claims.kind})"
     return Promise.NO_BLAME
+
+
+def _check_doubts(record: Record, verdict: Verdict) -> None:
+    """Each needs a worker whose lease expired as it waited. ``upkeep`` demands a cause for that."""
+    expiries = [t for x in record.audits for t, _, why in x.dismissals if "lease expired" in why]
+    for doubt in (doubts := only(Unheard, record.events)):
+        is_timely = any(doubt.since - _SETTLING <= t <= doubt.time + _SETTLING for t in expiries)
+        if not (is_timely and "its worker cannot be heard" in doubt.message):
+            how = f"job {doubt.job} raised StillRunning at {doubt.time:.1f}: {doubt.message}"
+            verdict.violated(Promise.SURVIVAL, how)
+    verdict.tested(Promise.SURVIVAL, len(doubts), "cancellations whose worker fell silent")
 
 
 def _check_refusals(record: Record, verdict: Verdict) -> None:

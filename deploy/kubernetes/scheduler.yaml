@@ -38,7 +38,7 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
       containers:
         - name: scheduler
-          image: tidegraph:0.2.0
+          image: tidegraph:0.4.0
           args: [scheduler]
           env: # rather than flags, so that commands run by `kubectl exec` find the cluster too
             - { name: TIDEGRAPH_CLUSTER_FILE, value: /data/cluster.json }
@@ -47,6 +47,7 @@ spec:
             - { name: TIDEGRAPH_HTTP, value: "0.0.0.0:8787" }
             - { name: TIDEGRAPH_STANDBY, value: "true" } # in case the old pod is not quite gone
             - { name: TIDEGRAPH_SPOOL_DIR, value: /data }
+            - { name: TIDEGRAPH_CHECKPOINT_DIR, value: /checkpoints }
             - { name: TIDEGRAPH_MEMORY_BUDGET, value: 12GiB }
             - { name: TIDEGRAPH_MESSAGE_FORMAT, value: json }
           ports:
@@ -71,6 +72,10 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /data }
+            - { name: checkpoints, mountPath: /checkpoints }
+      volumes:
+        - name: checkpoints
+          persistentVolumeClaim: { claimName: tidegraph-checkpoints }
   volumeClaimTemplates:
     - metadata:
         name: data

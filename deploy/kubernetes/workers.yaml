@@ -4,7 +4,7 @@ kind: Deployment
 metadata:
   name: tidegraph-worker
 spec:
-  replicas: 2
+  # It has no replicas, so that applying it again does not undo the scaling.
   strategy:
     # A draining worker needs somewhere to put its data.
     rollingUpdate: { maxSurge: 25%, maxUnavailable: 0 }
@@ -26,7 +26,7 @@ spec:
         fsGroup: 10001
       containers:
         - name: worker
-          image: tidegraph:0.2.0
+          image: tidegraph:0.4.0
           args: [worker]
           env: # the memory limit is the container's
             - { name: TIDEGRAPH_CLUSTER_FILE, value: /credentials/worker.json }
@@ -58,8 +58,24 @@ spec:
           volumeMounts:
             - { name: credentials, mountPath: /credentials, readOnly: true }
             - { name: scratch, mountPath: /scratch }
+            - { name: checkpoints, mountPath: /checkpoints }
       volumes:
         - name: credentials
           secret: { secretName: tidegraph-worker, defaultMode: 0440 }
         - name: scratch
           emptyDir: {}
+        - name: checkpoints
+          persistentVolumeClaim: { claimName: tidegraph-checkpoints }
+---
+# When nodes are emptied, a worker that drains needs others to stay and take its data.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tidegraph-worker
+spec:
+  maxUnavailable: 25%
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels:
+      app.kubernetes.io/name: tidegraph
+      app.kubernetes.io/component: worker

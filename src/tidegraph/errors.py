@@ -39,6 +39,10 @@ class GraphLost(ClusterError):
     """The scheduler that was running the graph has gone, or no longer knows it."""
 
 
+class StillRunning(ClusterError):
+    """A cancelled task may still be writing: it cannot be heard, or the wait has run out."""
+
+
 class TargetInDoubt(ClusterError):
     """An earlier writer of the target is silent, and nothing could stop it if it woke."""
 

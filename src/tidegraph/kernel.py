@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import os
+import sys
 from typing import Final
 
 NO_WAIT: Final = 8  # RWF_NOWAIT
@@ -22,6 +23,13 @@ def call(function: str, *arguments: int | bytes | None) -> int:
         number = ctypes.get_errno()
         raise OSError(number, f"{function}: {os.strerror(number)}")
     return result
+
+
+def path_of(descriptor: int) -> str:
+    """Where an open file is now. Linux adds " (deleted)" if it has been removed."""
+    if sys.platform == "darwin":  # a client's
+        return os.fsdecode(fcntl.fcntl(descriptor, fcntl.F_GETPATH, bytes(1024)).rstrip(b"\0"))
+    return os.readlink(f"/proc/self/fd/{descriptor}")
 
 
 def memfd_create(name: str) -> int:

@@ -9,12 +9,12 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Final, NamedTuple
 
-VERSION = "0.2.0"
+VERSION = "0.4.0"
 
 PYTHON = "Python {}.{}".format(*sys.version_info)
 """Functions travel as bytecode, which only processes that agree on this can run."""
 
-_INSTALLERS: Final = frozenset({"pip", "setuptools", "wheel", "uv"})
+_UNLISTED: Final = frozenset({"pip", "setuptools", "wheel", "uv", "tidegraph"})
 _TOP_LEVEL: Final = re.compile(r"^(\w+)(?:/[^,]*)?\.(?:py|[\w.-]*so),", re.MULTILINE)
 
 
@@ -45,7 +45,7 @@ def versions_in(folders: Iterable[str]) -> dict[str, str]:
         # By the folders' names, since ``importlib.metadata`` would take a third of a second.
         for info in sorted(Path(folder).glob("*-*.*-info")):
             name, version, *_ = info.stem.split("-")
-            for module in () if name in _INSTALLERS else _modules_of(info) or [name.lower()]:
+            for module in () if name in _UNLISTED else _modules_of(info) or [name.lower()]:
                 library = name.lower().replace(".", "_")
                 is_first = first.setdefault(module, library) == library
                 versions.setdefault(module if is_first else f"{module}/{library}", version)

@@ -19,9 +19,10 @@ class _Annotations:
 
     def set(self, annotations: dict[str, Any]) -> Any:
         if annotations.get("at_most_once"):
-            import tidegraph  # noqa: F401  # which sets its ``mark_hooks``
+            from tidegraph.graph.safeguards import checks, registry  # and so sets ``mark_hooks``
 
             vars(sys.modules["dask.base"])["_annotations"] = self._variable
+            checks.require(registry.MARKS)  # this call began before any hook could see it
         return self._variable.set(annotations)
 
 

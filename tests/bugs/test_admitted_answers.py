@@ -28,6 +28,7 @@ from tidegraph import ClusterError, GraphError, TaskError, wait
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.protocol.write_log import MOST_WRITES
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -51,7 +52,8 @@ def crashing_once(marker):
 
     def crash():
         if not marker.exists():
-            marker.touch()
+            with unrecorded():
+                marker.touch()
             os._exit(1)
 
     return crash
@@ -365,7 +367,7 @@ def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp
         (False, str),
         (True, str),
         (True, folders.sticky),
-        pytest.param(True, folders.crowded, marks=open_bug("T88: it can have no permit")),
+        (True, folders.crowded),
     ],
 )
 def test_a_program_between_two_writes_to_one_folder_sees_no_fence(

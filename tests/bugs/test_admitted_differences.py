@@ -7,9 +7,7 @@ import sys
 
 import dask
 import dask.array as da
-import dask.bag as db
 import fsspec
-import numpy as np
 import pytest
 import zarr
 
@@ -32,19 +30,6 @@ def test_two_persists_of_one_recipe_give_the_serial_answers(rig):
         serial = story(rig.folder / "serial")
     rig.start(1)
     assert story(rig.folder / "ours") == serial
-
-
-@open_bug("V4: the frame's serial name, which seeds its divisions, cannot be learnt")
-def test_a_mapped_function_sees_the_serial_partitions_of_a_sorted_frame(rig):
-    def lengths():
-        records = [{"t": t} for t in np.random.default_rng(0).random(4000).tolist()]
-        frame = db.from_sequence(records, npartitions=4).persist().to_dataframe().persist()
-        return frame.set_index("t").map_partitions(len).compute().tolist()
-
-    with dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"}):
-        serial = lengths()
-    rig.start(1)
-    expect((ours := lengths()) == serial, f"{ours}, and not {serial}")
 
 
 @pytest.mark.parametrize(
@@ -75,7 +60,6 @@ def test_an_old_copy_that_another_program_left_on_a_worker_is_not_read(rig, is_b
         expect(reading.result() == new, "the task read the old copy")
 
 
-@open_bug("T56: a copy that was unpacked has only its date")
 def test_nor_is_one_that_was_unpacked_from_a_backdated_file(rig):
     (path := rig.folder / "a").write_bytes(gzip.compress(b"old"))
     settings = {"cache_storage": str(rig.folder / "workers-disk"), "compression": "gzip"}
@@ -92,14 +76,18 @@ def test_nor_is_one_that_was_unpacked_from_a_backdated_file(rig):
 @pytest.mark.parametrize(
     "kind",
     [
-        *("int", "Mode.FAST", "AUTO", "USUAL", "LIST", "LIST[0]", "MARKS[0]"),
-        pytest.param("LIST[1]", marks=open_bug("V83: nothing can intercept `is` on a stand-in")),
+        *("int", "Mode.FAST", "AUTO", "USUAL", "LIST", "LIST[0]", "MARKS[0]", "LIST[1]"),
+        *("NAME", "NODATA", "Grid.LEVEL", "Grid.NAME"),
+        *("Grid.STEP", "LIMITS['top']", "LIMITS['range'][1]"),
+        pytest.param("TWICE[0]", marks=open_bug("V83: a number has no identity in a pickle")),
     ],
 )
 def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig, kind):
     helper = (
-        "import enum, sys\nclass Mode(enum.Enum): FAST = 1\nclass Grid: pass\n"
+        "import enum, sys\nclass Mode(enum.Enum): FAST = 1\nNAME, NODATA = 'a b', -9999\n"
+        "class Grid: LEVEL, NAME, STEP = 3, 'c d', 0.25\n"
         "AUTO, USUAL, LIST, int = object(), Grid(), [[], (1, 2)], int\nMARKS = [object()]\n"
+        "LIMITS = {'top': 9999, 'range': (0.5, 1.5)}\nTWICE = [2.5] * 2\n"
         f"def is_exact(): return sys._getframe(1).f_globals['KIND'] is {kind}"
     )
     (rig.folder / "helper.py").write_text(helper)
@@ -112,50 +100,3 @@ def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(
     rig.start(1)
     printed = subprocess.check_output([sys.executable, script, rig.cluster_file], timeout=PATIENCE)
     expect(printed.split() == [b"True"], "the task took the global for another")
-
-
-def sorted_in_doubt(rig):
-    rig.start(1)
-    records = [{"t": t} for t in np.random.default_rng(0).random(400).tolist()]
-    frame = db.from_sequence(records, npartitions=4).persist().to_dataframe().persist()
-    return frame.set_index("t")
-
-
-def test_a_loop_over_all_partitions_of_a_sorted_frame_is_not_refused(rig):
-    frame = sorted_in_doubt(rig)
-    assert sum(map(len, frame.partitions)) == 400
-    assert sum(len(part) for _, part in enumerate(frame.partitions)) == 400
-    assert len([*frame.partitions]) == len(list(frame.partitions)) == 4
-    with pytest.raises(GraphError, match="other rows"):
-        next(iter(frame.partitions))
-    with pytest.raises(GraphError, match="other rows"):
-        list(map(frame.get_partition, [0]))
-
-
-def test_a_loop_that_counts_the_partitions_of_a_sorted_frame_is_not_refused(rig):
-    frame, rows = sorted_in_doubt(rig), 0
-    count, fewer = frame.npartitions, 2
-    for n in range(frame.npartitions):
-        rows += len(frame.partitions[n])
-        with pytest.raises(GraphError, match="other rows"):
-            frame.partitions[fewer]
-    assert rows == sum([len(frame.get_partition(n)) for n in range(count)]) == 400
-    with pytest.raises(GraphError, match="other rows"):
-        frame.partitions[n]
-    with pytest.raises(GraphError, match="other rows"):
-        [frame.partitions[n] for n in range(1, count)]
-    for n in range(fewer):
-        with pytest.raises(GraphError, match="other rows"):
-            frame.partitions[n]
-
-
-@open_bug("N106: a loop that counts the partitions elsewhere looks like the choice of one")
-def test_a_loop_may_have_a_helper_take_each_partition_of_a_sorted_frame(rig):
-    def rows(n):
-        return len(frame.partitions[n])
-
-    frame = sorted_in_doubt(rig)
-    try:
-        assert sum(map(rows, range(frame.npartitions))) == 400
-    except GraphError as error:
-        expect(False, str(error))

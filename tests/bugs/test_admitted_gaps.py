@@ -28,6 +28,7 @@ from tests.support.shell import Shell
 from tests.support.waiting import eventually, is_running
 from tidegraph.net.auth.users import add_user, write_issued
 from tidegraph.runtime import confinement
+from tidegraph.runtime.executor.recording import unrecorded
 from tidegraph.runtime.worker import profiler
 from tidegraph.runtime.worker.allowance import allow
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -86,13 +87,14 @@ def test_a_running_task_has_no_moment_in_which_to_read_a_new_file(lab):
     issued = lab.shell.folder / "bob.json"
 
     def look():
-        (signs / f"started-{os.getppid()}").mkdir()  # a file would wait for the worker
+        (signs / f"started-{os.getppid()}").mkdir()
         while not (signs / "go").exists():
             time.sleep(0.01)
         read = None
         with contextlib.suppress(OSError):
             read = issued.read_bytes()
-        (signs / "looked").mkdir()
+        with unrecorded():  # or it would wait for the worker
+            (signs / "looked").mkdir()
         return read
 
     with lab.client("eve") as eve:

@@ -21,9 +21,11 @@ from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import BRIEF, PATIENCE
 from tests.faults.test_doubts import silent_writers
 from tests.faults.test_two_writers import SIZE, elsewhere, filled, frame, paused, wake
+from tests.support import folders
 from tests.support.stores import Bucket
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphError, TargetInDoubt, TaskError, wait
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -49,8 +51,10 @@ def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):
 
     def hook(event, arguments):
         opens = target in ("remote", "bucket") and event == "open" and "w" in str(arguments[1])
-        if (opens or event == "os.rename") and str(out) in str(arguments) and not marker.exists():
-            marker.write_text(str(os.getpid()))
+        is_its = (opens or event == "os.rename") and folders.names_any_of(out, arguments)
+        if is_its and not marker.exists():
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)  # in this thread, so that it goes no further
 
     rig.start(2, BRIEF)
@@ -117,7 +121,8 @@ def test_late_rows_do_not_reach_a_newer_graphs_table(rig):
 
     def hook(event, _):
         if event == "sqlite3.connect" and not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     rig.start(2, BRIEF)
@@ -138,7 +143,8 @@ def stopping(marker, where):
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     def profile(frame, event, function):

@@ -180,7 +180,7 @@ def join_while_it_hangs(rig, store, *options, below="", within=()):
         return os.readlink(f"/proc/{worker.pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt")
 
     (store / below).mkdir(exist_ok=True)
-    rig.start(1, AMPLE, f"--checkpoint-dir={store / below}")
+    rig.start(1, AMPLE, f"--checkpoint-dir={store / below}", "--no-compare-mounts")
     job = rig.client.submit({"x": (bytes, 100_000)}, "x", detach=True)
     job.result(PATIENCE)
     rig.workers[0].kill()

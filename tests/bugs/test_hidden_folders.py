@@ -1,12 +1,13 @@
-"""What is left of T88, and what a fix of it must not break: its last one corrupted data."""
+"""T88, and what its fix must not break: an earlier one corrupted data."""
 
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 import dask
 import dask.array as da
@@ -14,12 +15,14 @@ import numpy as np
 import pytest
 import zarr
 
-from tests.bugs.marks import expect, open_bug
-from tests.client.test_concealed_fences import WRITERS
+from tests.bugs.marks import expect
+from tests.client.test_unseen_fences import WRITERS
 from tests.faults.rig import BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
 from tests.support.waiting import eventually
-from tidegraph import Client, LocalCluster
+from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.graph.recipes import anchors
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -63,12 +66,12 @@ def test_another_clusters_later_write_prevails(client, tmp_path, make, held, lat
 
 def test_a_program_that_runs_again_after_a_lost_write_sees_no_fence(client, tmp_path):
     def count_hidden(block):
-        with suppress(FileExistsError):
+        with suppress(FileExistsError), unrecorded():
             (tmp_path / "crashed").mkdir()
-            os.replace = lambda *names: (
+            os.replace = lambda *names, **places: (
                 os.kill(os.getpid(), signal.SIGKILL)
                 if os.path.isfile(names[0])
-                else os.rename(*names)
+                else os.rename(*names, **places)
             )
         return block * int(subprocess.check_output("ls -A | wc -l", shell=True, cwd=out))
 
@@ -85,15 +88,16 @@ def recount(rig, kind, harm, *, is_chained=False, spared=0):
             path = os.readlink(f"/proc/self/fd/{descriptor}")
             is_draft = ".tidegraph-" in path and os.path.isfile(path) and "claim" not in path
             if is_draft and next(drafts) >= spared:
-                (signs / "stalled").mkdir(exist_ok=True)
+                with unrecorded():
+                    (signs / "stalled").mkdir(exist_ok=True)
                 time.sleep(PATIENCE)
             sync(descriptor)
 
-        with suppress(FileExistsError):
+        with suppress(FileExistsError), unrecorded():
             (signs / "counted").mkdir()
             os.fsync, drafts = stall, itertools.count()
             return 7
-        count = subprocess.check_output("find | grep .tidegraph- | wc -l", shell=True, cwd=out)
+        count = subprocess.check_output("find | grep .tidegraph | wc -l", shell=True, cwd=out)
         (signs / "count").write_bytes(count)
         return 7
 
@@ -115,34 +119,38 @@ def test_a_program_sees_no_draft_of_a_lost_worker(rig, kind, harm, is_chained):
     assert recount(rig, kind, harm, is_chained=is_chained) == 0
 
 
-@open_bug("T88: the fence stays once a write has been made")
 def test_a_program_that_runs_again_after_a_finished_write_sees_no_fence(rig):
     expect(recount(rig, "csv", "kill", spared=1) == 0, "it is listed")
 
 
 @pytest.mark.parametrize(
-    ("command", "is_refused"),
+    "command",
     [
-        ("ls -A out | wc -l", True),
-        ("cd out && find . -mindepth 1 | wc -l", True),
-        ("tar czf a.tgz -C out .", True),
-        ("cp -a out copy", True),
-        ("ls out | wc -l; find out -name '*.nc' | wc -l; ls -A | wc -l; ls -la out", False),
-        ("tar cf a.tar --exclude '.tide*' out; tar cf b.tar -C out c; tar xf b.tar -C out", False),
-        ("mkdir more && cp -r more out 2>&1", False),
+        "ls -A out | wc -l",
+        "cd out && find . -mindepth 1 | wc -l",
+        "tar czf a.tgz -C out . && tar tf a.tgz | sort",
+        "cp -a out copy && find copy | sort",
+        "ls out | wc -l; find out -name '*.nc' | wc -l; ls -A | wc -l; ls -a out",
+        "tar cf a.tar --exclude '.tide*' out; tar cf b.tar -C out c; tar xf b.tar -C out",
+        "mkdir more && cp -r more out 2>&1",
     ],
 )
-def test_no_usual_program_counts_or_copies_a_fence(client, tmp_path, command, is_refused):
-    def run(_):
-        return np.array([subprocess.call(command, shell=True, cwd=tmp_path)])
+def test_no_usual_program_counts_or_copies_a_fence(client, tmp_path, command):
+    def printed(top, **how):
+        def run(_):
+            top.with_suffix(".log").write_bytes(
+                subprocess.check_output(command, shell=True, cwd=top)
+            )
+            return np.array([1])
 
-    array = zarr.create_array(out := tmp_path / "out", shape=2, chunks=1, dtype=int)
-    folders.crowded(out)
-    first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
-    with pytest.raises(Exception, match="would count or copy") if is_refused else nullcontext():
-        da.store(
-            da.from_delayed(dask.delayed(run)(first), (1,), int), array, regions=(slice(1, 2),)
-        )
+        array = zarr.create_array(out := top / "out", shape=2, chunks=1, dtype=int)
+        folders.crowded(out)
+        first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
+        second = da.from_delayed(dask.delayed(run)(first), (1,), int)
+        da.store(second, array, regions=(slice(1, 2),), **how)
+        return top.with_suffix(".log").read_text()
+
+    assert printed(tmp_path / "ours") == printed(tmp_path / "serial", scheduler="sync")
 
 
 def test_programs_beside_live_writers_take_none_of_their_drafts(client, tmp_path):
@@ -154,3 +162,21 @@ def test_programs_beside_live_writers_take_none_of_their_drafts(client, tmp_path
     target = zarr.create_array(tmp_path / "b", shape=600, chunks=1, dtype=int)
     da.store(da.arange(600, chunks=2).map_blocks(run_program, after, dtype=int), target)
     assert target[:].tolist() == list(range(600))
+
+
+def test_a_worker_that_numbers_files_by_their_paths_notices_a_folder_made_again(tmp_path):
+    def mount_by_sshfs():
+        anchors._signs = lambda descriptor: [os.readlink(f"/proc/self/fd/{descriptor}"), "", ""]
+        return 1
+
+    def make_again(_):
+        with unrecorded():  # as if on another machine
+            shutil.rmtree(out)
+            out.mkdir()
+        return 2
+
+    (out := tmp_path / "out").mkdir()
+    with LocalCluster(1, slots=1) as cluster, Client(cluster), suppress(TaskError):
+        first = WRITERS["csv"](out / "a", dask.delayed(mount_by_sshfs)(), compute=False)
+        WRITERS["csv"](out / "b", dask.delayed(make_again)(first))
+        expect(len(os.listdir(out)) == 4, "it succeeded without its first files")

@@ -1,16 +1,15 @@
-"""What is left of N137."""
+"""N137, for a warning that Python ignores by default."""
 
 import warnings
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.faults.rig import PATIENCE
 
 pytestmark = pytest.mark.slow
 
 
-@open_bug("N137: an executor's own filters come before the script's")
 def test_a_task_can_catch_a_deprecation_that_its_script_made_an_error(rig):
     def is_raised():
         try:

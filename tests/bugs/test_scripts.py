@@ -20,11 +20,13 @@ import psutil
 import pytest
 
 from tests.bugs.marks import BugShows, open_bug
+from tests.support import forks
 from tests.support.namespaces import own_network
 
 HERE = Path(__file__).parent
 BUGS = tomllib.loads((HERE / "cases.toml").read_text())
 PATH = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
+MOST_LOGS, LOG_LINES = 12, 40
 
 
 def succeeds(*command):
@@ -172,6 +174,8 @@ def cases():
 
 def run(script, arguments, logs, seconds):
     """Gives the script's status, or None if it took too long, and its output."""
+    env = os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1", "BUG_LOGS": str(logs)}
+    env |= {"TIDEGRAPH_READ_ONLY": str(HERE), "TIDEGRAPH_SLOTS": os.getenv("BUG_SLOTS", "1")}
     # Not tmp_path, which is too long for the sockets that a cluster puts under it.
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
@@ -180,9 +184,7 @@ def run(script, arguments, logs, seconds):
         process = subprocess.Popen(
             [*own_network(script.name), sys.executable, script, *arguments],
             cwd=folder,
-            env=os.environ
-            | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1", "BUG_LOGS": str(logs)}
-            | {"TIDEGRAPH_READ_ONLY": str(HERE), "TIDEGRAPH_SLOTS": os.getenv("BUG_SLOTS", "1")},
+            env=env | {"BUG_PARENTS": forks.prepare(env)},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
@@ -210,6 +212,14 @@ def stop(process):
     process.wait()
 
 
+def print_logs(folder):
+    """pytest shows them if the test fails. The folder may be gone by the time anybody looks."""
+    texts = (x for x in folder.rglob("*") if "events" not in x.relative_to(folder).parts)
+    for log in sorted(filter(Path.is_file, texts))[:MOST_LOGS]:
+        if lines := log.read_text(errors="replace").splitlines():
+            print(f"--- {log.relative_to(folder)}", *lines[-LOG_LINES:], sep="\n")
+
+
 @pytest.mark.slow
 @pytest.mark.timeout(0)  # each script has its own limit
 @pytest.mark.parametrize("command", list(cases()))
@@ -220,7 +230,8 @@ def test_the_system_behaves(command, tmp_path):
         if script.name.startswith(names) and not is_met():
             pytest.skip(f"needs {need}")
     status, output = run(script, arguments, tmp_path, 3000 if os.environ.get("LONG_BUGS") else 600)
-    print(output)
+    print_logs(tmp_path)
+    print(f"--- {command}, which ended with status {status}\n{output}")
     # Python exits 1 for an uncaught exception too.
     crashed = re.search(r"^(Traceback|SyntaxError)", output, re.M) and "BUG" not in output
     if status == 1 and not crashed:

@@ -34,6 +34,7 @@ from chaos.history import (
     Raised,
     Sample,
     Submitted,
+    Unheard,
     UsedGpu,
     Wrote,
     only,
@@ -75,6 +76,11 @@ class Case:
 
     def add_outage(self) -> None:
         self.events.append(Fault(self.calm + 200, self.calm + 220, "scheduler_kill"))
+
+    def add_doubt(self, start: float, end: float, why: str = "its worker cannot be heard") -> None:
+        """A cancellation raises, around a lease that expires 10 s into the calm."""
+        self.audits[0].dismissals.append((self.calm + 10, 99, "its lease expired"))
+        self.events.append(Unheard(self.calm + end, "cancelled", self.calm + start, why))
 
     @property
     def survivor(self) -> Audit:
@@ -118,6 +124,7 @@ def case(honest: Case) -> Case:
 def test_the_honest_record_passes(case: Case) -> None:
     case.add_outage()
     case.add_job(205, 209, ["SchedulerUnavailable", "ClusterError"])
+    case.add_doubt(5, 10.2)
     verdict = judge(case.events, case.audits)
     assert verdict.passed, verdict.text(most=None)
 
@@ -330,6 +337,21 @@ def a_graph_lost_in_a_restart(case: Case) -> None:
 def a_worker_given_up_over_a_short_freeze(case: Case) -> None:
     (fault,) = only(Fault, case.events)
     fault.kind, fault.fatal = "freeze_short", False
+
+
+@breaks(Promise.SURVIVAL)
+def a_cancellation_that_gives_up_on_a_living_worker(case: Case) -> None:
+    case.add_doubt(5, 9)
+
+
+@breaks(Promise.SURVIVAL)
+def a_cancellation_that_blames_an_earlier_death(case: Case) -> None:
+    case.add_doubt(11, 12)
+
+
+@breaks(Promise.SURVIVAL)
+def a_cancellation_that_gives_up_on_the_scheduler(case: Case) -> None:
+    case.add_doubt(5, 10.2, "the scheduler cannot be heard")
 
 
 @breaks(Promise.SURVIVAL)

@@ -18,6 +18,7 @@ import pytest
 
 from chaos import attacks
 from chaos.analyst import connect
+from tests.faults.test_undoing_machines import WITHOUT_PTRACE
 from tests.support.shell import Shell
 from tests.support.waiting import eventually
 from tidegraph import TaskError
@@ -33,7 +34,7 @@ def call(client, function, *arguments):
 class Lab:
     """Everything runs in one folder as one user, which is the hardest case."""
 
-    def __init__(self, shell, *options):
+    def __init__(self, shell, *options, within=()):
         self.shell, self.confined = shell, "--no-confine" not in options
         self.scheduler = shell.start("scheduler", "--tls")
         eventually(shell.cluster_file.exists)
@@ -41,7 +42,7 @@ class Lab:
         for name in ("ada", "eve"):
             shell.succeed("user", "add", name)
         options = "--cluster-file=worker.json", "--slots=2", "--spill-dir=spill", *options
-        self.worker = shell.start("worker", *options)
+        self.worker = shell.start("worker", *options, within=within)
         self.gaps = shell.await_workers(1)["scheduler"]["unconfined"]
         if not self.confined:  # it says so just after it has joined
             self.gaps = eventually(lambda: shell.status()["scheduler"]["unconfined"])
@@ -74,11 +75,11 @@ def skip_unless_confinable():
 
 
 @contextlib.contextmanager
-def started(folder, *options):
+def started(folder, *options, within=()):
     with contextlib.closing(Shell(folder)) as shell:
         if "--no-confine" not in options:
             skip_unless_confinable()
-        lab = Lab(shell, *options)
+        lab = Lab(shell, *options, within=within)
         assert lab.confined != bool(lab.gaps), lab.gaps
         yield lab
         assert shell.status()["deaths"] == []
@@ -269,12 +270,13 @@ def test_up_confines_its_tasks_and_gives_its_workers_a_workers_file(shell):
 
 
 def test_a_restarted_scheduler_does_not_uncover_its_file_to_a_lingering_process(tmp_path):
+    """Only where tracing is refused can a process outlast its executor."""
     script = (
         "import sys, time, os\n"
         "while not os.path.exists('go'): time.sleep(0.05)\n"
         "open('seen', 'w').write(str(os.path.isfile('cluster.json')) + ' ')"
     )
-    with started(tmp_path) as lab:
+    with started(tmp_path, within=(sys.executable, "-c", WITHOUT_PTRACE)) as lab:
         options = {"cwd": tmp_path, "start_new_session": True}
         lingerer = psutil.Process(
             lab.attack(lambda: subprocess.Popen([sys.executable, "-c", script], **options).pid)
@@ -302,7 +304,7 @@ def test_status_says_when_confinement_is_off(unconfined):
 @contextlib.contextmanager
 def worker_without_namespaces(confined, shell, folder):
     """The kernel allows no new namespace under a confined task, so one starts this worker."""
-    shell.start("scheduler")
+    shell.start("scheduler", "--no-compare-mounts")  # it has the mounts that hide the other's files
     eventually(shell.cluster_file.exists)
     command = [
         sys.executable,

@@ -15,6 +15,7 @@ from chaos import environments
 from tests.cli.test_cli_confinement import started, undeclared_folder
 from tests.support.waiting import eventually
 from tidegraph import Client, TaskError, UnusableEnvironment, VersionMismatchWarning
+from tidegraph.runtime.executor.recording import unrecorded
 
 VERSION = f"__import__({environments.LIBRARY!r}).VERSION"
 
@@ -57,13 +58,19 @@ def test_each_analyst_has_their_own_libraries_on_one_worker(lab, tmp_path):
         assert eve.job(job).result() == 16
 
 
+def before_any_task(line):
+    """The two filters that stop changes of paths, and looks at them, come with the first."""
+    name, _, count = line.partition("\t")
+    return f"{name}\t{int(count) - 2}\n" if name == "Seccomp_filters:" else line
+
+
 def test_it_is_confined_from_its_first_line_and_ends_with_its_client(lab, tmp_path):
     prefix, seen = environments.make(tmp_path / "env", 1), tmp_path / "seen"
     status = "[x for x in open('/proc/self/status') if x.startswith(('CapPrm', 'NoNew', 'Sec'))]"
     hidden = f"os.system('cat {lab.shell.folder}/eve.json >/dev/null 2>&1') != 0"
     at_start(prefix, f"print((os.getpid(), {hidden}, {status}), file=open({str(seen)!r}, 'a'))")
     with connect(lab, None) as plain:
-        usual = evaluated(plain, status)
+        usual = list(map(before_any_task, evaluated(plain, status)))
     with connect(lab, prefix) as ada:
         assert evaluated(ada, VERSION) == 1
     starts = list(map(eval, seen.read_text().splitlines()))
@@ -135,7 +142,8 @@ def test_an_upgrade_reaches_the_next_job_and_is_never_mixed_into_one(lab, tmp_pa
 
         def upgrade_and_crash(_):
             if (version := eval(VERSION, {})) == 2:
-                environments.install(prefix, 3)
+                with unrecorded():  # as if its user did
+                    environments.install(prefix, 3)
                 os._exit(1)
             return version
 

@@ -120,6 +120,7 @@ def test_nothing_is_made_but_in_the_folders_that_are_documented(shell, tmp_path_
             finally:
                 up.send_signal(signal.SIGINT)
         made |= {"ada.json", "cluster.json", "cluster.json.private", "cluster-logs"}
+        made |= {".tidegraph"} & {*os.listdir(shell.folder)}  # if it is the top of their data
     else:
         subprocess.run([python, "-c", ANALYSIS], check=True, **options)
     assert set(machine.rglob("*")) == before

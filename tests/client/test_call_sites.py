@@ -1,7 +1,6 @@
 """Bytecode differs between Pythons, so this needs only pytest and the one file that it tests."""
 
 import runpy
-import sys
 import textwrap
 from contextlib import nullcontext
 from pathlib import Path
@@ -10,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 SOURCE = Path(__file__).parents[2] / "src" / "tidegraph" / "client" / "call_sites.py"
-call_sites = SimpleNamespace(**runpy.run_path(str(SOURCE)))
+call_sites = SimpleNamespace(**runpy.run_path(str(SOURCE)))  # tidegraph: script only
 
 COMPLETE = [
     "return x.compute()",
@@ -73,55 +72,3 @@ def test_a_caller_is_complete_only_if_it_had_nothing_left_to_do(body):
     frame, place = caught.tb.tb_next.tb_frame, caught.tb.tb_next.tb_lasti
     is_direct = call_sites.is_direct(frame, place, {"compute", "values"})
     assert (is_direct and call_sites.only_returns(frame, place)) == (body in COMPLETE)
-
-
-EVERY = [
-    "for p in x: pass",
-    "list(x)",
-    "[*x]",
-    "list(map(str, x))",
-    "[p for p in x]",
-    "sum(p for p in x)",
-    "for n in range(x.npartitions): x[n]",
-    "for n in range(x.npartitions):\n  x[n]",
-    "for n in range(count):\n  str(n)\n  x.partitions[n]",
-    "for n in range(count):\n  x.get_partition(n)",
-    "[x.partitions[n] for n in range(count)]",
-    "{n: x.get_partition(n) for n in range(x.npartitions)}",
-]
-SOME = [
-    "x[0]",
-    "x[fewer]",
-    "x.get_partition(fewer)",
-    "for n in range(fewer): x[n]",
-    "for n in range(1, count): x[n]",
-    "for n in range(count): x[fewer]",
-    "for n in range(count): pass\nx[n]",
-    "for n in range(count):\n  n = 0\n  x[n]",
-    "[x[n] for n in range(1, count)]",
-    "sum(x[n] for n in range(1, count))",
-]
-
-
-class Partitions:
-    npartitions = 3
-
-    def __init__(self):
-        self.partitions, self.verdicts = self, set()
-
-    def __getitem__(self, index):
-        frame, item = sys._getframe(1), range(self.npartitions)[index]
-        is_counting = call_sites.is_counting(frame, self.npartitions)
-        self.verdicts.add(is_counting or call_sites.is_iterating(frame))
-        return item
-
-    get_partition = __getitem__
-
-
-@pytest.mark.parametrize("body", EVERY + SOME)
-@pytest.mark.parametrize("form", ["def f(x, count, fewer):\n{}\nf(x, count, fewer)", "if x:\n{}"])
-def test_a_loop_over_every_partition_is_told_from_a_choice(body, form):
-    x, code = Partitions(), compile(form.format(textwrap.indent(body, "  ")), "loop", "exec")
-    for _ in range(20):  # by when Python has specialised it
-        exec(code, {"x": x, "count": 3, "fewer": 2})
-    assert x.verdicts == {body in EVERY}

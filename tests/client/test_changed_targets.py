@@ -11,6 +11,7 @@ import time
 import uuid
 import warnings
 from concurrent.futures import ThreadPoolExecutor, wait
+from inspect import signature
 
 import dask
 import dask.array as da
@@ -24,9 +25,11 @@ import rioxarray
 import xarray as xr
 import zarr
 from dask._task_spec import Task, convert_legacy_graph
+from xarray.backends import CachingFileManager as FileManager
 
 from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
+from tests.support import folders
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, LocalCluster, SchedulerUnavailable
@@ -77,16 +80,18 @@ def test_attributes_that_were_set_through_another_handle_refuse_nothing(client, 
 
 
 @pytest.mark.parametrize("fate", ["replaced", "moved", "removed"])
-@pytest.mark.parametrize("kind", ["netcdf4", "h5netcdf", "scipy", "raster", "unlocked raster"])
+@pytest.mark.parametrize(
+    "kind", ["netcdf4", "unlocked netcdf4", "h5netcdf", "scipy", "raster", "unlocked raster"]
+)
 def test_an_open_file_is_read_whatever_has_its_name(client, tmp_path, kind, fate):
     def opened(value):
         if "raster" in kind:
             grid(value).rio.to_raster(new := tmp_path / "new.tif")
             new.replace(path)
             return rioxarray.open_rasterio(path, chunks=2, lock=None if kind == "raster" else False)
-        grid(value).to_netcdf(new := tmp_path / "new", engine=kind)
+        grid(value).to_netcdf(new := tmp_path / "new", engine=(engine := kind.split()[-1]))
         new.replace(path)
-        return xr.open_dataset(path, chunks={}, engine=kind).v
+        return xr.open_dataset(path, chunks={}, engine=engine, lock=engine == kind and None).v
 
     path = tmp_path / "a"
     first = opened(1)
@@ -94,7 +99,11 @@ def test_an_open_file_is_read_whatever_has_its_name(client, tmp_path, kind, fate
         path.unlink() if fate == "removed" else path.rename(tmp_path / "aside")
         assert first.mean().compute() == 1
     second, third = opened(2), opened(3)
-    assert dask.compute(*(x.data.mean() for x in (first, second, third))) == (1, 2, 3)
+    means = [x.data.mean() for x in (first, second, third)]
+    # Newer releases of xarray give a name that is still open the same handle, so the first file.
+    is_shared = kind in ("netcdf4", "h5netcdf") and "share" in signature(FileManager).parameters
+    expected = (1, 1, 1) if is_shared else (1, 2, 3)
+    assert dask.compute(*means) == expected == dask.compute(*means, scheduler="sync")
 
 
 @pytest.mark.parametrize("options", [{}, {"windowed": True}, {"lock": True, "compute": False}])
@@ -541,7 +550,7 @@ def test_a_folder_that_a_task_renames_keeps_no_fence(client, tmp_path):
     two = days(5, 1).assign(w=days(5, 2).v)
     write = two.to_zarr(tmp_path / "a", compute=False, consolidated=False)
     dask.delayed(lambda _: os.rename(tmp_path / "a", tmp_path / "b"))(write).compute()
-    assert not list(tmp_path.rglob(".tidegraph-*"))
+    assert not folders.leftovers(tmp_path)
 
 
 def test_a_file_that_is_open_here_can_be_read_by_a_task_but_not_written(client, tmp_path):

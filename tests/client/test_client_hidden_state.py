@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.support.tasks import Gate
-from tidegraph import ClusterError, LocalCluster
+from tidegraph import ClusterError, LocalCluster, keep_files
 from tidegraph.graph.compile.compiler import compile_graph
 
 
@@ -50,6 +50,7 @@ def test_a_retry_does_not_see_what_it_did_to_its_closure(client, tmp_path):
     def take_last():
         last = items.pop()
         (tmp_path / f"attempt-{len(attempts := list(tmp_path.glob('attempt-*')))}").touch()
+        keep_files()
         return last if len(attempts) == 2 else 1 / 0
 
     assert client.get({"last": (take_last,)}, "last", retries=2) == 3

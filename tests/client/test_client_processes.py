@@ -77,11 +77,13 @@ def test_ctrl_c_cancels_the_graph_and_spares_the_cluster(tmp_path):
     source = """
         import pathlib, signal, sys, time
         from tidegraph import Client, LocalCluster
+        from tidegraph.runtime.executor.recording import unrecorded
 
         signal.signal(signal.SIGINT, signal.default_int_handler)
 
         def forever():
-            pathlib.Path(marker).touch()
+            with unrecorded():
+                pathlib.Path(marker).touch()
             time.sleep(1000)
 
         marker = sys.argv[1]

@@ -80,6 +80,7 @@ LIBRARIES = {
 READERS = LIBRARIES | {
     "open": ("csv", lambda path: int(Path(path).read_text().split()[1])),
     "exists": ("csv", lambda path: os.path.exists(path)),
+    "pathlib": ("parquet", lambda path: len(list(Path(path).glob("*.parquet")))),
     "glob": ("parquet", lambda path: len(glob.glob(f"{path}/*.parquet"))),
     "program": ("csv", lambda path: int(subprocess.check_output(f"tail -1 {path}", shell=True))),
 }

@@ -2,6 +2,7 @@
 
 import gc
 import queue
+import threading
 import time
 
 import dask
@@ -54,7 +55,7 @@ def test_no_clean_up_of_dropped_data_comes_later(client, tmp_path, how):
     def convert():
         try:
             out.touch()
-            time.sleep(600)
+            time.sleep(3)
         finally:
             time.sleep(0.5)
             out.unlink()
@@ -72,14 +73,13 @@ def test_no_clean_up_of_dropped_data_comes_later(client, tmp_path, how):
 
 
 @pytest.mark.parametrize("steps", [1, 2])
-def test_cancelling_a_reader_of_dropped_data_stops_only_what_it_reads(client, tmp_path, steps):
+def test_cancelling_a_reader_of_dropped_data_cuts_none_of_its_writers_short(
+    client, tmp_path, steps
+):
     def write(name):
-        try:
-            (tmp_path / name).write_text("half")
-            eventually((tmp_path / "go").exists, PATIENCE)
-            (tmp_path / name).write_text("whole")
-        except KeyboardInterrupt:
-            (tmp_path / name).write_text("stopped")
+        (tmp_path / name).write_text("half")
+        eventually((tmp_path / "go").exists, PATIENCE)
+        (tmp_path / name).write_text("whole")
 
     def written():
         return [x.read_text() for x in sorted(tmp_path.glob("[ab]"))]
@@ -89,18 +89,16 @@ def test_cancelling_a_reader_of_dropped_data_stops_only_what_it_reads(client, tm
     for _ in range(steps):
         reader = client.persist(dask.delayed(str)(reader), wait=False)
     gc.collect()
+    threading.Timer(2, (tmp_path / "go").touch).start()
     client.cancel(reader)
-    assert written()[0] == "stopped"
-    (tmp_path / "go").touch()
-    eventually(lambda: written()[1] not in ("half", ""), PATIENCE)
-    assert written() == ["stopped", "whole"]
+    assert written() == ["whole"] * 2
 
 
 def test_cancelling_a_part_of_a_chain_stops_its_first_step(client, tmp_path):
     def load():
         try:
             (tmp_path / "running").touch()
-            time.sleep(600)
+            time.sleep(3)
         finally:
             (tmp_path / "running").unlink()
 

@@ -136,7 +136,7 @@ def test_an_imported_module_is_not_swapped_by_a_change_of_folder(read, tmp_path,
     monkeypatch.chdir(tmp_path / "run2")
     assert read("experiment") == 1
     write(tmp_path / "run1/experiment.py", "X = 3")
-    assert read("experiment") == 3
+    assert read("experiment") == sys.modules["experiment"].X == 1
     importlib.reload(sys.modules["experiment"])
     assert read("experiment") == 2
 

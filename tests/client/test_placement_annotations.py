@@ -118,7 +118,7 @@ def test_a_cancelled_task_keeps_its_resources_until_it_has_stopped(mixed, tmp_pa
             first = client.submit(use_licence, 600, resources={"licence": 1})
             eventually((tmp_path / "taken").exists)
             second = client.submit(use_licence, 0, resources={"licence": 1})
-            first.cancel()
+            first.cancel(force=True)
             second.result()
             (tmp_path / "taken").unlink()
 

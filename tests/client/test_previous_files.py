@@ -26,6 +26,7 @@ from tests.client.test_single_files import (
     now_or_later,
     save,
 )
+from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 from tidegraph.graph.writes import staging
@@ -55,7 +56,7 @@ def test_a_file_that_needed_no_graph_is_not_undone(cluster, tmp_path, ending):
         {ending}
     """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
-    eventually(lambda: not list(tmp_path.glob(".*")))
+    eventually(lambda: not [*tmp_path.glob(".*"), *folders.leftovers(tmp_path)])
     assert sorted(os.listdir(tmp_path)) == [f"{name}.nc" for name in "abcdefg"]
     assert all((xr.load_dataset(path).v == 1).all() for path in tmp_path.iterdir())
 
@@ -74,7 +75,7 @@ def test_a_client_that_dies_as_it_fills_a_skeleton_leaves_the_previous_file(clus
             grid.rio.to_raster("a.dat", driver="ENVI", lock=True, compute=False).compute()
     """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
-    eventually(lambda: not list(tmp_path.glob(".*")))
+    eventually(lambda: not [*tmp_path.glob(".*"), *folders.leftovers(tmp_path)])
     assert files_in(tmp_path) == {"a.dat": b"previous"}
 
 

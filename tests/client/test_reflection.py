@@ -21,7 +21,7 @@ import abc, collections, dataclasses, functools, inspect, json, sys, threading, 
 from typing import ClassVar, ClassVar as Shared
 import typing as t
 import library, tidegraph
-LIMIT, LOCK, this = 5, threading.Lock(), sys.modules[__name__]
+LIMIT, LOCK, this = 500, threading.Lock(), sys.modules[__name__]
 UNSET = None
 class Model(abc.ABC): pass
 class Ocean(Model): pass
@@ -101,7 +101,7 @@ REFUSED = {
     "library.functions(memo, 'LIMIT') * 2": "the global LIMIT",
     "library.setting('LIMIT')": "any global LIMIT of the script",
     "len(Ocean.__base__.__subclasses__())": "Model's subclass Land",
-    "library.heirs(Model)": "Model's subclass Land",
+    "library.heirs(Model)": "Model's subclass Ocean",  # Land comes with library.Shape
     "library.heirs(library.Plugin)": "Plugin's subclass Mine",
 }
 

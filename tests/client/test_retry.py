@@ -22,9 +22,11 @@ import pytest
 import xarray as xr
 import zarr
 
+from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, GraphError, TaskError, at_most_once, wait
 from tidegraph.graph.writes import marks
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -57,7 +59,7 @@ def source(tmp_path):
                     time.sleep(0.01)
                 time.sleep(0.3 * (self.runs() > 9))  # for their results to be reported
                 raise OSError(f"bad file {number}")
-            with open(self.folder / "runs", "a") as runs:
+            with unrecorded(), open(self.folder / "runs", "a") as runs:
                 runs.write(f"{number}\n")
             return np.full(1000, number + 1.0)
 
@@ -252,14 +254,14 @@ def test_only_the_unwritten_chunks_are_written(client, source, tmp_path, how):
     else:
         failed = client.submit(data.to_zarr(path, compute=False), detach=how == "detached")
         failure_of(failed.result)
-    assert not list(tmp_path.rglob(".tidegraph*"))
+    assert not folders.leftovers(tmp_path)
     before = source.mend()
     client.retry(failed)
     if how != "call":
         failed.result()
         failed.cancel()
     assert (xr.open_zarr(path).x.values == expected(20)).all()
-    assert source.runs() - before <= 2 and not list(tmp_path.rglob(".tidegraph*"))
+    assert source.runs() - before <= 2 and not folders.leftovers(tmp_path)
 
 
 @pytest.mark.parametrize("detach", [False, True])
@@ -278,7 +280,7 @@ def test_a_target_that_has_been_written_since_is_refused(client, source, tmp_pat
         target[0] = writer == "chunk"
     with pytest.raises(CannotRetry, match="written since"):
         job.retry()
-    assert source.runs() == before and not list(tmp_path.rglob(".tidegraph*"))
+    assert source.runs() == before and not folders.leftovers(tmp_path)
     assert "bad file 2" in str(failure_of(job.result))
     job.cancel()
 
@@ -301,9 +303,10 @@ def test_an_undone_append_is_redone_whole(client, source, tmp_path, is_overtaken
 
 def test_a_run_that_has_yet_to_stop_does_not_spoil_a_retry(client, source, tmp_path, monkeypatch):
     def after_a_late_run(claims, own, look=marks.first_change):
-        for fence in filter(os.path.isdir, error._attempt.job._plan.fences):
-            Path(fence, "chunk").touch()
-            Path(fence, "chunk").rename(Path(fence).parent / "c" / "99")
+        for folder, fence in error._attempt.job._plan.claims.by_folder.items():
+            if os.path.isdir(fence):
+                Path(fence, "chunk").touch()
+                Path(fence, "chunk").rename(Path(folder, "c", "99"))
         return look(claims, own)
 
     source.dataset(2).to_zarr(path := tmp_path / "out.zarr")

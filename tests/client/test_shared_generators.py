@@ -17,7 +17,7 @@ import numpy as np
 import pytest
 
 from tests.graph.serial_runner import get
-from tidegraph import TaskError, at_most_once
+from tidegraph import TaskError, at_most_once, keep_files
 
 kinds = pytest.mark.parametrize(
     "kind", [np.random.default_rng, np.random.RandomState, random.Random]
@@ -301,6 +301,7 @@ def test_a_call_that_is_run_again_may_draw_again(client, tmp_path):
         drawn = generator.random()
         if not (tmp_path / "ran").exists():
             (tmp_path / "ran").touch()
+            keep_files()
             raise OSError
         return drawn
 

@@ -1,22 +1,42 @@
-"""A task's error cuts no other task short, and a task that is stopped gets to clean up (T92)."""
+"""Neither a task's error nor a cancellation cuts short a task that has changed something."""
 
+import asyncio
 import contextlib
+import ctypes
 import functools
 import gc
+import logging
+import mmap
 import os
+import pwd
+import shutil
+import signal
+import socket
+import sqlite3
 import subprocess
 import sys
 import textwrap
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import dask
 import dask.array as da
-import numpy as np
 import pytest
 
+from tests.support.tasks import Gate
 from tests.support.waiting import eventually
-from tidegraph import Client, LocalCluster, TaskError, as_completed, at_most_once, wait
+from tidegraph import (
+    Client,
+    LocalCluster,
+    StillRunning,
+    TaskError,
+    as_completed,
+    at_most_once,
+    keep_files,
+    wait,
+)
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -46,23 +66,21 @@ def raise_once(folder):
     await_file(folder / "began")
     if not (folder / "raised").exists():
         (folder / "raised").touch()
+        keep_files()
         raise ValueError("a bad input")
 
 
-def convert(folder, swallow=False):
+def convert(folder, seconds=2):
     """Skips what exists, and removes its half output if it is stopped."""
     out = folder / "out"
     if out.exists():
         return out.read_text()
     try:
-        wait = "" if (folder / "again").exists() else "sleep 600;"
-        subprocess.run(f"echo half > {out}; {wait} echo whole > {out}", shell=True, check=True)
+        command = f"echo half > {out}; sleep {seconds}; echo whole > {out}"
+        subprocess.run(command, shell=True, check=True)
     except BaseException:
-        time.sleep(1)
         out.unlink()
-        if not swallow:
-            raise
-        return "half an answer"
+        raise
     return out.read_text()
 
 
@@ -80,16 +98,16 @@ def test_a_sibling_finishes_before_the_error_and_a_retry_does_not_repeat_it(clie
 def test_a_long_wait_says_what_has_failed(client, tmp_path, capsys):
     calls = dask.delayed(add_a_line)(tmp_path, 600), dask.delayed(raise_once)(tmp_path)
     job, said = client.submit(list(calls)), ""
-    while "Ctrl-C stops them" not in said:
+    while "Ctrl-C cancels them" not in said:
         with pytest.raises(TimeoutError):
             job.result(timeout=1)
         said += capsys.readouterr().err
     assert "a bad input" in said and job.progress().state == "failing"
-    assert job.cancel()
+    assert job.cancel(force=True)
 
 
 @pytest.mark.parametrize("as_future", [False, True])
-def test_the_next_submission_waits_for_a_cancelled_tasks_clean_up(client, tmp_path, as_future):
+def test_the_next_submission_waits_for_a_cancelled_task(client, tmp_path, as_future):
     def start():
         return client.submit(
             *[convert, tmp_path] if as_future else [dask.delayed(convert)(tmp_path)]
@@ -97,13 +115,13 @@ def test_the_next_submission_waits_for_a_cancelled_tasks_clean_up(client, tmp_pa
 
     first = start()
     await_file(tmp_path / "out")
-    (tmp_path / "again").touch()
-    first.cancel()
+    ThreadPoolExecutor(1).submit(first.cancel)
+    eventually(first.cancelled)
     assert start().result() == "whole\n"
 
 
 @pytest.mark.parametrize("way", ["future", "client", "executor", "shutdown", "map"])
-def test_cancelling_a_call_returns_once_it_has_unwound(client, tmp_path, way):
+def test_cancelling_a_call_returns_once_it_has_finished(client, tmp_path, way):
     executor = client.get_executor()
     if way == "map":
         (done := tmp_path / "done").mkdir()
@@ -117,15 +135,13 @@ def test_cancelling_a_call_returns_once_it_has_unwound(client, tmp_path, way):
         "shutdown": lambda: executor.shutdown(cancel_futures=True),
         "map": lambda: results.close(),
     }.get(way, lambda: future.cancel())()
-    assert not (tmp_path / "out").exists()
+    assert (tmp_path / "out").read_text() == "whole\n"
 
 
 def occupy(path):
-    try:
-        path.touch()
-        time.sleep(600)
-    finally:
-        path.write_text("unwound")
+    path.touch()
+    time.sleep(1)
+    path.write_text("finished")
 
 
 @pytest.mark.parametrize("step", [1, -1])
@@ -135,7 +151,7 @@ def test_a_loop_of_cancellations_does_not_start_each_call_in_turn(client, tmp_pa
     bystander = client.submit(abs, -1, priority=-1)
     assert all(future.cancel() for future in futures[::step])
     started = [path.read_text() for path in tmp_path.iterdir()]
-    assert set(started) == {"unwound"} and len(started) < 100
+    assert set(started) == {"finished"} and len(started) < 100
     assert bystander.result(60) == 1
 
 
@@ -173,6 +189,7 @@ def test_a_failed_call_is_made_again_beside_its_equals(client, tmp_path):
         for step in ("serving", "failing"):
             with contextlib.suppress(FileExistsError):
                 (folder / step).mkdir()
+                keep_files()
                 return await_file(folder / "stop") if step == "serving" else 1 / 0
 
     first = [client.submit(serve, tmp_path) for _ in range(2)]
@@ -188,20 +205,25 @@ def test_dropping_persisted_data_lets_its_started_tasks_finish(client, tmp_path,
     dropped, number = client.persist(*calls, wait=False)
     await_file(tmp_path / "began")
     reader = client.persist(number + 1, wait=False) if has_reader else 2
+    threading.Timer(1, (tmp_path / "raised").touch).start()
     del dropped, number
     gc.collect()
-    client.status()
-    (tmp_path / "raised").touch()
+    assert has_reader or (tmp_path / "ledger").read_text() == "once\n"
     eventually(lambda: (tmp_path / "ledger").read_text() == "once\n", 60)
     assert client.compute(reader, sync=True) == 2
 
 
+def drop_in_another_thread(client, held):
+    """So that this one does not wait."""
+    threading.Thread(target=held.clear).start()
+    eventually(lambda: "stopping" in [graph.state for graph in client.status().cluster.graphs])
+
+
 def test_a_dropped_tasks_open_file_is_not_taken_for_whole(client, tmp_path):
     table = dask.delayed(tabulate)(tmp_path / "table", tmp_path / "gate", "none")
-    dropped = client.persist(table, wait=False)
+    held = [client.persist(table, wait=False)]
     await_file(tmp_path / "table")
-    del dropped
-    gc.collect()
+    drop_in_another_thread(client, held)
     again = client.submit(table)
     with pytest.raises(TimeoutError):
         again.result(2)
@@ -226,7 +248,7 @@ def test_a_repeat_of_unfinished_persisted_work_comes_after_it(client, tmp_path, 
     held = [client.persist(first, wait=False)]
     await_file(tmp_path / "began")
     if how != "same":
-        held.clear()
+        drop_in_another_thread(client, held)
     if how in ("read", "same"):
         again = client.submit(client.persist(mended, wait=False) + "")
     elif how == "future":
@@ -235,7 +257,7 @@ def test_a_repeat_of_unfinished_persisted_work_comes_after_it(client, tmp_path, 
         start = functools.partial(client.submit, mended, detach=how == "detached")
         again = ThreadPoolExecutor(1).submit(lambda: start().result())
     try:
-        assert client.submit(os.path.exists, tmp_path).result(60)  # which repeats nothing
+        assert client.submit(os.path.exists, tmp_path, side_effects=False).result(60)
         with pytest.raises(TimeoutError):
             again.result(1)
     finally:
@@ -247,60 +269,41 @@ def test_persisting_under_the_same_name_comes_after_what_that_drops(client, tmp_
     monkeypatch.setattr("tidegraph.client.forerunners._REBINDING_SECONDS", 2)
     data = client.persist(dask.delayed(label)(tmp_path, "old"), wait=False)
     await_file(tmp_path / "began")
+    threading.Timer(6, (tmp_path / "gate").touch).start()
     data = client.persist(dask.delayed(label)(tmp_path, "new"), wait=False)
-    with pytest.raises(TimeoutError):
-        wait(data, 4)
-    (tmp_path / "gate").touch()
+    assert (tmp_path / "gate").exists()
     assert client.compute(data, sync=True) == (tmp_path / "label").read_text() == "new"
 
 
-def test_no_graph_waits_for_dropped_data_with_which_it_shares_only_words(client, tmp_path):
-    ones, meta = da.ones(1), np.empty(0)
-    slow = ones.map_blocks(lambda x: x * len(label(tmp_path, "a")), meta=meta)
-    data = client.persist(slow.sum(), wait=False)
+def test_neither_arithmetic_nor_another_client_waits_for_a_dropped_writer(client, tmp_path):
+    held = [client.persist(dask.delayed(label)(tmp_path, "a"), wait=False)]
     await_file(tmp_path / "began")
-    del data
+    drop_in_another_thread(client, held)
     try:
-        assert client.submit(lambda: 1).result(25) == 1
-        assert client.submit(ones.map_blocks(lambda x: -x, meta=meta).sum()).result(25) == -1
+        assert client.submit(da.ones(1).sum()).result(25) == 1
+        with Client(client.cluster, default=False) as other:
+            assert not other.submit(lambda: (tmp_path / "lib.toml").exists()).result(25)
         with pytest.raises(TimeoutError):
-            (again := client.submit(slow.max())).result(1)
+            (later := client.submit(lambda: (tmp_path / "label").read_text())).result(1)
     finally:
         (tmp_path / "gate").touch()
-    assert again.result() == 1
-
-
-def test_no_task_waits_for_dropped_data_over_a_librarys_missing_settings(client, tmp_path):
-    def configure():
-        look = f"import os; os.path.exists({str(tmp_path / 'lib.toml')!r})"
-        code = compile(f"def load(): {look}", "/env/site-packages/lib.py", "exec")
-        exec(code, library := {"__name__": "lib"})
-        return library["load"]()
-
-    data = client.persist(dask.delayed(lambda: (configure(), label(tmp_path, "a")))(), wait=False)
-    await_file(tmp_path / "began")
-    del data
-    try:
-        assert client.submit(lambda: 1).result(25) == 1
-        assert not client.submit(lambda: (tmp_path / "lib.toml").exists()).result(25)
-    finally:
-        (tmp_path / "gate").touch()
+    assert later.result() == "a"
 
 
 def test_cancelling_does_not_wait_for_a_local_cluster_that_has_closed(tmp_path):
     with LocalCluster(workers=1, lease=60) as cluster, Client(cluster, default=False) as own:
         future = own.submit(label, tmp_path, "a")
         await_file(tmp_path / "began")
-        cluster.close()
+        cluster.close(force=True)
         ThreadPoolExecutor(1).submit(future.cancel).result(20)
         assert future.cancelled()
 
 
-def test_closing_returns_once_what_it_cancels_has_unwound(client, tmp_path):
+def test_closing_returns_once_what_it_cancels_has_finished(client, tmp_path):
     with Client(client.cluster, set_as_default=False) as other:
         other.submit(convert, tmp_path)
         await_file(tmp_path / "out")
-    assert not (tmp_path / "out").exists()
+    assert (tmp_path / "out").read_text() == "whole\n"
 
 
 def test_persisted_work_that_is_still_read_runs_side_by_side(client, tmp_path):
@@ -311,14 +314,20 @@ def test_persisted_work_that_is_still_read_runs_side_by_side(client, tmp_path):
     assert reader.result() == "a"
 
 
-@pytest.mark.parametrize("swallow", [False, True])
-def test_a_task_that_times_out_cleans_up_and_gives_no_result(client, tmp_path, swallow):
-    with pytest.raises(TaskError, match="timed out"):
-        client.compute(dask.delayed(convert)(tmp_path, swallow), timeout=5)
-    assert not (tmp_path / "out").exists()
+def test_a_task_that_times_out_is_killed_and_its_file_counts_as_half_written(client, tmp_path):
+    def write():
+        (tmp_path / "finished").write_text("whole")
+        with open(tmp_path / "out", "w"):
+            time.sleep(600)
+
+    with pytest.raises(TaskError, match=r"(?s)timed out.*/out"):
+        client.compute(dask.delayed(write)(), timeout=5)
+    assert client.submit((tmp_path / "finished").read_text).result() == "whole"
+    with pytest.raises(TaskError, match="may be half written"):
+        client.submit((tmp_path / "out").read_text).result()
 
 
-def test_a_task_that_will_not_unwind_is_killed(client):
+def test_a_task_that_catches_everything_is_killed(client):
     def stubborn():
         while True:
             try:
@@ -339,12 +348,9 @@ def correct(name):
         while not os.path.exists("began"):
             time.sleep(0.01)
         raise ValueError(name)
-    try:
-        pathlib.Path("began").touch()
-        time.sleep(SECONDS)
-        pathlib.Path("finished").touch()
-    finally:
-        pathlib.Path("unwound").touch()
+    pathlib.Path("began").touch()
+    time.sleep(SECONDS)
+    pathlib.Path("finished").touch()
 """
 GATHER = "client.gather(client.map(correct, ['bad', 'good']))"
 
@@ -388,12 +394,204 @@ def test_an_error_that_drops_data_and_ends_the_script_cuts_no_task_short(tmp_pat
     assert (tmp_path / "finished").exists()
 
 
-def test_closing_with_no_error_stops_tasks_and_lets_them_unwind(tmp_path):
+@pytest.mark.parametrize(
+    "body",
+    [
+        "with LocalCluster(1) as cluster, Client(cluster) as client:\n  {}",
+        "with LocalCluster(1) as cluster:\n  client = Client(cluster); {}",
+        "client = Client(n_workers=1); {}",
+        "client = Client(LocalCluster(1)); {}",
+    ],
+    ids=["both closed", "only the cluster closed", "at exit", "at the exit of both"],
+)
+def test_closing_with_no_error_lets_a_writer_finish_and_says_so(tmp_path, body):
+    begin = 'future = client.submit(correct, "good"); [time.sleep(0.01) for _ in iter(began, True)]'
+    script = run_script(tmp_path, 5, 'began = pathlib.Path("began").exists\n' + body.format(begin))
+    assert script.returncode == 0 and (tmp_path / "finished").exists()
+    assert "Waiting" in script.stderr and "correct of job" in script.stderr
+
+
+def test_the_first_ctrl_c_waits_for_a_writer_and_the_second_kills_it(tmp_path):
     body = """
-        with LocalCluster(1) as cluster, Client(cluster) as client:
-            future = client.submit(correct, "good")
-            while not os.path.exists("began"):
-                time.sleep(0.01)
-    """
-    assert run_script(tmp_path, 600, body).returncode == 0
-    assert (tmp_path / "unwound").exists() and not (tmp_path / "finished").exists()
+import dask, signal
+signal.signal(signal.SIGINT, signal.default_int_handler)
+client = Client(n_workers=1)
+try:
+    dask.delayed(correct)("good").compute()
+except KeyboardInterrupt:
+    print(len(client.status().cluster.graphs))
+"""
+    command = [sys.executable, "-c", f"SECONDS = 600\n{SCRIPT}\n{body}"]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, cwd=tmp_path, **pipes) as script:
+        await_file(tmp_path / "began")
+        script.send_signal(signal.SIGINT)
+        assert "Ctrl-C kills it" in script.stderr.readline()
+        script.send_signal(signal.SIGINT)
+        assert script.communicate(timeout=60)[0] == "0\n"
+    assert script.returncode == 0
+
+
+# What counts as having acted.
+
+
+@pytest.fixture
+def alone():
+    """A client whose tasks all have one executor."""
+    with LocalCluster(workers=1, slots=1) as cluster, Client(cluster, default=False) as own:
+        yield own
+
+
+@pytest.fixture
+def server():
+    with socket.create_server(("127.0.0.1", 0)) as listening:
+        yield listening.getsockname()
+
+
+def check_finishing(client, folder, act, is_expected, **options):
+    def task():
+        act()
+        gate()
+
+    gate = Gate(folder)
+    future = client.submit(task, **options)
+    executor = gate.executor()
+    cancelling = ThreadPoolExecutor(1).submit(future.cancel)
+    if is_expected:
+        with pytest.raises(TimeoutError):
+            cancelling.result(2)
+        gate.open()
+    assert cancelling.result(60)
+    if options:  # nothing waits for a run without effects
+        eventually(lambda: not os.path.exists(f"/proc/{executor}"))
+    assert os.path.exists(f"/proc/{executor}") == is_expected
+
+
+def update_a_table(path):
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        database.execute("create table if not exists days (day)")
+
+
+def send_a_datagram(address):
+    with socket.socket(type=socket.SOCK_DGRAM) as own:
+        own.sendto(b"done", address)
+
+
+ACTS = {
+    "file": lambda folder, _: (folder / "new").touch(),
+    "removal": lambda folder, _: (folder / "old").unlink(),
+    "folder": lambda folder, _: (folder / "new").mkdir(),
+    "table": lambda folder, _: update_a_table(folder / "days.db"),
+    "program": lambda *_: os.system("true"),
+    "connection": lambda _, address: socket.create_connection(address).close(),
+    "named pipe": lambda folder, _: os.close(os.open(folder / "pipe", os.O_RDWR)),
+    "datagram": lambda _, address: send_a_datagram(address),
+}
+NO_ACTS = {
+    "nothing": lambda *_: None,
+    "reading": lambda folder, _: (folder / "old").read_text(),
+    "a folder that is there": lambda folder, _: folder.mkdir(exist_ok=True),
+    "the null device": lambda *_: open(os.devnull, "w").close(),
+    "a log": lambda folder, _: logging.FileHandler(folder / "log"),
+    "a thread and a loop": lambda *_: asyncio.run(asyncio.to_thread(int)),
+    "a user's name": lambda *_: pwd.getpwuid(0),
+    "imports": lambda *_: [__import__(x) for x in ("pandas", "xarray", "zarr", "fsspec")],
+}
+
+
+@pytest.mark.parametrize("name", ACTS | NO_ACTS)
+def test_only_a_run_that_has_acted_is_left_to_finish(alone, tmp_path, server, name):
+    (tmp_path / "old").touch()
+    os.mkfifo(tmp_path / "pipe")
+    act = functools.partial((ACTS | NO_ACTS)[name], tmp_path, server)
+    check_finishing(alone, tmp_path, act, name in ACTS)
+
+
+def mapped_by_c(path):
+    path.write_bytes(bytes(8))
+    descriptor, libc = os.open(path, os.O_RDWR), ctypes.CDLL(None)
+    libc.mmap(None, 8, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
+    os.close(descriptor)
+
+
+def connected_locally(path):
+    (own := socket.socket(socket.AF_UNIX)).connect(str(path))
+    return own
+
+
+OUTLETS = {
+    "file": lambda folder, _: open(folder / "kept", "w"),  # noqa: SIM115
+    "mapping": lambda folder, _: mapped_by_c(folder / "kept"),
+    "database": lambda folder, _: sqlite3.connect(folder / "days.db"),
+    "connection": lambda _, address: socket.create_connection(address),
+    "local connection": lambda folder, _: connected_locally(folder / "socket"),
+    "program": lambda *_: subprocess.Popen("cat", stdin=subprocess.PIPE),
+}
+
+
+@pytest.mark.parametrize("name", OUTLETS)
+def test_so_is_one_that_could_use_what_an_earlier_run_left_open(alone, tmp_path, server, name):
+    with socket.create_server(str(tmp_path / "socket"), family=socket.AF_UNIX):
+        alone.submit(lambda: setattr(sys, "kept", OUTLETS[name](tmp_path, server))).result()
+        check_finishing(alone, tmp_path, bool, True)
+
+
+def test_but_not_once_that_is_closed(alone, tmp_path, server):
+    (tmp_path / "old").touch()
+    os.mkfifo(tmp_path / "pipe")
+    for act in ACTS.values():
+        alone.submit(lambda act=act: bool(act(tmp_path, server))).result()
+        shutil.rmtree(tmp_path / "new", ignore_errors=True)
+        (tmp_path / "new").unlink(missing_ok=True)
+    check_finishing(alone, tmp_path, bool, False)
+
+
+def test_nor_one_that_is_said_to_have_no_effects(alone, tmp_path, server):
+    act = functools.partial(ACTS["connection"], tmp_path, server)
+    check_finishing(alone, tmp_path, act, False, side_effects=False)
+
+
+def test_no_run_is_killed_just_after_its_first_change(alone, tmp_path):
+    def write(number):
+        with unrecorded():
+            (tmp_path / f"ready {number}").touch()
+        time.sleep(0.3 + number / 2000)  # beyond a cancelled run's grace
+        with open(tmp_path / f"out {number}", "w") as file:
+            time.sleep(0.1)
+            file.write("whole")
+
+    for number in range(40):
+        future = alone.submit(write, number)
+        await_file(tmp_path / f"ready {number}")
+        time.sleep(0.3)
+        future.cancel()
+    assert {path.read_text() for path in tmp_path.glob("out *")} <= {"whole"}
+
+
+def test_force_kills_only_the_call_that_it_is_given(client, tmp_path):
+    def write(gate):
+        with open(gate._opened.with_name("out"), "w") as file:
+            file.write(gate("whole"))
+
+    gates = [Gate(folder) for name in "ab" if not (folder := tmp_path / name).mkdir()]
+    patient, forced = client.map(write, gates)
+    for gate in gates:
+        gate.executor()
+    waits = [ThreadPoolExecutor(1).submit(future.cancel) for future in (patient, forced)]
+    eventually(lambda: patient.cancelled() and forced.cancelled())
+    forced.cancel(force=True)
+    assert waits[1].result(60) and not waits[0].done()
+    gates[0].open()
+    assert waits[0].result(60) and (tmp_path / "a/out").read_text() == "whole"
+    with pytest.raises(TaskError, match="may be half written"):
+        client.submit((tmp_path / "b/out").read_text).result()
+
+
+def test_closing_with_a_timeout_raises_and_leaves_the_writer_to_finish(client, tmp_path):
+    other = Client(client.cluster, default=False)
+    other.submit(label, tmp_path, "a")
+    await_file(tmp_path / "began")
+    with pytest.raises(StillRunning, match=r"label of job .* has not ended after 1 s"):
+        other.close(timeout=1)
+    (tmp_path / "gate").touch()
+    assert client.submit(lambda: (tmp_path / "label").read_text()).result(60) == "a"

@@ -10,6 +10,7 @@ import sys
 import cloudpickle
 import dask
 import dask.array as da
+import fsspec
 import numpy as np
 import pytest
 import xarray as xr
@@ -363,6 +364,30 @@ def test_what_an_append_has_not_filled_is_not_read_as_data(store, start):
         assert stored.a[:start].values.tolist() == list(range(start))
     both(start, stop, int, (chunks,)).to_zarr(url, append_dim="time", **options)
     assert xr.open_zarr(url, **options).a.values.tolist() == list(range(stop))
+
+
+def test_nor_is_it_if_the_record_is_only_in_another_array_as_0_2_0_left_it(store):
+    first, url, options = f"{store.url}-first", f"{store.url}-0.2.0", store.options
+    days(0, 4).rename(v="a").to_zarr(first, **options)
+    more = days(4, 8, bad_file).rename(v="a")
+    with pytest.raises(OSError, match="bad file"):
+        more.to_zarr(first, append_dim="time", compute=False, **options).compute()
+    files, _ = fsspec.url_to_fs(
+        first, skip_instance_cache=True, **options.get("storage_options", {})
+    )
+    inner = f"{options['group']}/a" if "group" in options else "a"
+    files.rm(f"{first}/{inner}/.unfinished-appends", recursive=True)
+    files.copy(first, url, recursive=True)
+    stored = xr.open_zarr(url, **options)
+    for array in (
+        stored.a,
+        da.from_zarr(f"{url}/{inner}", storage_options=options.get("storage_options")),
+    ):
+        with pytest.raises(GraphError, match=r"did not finish.*remove \S*/time/"):
+            array.compute()
+        assert np.asarray(array[:4]).tolist() == [0, 1, 2, 3]
+    days(4, 8).rename(v="a").to_zarr(url, append_dim="time", **options)
+    assert xr.open_zarr(url, **options).a.values.tolist() == list(range(8))
 
 
 def test_a_write_does_not_go_ahead_if_its_arrays_layout_cannot_be_read(local, monkeypatch):

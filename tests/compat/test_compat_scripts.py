@@ -1,5 +1,6 @@
 """What a script that was written for Dask distributed does around its computations."""
 
+import contextlib
 import os
 import pickle
 import urllib.request
@@ -76,10 +77,15 @@ def test_what_compute_gave_is_refused_where_dask_would_give_its_value(client, us
     assert pickle.loads(pickle.dumps(computed)) == ([1, 2],)
 
 
-def test_a_performance_report_is_of_the_last_job(client, tmp_path):
-    with tidegraph.performance_report(tmp_path / "report.html"):
-        client.compute(dask.delayed(abs)(-1), name="the-last-one")
-    assert "the-last-one" in (tmp_path / "report.html").read_text()
+@pytest.mark.parametrize("divisor", [1, 0])
+def test_a_performance_report_is_of_its_whole_block(client, tmp_path, divisor):
+    ending = contextlib.nullcontext() if divisor else pytest.raises(ZeroDivisionError)
+    client.compute(dask.delayed(abs)(-1), name="the-earlier-one")
+    with ending, tidegraph.performance_report(tmp_path / "report.html"):
+        client.compute(dask.delayed(abs)(-1), name="the-first-one")
+        client.compute(dask.delayed(divmod)(1, divisor), name="the-last-one")
+    page = (tmp_path / "report.html").read_text()
+    assert "the-first-one" in page and "the-last-one" in page and "the-earlier-one" not in page
 
 
 def test_what_is_not_supported_says_what_to_use(client):
@@ -118,3 +124,9 @@ def test_scikit_learn_gets_the_serial_answer(client):
     with joblib.parallel_config(backend="tidegraph"):
         assert fit() == expected
     assert client.status().cluster.counters["graphs submitted"] > before
+
+
+@pytest.mark.parametrize("name", ["Actor", "Semaphore", "Queue", "WorkerPlugin", "NannyPlugin"])
+def test_what_is_missing_is_named_at_its_import(name):
+    with pytest.raises(ImportError, match=rf"has no {name}\. \w+"):
+        getattr(tidegraph, name)

@@ -69,10 +69,13 @@ def test_a_delayed_keeps_its_annotations_inside_a_dataframe(client, tmp_path):
     assert dd.from_delayed([load], meta=part).a.sum().compute() == 3
 
 
-def test_computing_a_persisted_collection_in_a_task_is_explained_and_the_advice_works(client):
+def test_a_persisted_collection_without_its_chunks_is_explained_and_the_advice_works(client):
     kept = client.persist(da.ones(4, chunks=2))
-    with pytest.raises(TaskError, match="Pass the collection to the task"):
-        client.compute(dask.delayed(lambda: kept.sum().compute())())
+    assert client.compute(dask.delayed(lambda: kept.sum().compute())()) == (4,)
+    (total,) = dask.optimize(kept.sum())
+    with pytest.raises(TaskError, match="Pass it to the task as an argument"):
+        client.compute(dask.delayed(lambda: total.compute())())
+    assert client.submit(lambda lazy: lazy.sum().compute(), kept).result() == 4
     assert client.compute(dask.delayed(lambda values: values.sum())(kept)) == (4,)
 
 

@@ -13,6 +13,7 @@ from tests.dashboard.chromium import chromium
 from tests.dashboard.watched import HOSTILE
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
+from tidegraph import StillRunning, performance_report
 from tidegraph.net.auth.users import revoke_user
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs Chromium")
@@ -64,6 +65,8 @@ def test_it_answers_the_four_questions(browser, fresh):
 
         fresh.scheduler.kill()
         shows(browser, "alert", "not answering")
+        with pytest.raises(StillRunning, match=job.id):
+            ada.close(force=True)
 
 
 def test_names_are_only_ever_text(browser, watched):
@@ -141,6 +144,19 @@ def test_a_jobs_page_and_its_report_show_where_the_time_goes(browser, fresh):
     shows(browser, "log", "</script>")
     assert browser.find_elements("css selector", "img, button") == []
     assert browser.execute_script("return performance.getEntriesByType('resource')") == []
+    assert browser.get_log("browser") == []
+
+
+def test_a_performance_report_lists_its_jobs_and_opens_each(browser, client, tmp_path):
+    with performance_report(tmp_path / "block.html"):
+        client.get({"quick": (abs, -1)}, "quick", name="<b>first</b>")
+        client.get({"nap": (time.sleep, 1.5)}, "nap", name="second")
+    browser.get((tmp_path / "block.html").as_uri())
+    shows(browser, "block", "2 jobs(?s:.*)<b>first</b>(?s:.*)second")
+    browser.find_element("link text", "second").click()
+    shows(browser, "operations", "nap")
+    browser.find_element("link text", "<b>first</b>").click()
+    shows(browser, "operations", "quick")
     assert browser.get_log("browser") == []
 
 

@@ -102,6 +102,16 @@ def test_progress_goes_by_time_and_not_by_count(warm):
     assert progress.seconds_left > 15  # 22 s of sleep are left for each slot
 
 
+def test_no_end_is_promised_for_a_step_that_has_not_been_timed(warm, tmp_path):
+    gate = Gate(tmp_path)
+    graph = naps("chunk", 24, 0.25)
+    job = warm.submit(graph | {"compress": (gate, list(graph))}, "compress")
+    early = eventually(lambda: (now := job.progress()).seconds_left and now)
+    assert early.untimed == 1 and "at least 0:00:0" in str(early)
+    eventually(lambda: (now := job.progress()).done == 24 and "left" not in str(now))
+    job.cancel(force=True)
+
+
 def test_a_lost_worker(run, tmp_path):
     gate = Gate(tmp_path)
     chain = {("step", i): (nap, 0.1, ("step", i - 1)) for i in range(20)}

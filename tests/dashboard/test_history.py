@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import inspect
 import json
 import math
 import time
@@ -11,7 +12,7 @@ import pytest
 
 from tests.support.tasks import tree_sum, waits_for
 from tests.support.waiting import eventually
-from tidegraph import TaskError
+from tidegraph import StillRunning, TaskError
 from tidegraph.cli.remote import converse
 from tidegraph.net.auth.users import revoke_user
 from tidegraph.protocol.job_ids import format_job_id, parse_job_id
@@ -81,16 +82,18 @@ def test_history_usage_and_why_outlast_the_job_and_its_scheduler(fresh):
     with fresh.client("ada", name="nightly") as ada, fresh.client("eve") as eve:
         ada.get({"nap": (time.sleep, 1.5)}, "nap")
         failed = failing_job(ada)
-        eve.get(*tree_sum(10)[:2])
+        _, line = eve.get(*tree_sum(10)[:2]), inspect.currentframe().f_lineno
         running = eve.submit({"stuck": (waits_for(fresh.folder / "never"),)}, "stuck", name="long")
         eventually(lambda: fresh.json("/api/job", job=running.id)["summary"]["seconds"] > 7)
         fresh.scheduler.kill()
+        with pytest.raises(StillRunning, match=running.id):
+            eve.close(force=True)
     fresh.scheduler = fresh.start("scheduler", "--no-state")
     eventually(lambda: fresh.run("status").returncode == 0)
 
     assert [(job["name"], job["user"], job["state"]) for job in jobs(fresh)] == [
         ("long", "eve", "lost"),
-        (eve.name, "eve", "done"),
+        (f"test_history.py:{line}", "eve", "done"),
         ("secret-name", "ada", "failed"),
         ("nightly", "ada", "done"),
     ]

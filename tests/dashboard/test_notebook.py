@@ -1,8 +1,10 @@
-"""Progress, as a real Jupyter kernel reports it to a notebook."""
+"""What a real Jupyter kernel sends to a notebook."""
 
 import re
 
 from jupyter_client.manager import run_kernel
+
+from tidegraph.client.naming import job_name
 
 CELL = """
 import pathlib, time
@@ -36,3 +38,43 @@ def test_one_bar_is_shown_and_updated_in_place(cluster, tmp_path, monkeypatch):
     assert len({content["transient"]["display_id"] for content in contents}) == 1
     last = contents[-1]["data"]["text/html"]
     assert re.fullmatch(r'<progress value="1.0+"></progress> 2 of 2 tasks, done', last)
+
+
+SHOWING = """
+import dask, dask.array, tidegraph
+client = tidegraph.Client({cluster_file!r})
+job = client.submit(dask.array.ones(4).to_zarr({target!r}, compute=False))
+future = client.submit(int, "<b>")
+tidegraph.wait([job, future])
+display(client, job, future)
+print(client.dashboard_link, job.id)
+client.close()
+display(client, job, future)
+"""
+
+
+def test_a_client_a_job_and_a_future_show_themselves(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("IPYTHONDIR", str(tmp_path))
+    monkeypatch.setenv("JPY_SESSION_NAME", "/home/ada/analysis.ipynb")
+    cell = SHOWING.format(cluster_file=str(cluster.cluster_file), target=f"{tmp_path}/out/a.zarr")
+    messages = []
+    with run_kernel() as kernel:
+        reply = kernel.execute_interactive(cell, output_hook=messages.append, timeout=90)
+    assert reply["content"]["status"] == "ok"
+    contents = [message["content"] for message in messages]
+    link, job_id = "".join(x["text"] for x in contents if x.get("name") == "stdout").split()
+    pages = [x["data"]["text/html"] for x in contents if "data" in x]
+    client, job, future, *closed = [page for page in pages if page.startswith("<div")]
+    assert f'href="{link}"' in client and f'href="{link}"' in future
+    assert f'href="{link}&amp;job={job_id}"' in job and "tasks, done" in job
+    assert "analysis.ipynb In[1]:3 → out/a.zarr" in job
+    assert "invalid literal" in future and "&lt;b&gt;" in future
+    assert len(closed) == 3 and "is closed" in closed[0] and "href" not in "".join(closed)
+
+
+def test_a_cluster_shows_itself(cluster):
+    assert f'href="{cluster.dashboard_link}"' in cluster._repr_html_()
+
+
+def test_a_jobs_name_has_no_password_of_a_url():
+    assert re.fullmatch(r"test_notebook.py:\d+ → db", job_name(["postgresql://ada:secret@host/db"]))

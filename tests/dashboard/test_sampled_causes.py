@@ -5,7 +5,14 @@ from types import SimpleNamespace
 import pytest
 
 from tidegraph.protocol.views import GraphView
-from tidegraph.runtime.scheduler.jobs.causes import COMPUTE, SHARE, Causes
+from tidegraph.runtime.scheduler.jobs.causes import (
+    COMPUTE,
+    OVERHEAD,
+    PATH,
+    RECOMPUTATION,
+    SHARE,
+    Causes,
+)
 
 
 @pytest.mark.parametrize("own", range(5))
@@ -19,3 +26,11 @@ def test_a_quarter_of_the_slots_is_put_down_to_its_share(own):
     (causes := Causes(0.0)).observe(4.0, graph, watch, survey)
     seconds = causes.divide(4.0, 0.0, [], 1.0)
     assert seconds == pytest.approx({SHARE: 3.0, COMPUTE: 1.0}, abs=0.25)
+
+
+def test_a_verdict_names_every_large_cause():
+    graph = GraphView(1, "ada", "running", 21, done=21, busy_seconds=4.0, recomputed=20)
+    seconds = {OVERHEAD: 3.6, SHARE: 3.2, RECOMPUTATION: 3.1, PATH: 0.1}
+    limit, verdict = Causes(0.0).verdict(seconds, graph, [], 1)
+    assert limit == OVERHEAD
+    assert "20 tasks were run again" in verdict and PATH not in verdict

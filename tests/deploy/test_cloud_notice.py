@@ -1,6 +1,7 @@
 """The unit that turns a cloud's notice into a drain, against a stand-in on loopback."""
 
 import http.server
+import json
 import re
 import shlex
 import subprocess
@@ -65,6 +66,20 @@ def test_only_a_notice_drains_the_worker(cloud, tmp_path):
         cloud.answer = 200, '{"action": "terminate"}'
         assert watcher.process.wait(PATIENCE) == rig.workers[0].process.wait(PATIENCE) == 0
         assert eventually(lambda: rig.client.status().cluster.deaths)[0].drained
+
+
+@pytest.mark.parametrize("other", ["pool_17", "pool_1-b", "pool_1.b", "big_pool_1", "big-pool_1"])
+def test_the_manuals_pattern_for_azure_matches_only_this_machines_preemption(other):
+    manual = (UNITS.parents[1] / "docs" / "deploying.md").read_text()
+    option = re.search(r"--match=\S*Preempt\S*", manual)[0].replace("NAME", "pool_1")
+    pattern = re.compile(command("", option)[-2].removeprefix("--match="))
+
+    def is_notice(*events):
+        listed = [{"EventType": x, "ResourceType": "VM", "Resources": y} for x, *y in events]
+        return any(pattern.search(json.dumps({"Events": listed}, indent=x)) for x in (None, 1))
+
+    assert is_notice(("Preempt", "pool_1")) and is_notice(("Preempt", other, "pool_1"))
+    assert not is_notice(("Preempt", other), ("Freeze", "pool_1"))
 
 
 def test_there_is_no_default_address():

@@ -1,5 +1,6 @@
 """The files in ``deploy/``, checked by their own validators and against the command line."""
 
+import math
 import os
 import re
 import shlex
@@ -12,12 +13,15 @@ import sys
 import urllib.request
 from pathlib import Path
 
+import dask
 import kubernetes_validate
 import pytest
 import yaml
+from dask.utils import parse_bytes
 
 from tests.support.shell import Shell
 from tests.support.waiting import eventually
+from tidegraph import Client, LocalCluster
 from tidegraph.cli import tidegraph
 from tidegraph.cli.settings import Setting
 
@@ -57,19 +61,59 @@ def test_a_pod_has_time_to_drain():
     assert pod("Deployment")["terminationGracePeriodSeconds"] >= grace + EXIT_SECONDS
 
 
+def test_every_pod_has_the_checkpoints_at_one_path_and_the_budget_covers_the_workers():
+    claim = MANIFESTS["PersistentVolumeClaim"]["metadata"]["name"]
+    for spec in map(pod, ["StatefulSet", "Deployment"]):
+        volume = {"name": "checkpoints", "persistentVolumeClaim": {"claimName": claim}}
+        mount = {
+            "name": "checkpoints",
+            "mountPath": variables("StatefulSet")["TIDEGRAPH_CHECKPOINT_DIR"],
+        }
+        assert volume in spec["volumes"] and mount in spec["containers"][0]["volumeMounts"]
+    budget, workers = MANIFESTS["PodDisruptionBudget"], MANIFESTS["Deployment"]
+    assert budget["spec"]["selector"] == workers["spec"]["selector"]
+
+
+def test_the_scalers_queries_ask_for_a_pod_only_once_there_is_work():
+    triggers = yaml.safe_load((DEPLOY / "keda/scaling.yaml").read_text())["spec"]["triggers"]
+    per_pod = {x["metadata"]["query"][4:-1]: int(x["metadata"]["threshold"]) for x in triggers}
+    memory = parse_bytes(pod("Deployment")["containers"][0]["resources"]["limits"]["memory"])
+    assert list(per_pod.values()) == [int(variables("Deployment")["TIDEGRAPH_SLOTS"]), memory, 1]
+    with LocalCluster(0) as cluster, Client(cluster) as client:
+        address, _, token = cluster.dashboard_link.partition("#token=")
+        asking = urllib.request.Request(
+            f"{address}metrics", None, {"Authorization": f"Bearer {token}"}
+        )
+
+        def pods():
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                asking
+            ) as answer:
+                series = dict(x.rsplit(" ", 1) for x in answer.read().decode().splitlines())
+            return [math.ceil(float(series[name]) / each) for name, each in per_pod.items()]
+
+        assert pods() == [0, 0, 0]
+        kept = client.persist(dask.delayed(bytes)(100_000), wait=False)
+        eventually(lambda: pods() == [1, 0, 0])
+        cluster.scale(1)
+        assert len(kept.compute()) == 100_000
+        eventually(lambda: pods() == [0, 1, 2])
+
+
 @pytest.mark.slow
 def test_the_pods_commands_make_a_cluster_that_answers_its_probes(tmp_path):
     """Without Kubernetes: on loopback, with TLS as it would be elsewhere, and volumes moved."""
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
     (credentials := tmp_path / "credentials").mkdir()
+    (tmp_path / "checkpoints").mkdir()
 
     def moved(kind):
         changed = {"TIDEGRAPH_TLS": "true", "TIDEGRAPH_ADVERTISE": "127.0.0.1"}
         for name, value in variables(kind).items():
             value = value.replace("0.0.0.0:8787", f"127.0.0.1:{port}")
             value = re.sub(r"0\.0\.0\.0:\d+", "127.0.0.1:0", value)
-            value = re.sub("^/credentials", str(credentials), value)
+            value = re.sub("^/(credentials|checkpoints)", rf"{tmp_path}/\1", value)
             changed.setdefault(name, re.sub("^/(data|scratch)", str(tmp_path), value))
         return changed
 

@@ -17,8 +17,7 @@ import pytest
 from tests.docs.pages import blocks
 from tests.support.shell import Shell
 from tidegraph import Client, LocalCluster
-from tidegraph.deploy import SlurmError, SlurmJob, SlurmWorkers
-from tidegraph.deploy.slurm import label
+from tidegraph.deploy import SLURMCluster, SlurmError, SlurmJob, SlurmWorkers
 
 SANDBOX = Path(__file__).parents[2] / "deploy" / "slurm" / "sandbox"
 SMALL = SlurmJob(memory_limit="1GB", drain_grace=15)
@@ -110,7 +109,8 @@ def busiest_job(client, workers):
     status = client.status()
     busiest = max(status.cluster.workers, key=lambda view: view.finished)
     assert busiest.finished
-    return {label(job): job for job in workers.job_ids}[status.driver.worker_labels[busiest.worker]]
+    jobs = {SMALL.label(job): job for job in workers.job_ids}
+    return jobs[status.driver.worker_labels[busiest.worker]]
 
 
 def scancel_in_the_middle(cluster, client, suddenly, lost):
@@ -147,6 +147,34 @@ def test_scancel_takes_values_that_have_no_backup(tmp_path):
         shell.status()
         with Client(shell.cluster_file) as client:
             scancel_in_the_middle(shell.cluster_file, client, True, lambda x: x.lost_values)
+
+
+def test_a_cluster_objects_night_grows_from_nothing_loses_jobs_and_gives_all_back(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setenv("SBATCH_PARTITION", "urgent")
+    monkeypatch.setenv("SBATCH_TIMELIMIT", "10")
+    options = {"queue": "spare", "interface": "lo", "shared_temp_directory": tmp_path}
+    with SLURMCluster(cores=1, memory="1GB", **options) as cluster:
+        client = cluster.get_client()
+        cluster.adapt(maximum_jobs=3, target_duration=1, interval=0.5, wait_count=4)
+        assert job_ids() == []
+        total, expected = slow_sum(400)
+        job = client.submit(total)
+        cluster.wait_for_workers(3, timeout=120)
+        listing = subprocess.check_output(["squeue", "--noheader", "--format=%P,%l"], text=True)
+        assert sorted(listing.split()) == ["spare,26:00", "spare,28:00", "spare,30:00"]
+        eventually(lambda: job.progress().fraction > 0.1)
+        killed = busiest_job(client, cluster)
+        subprocess.run(["scancel", "--signal=KILL", f"{killed}.0"], check=True)
+        subprocess.run(["scancel", min(set(cluster.job_ids) - {killed})], check=True)
+        assert not job.done()
+        assert job.result(timeout=150) == expected
+        assert {death.drained for death in client.status().cluster.deaths} == {True, False}
+        eventually(lambda: not job_ids())
+        cluster.scale(jobs=1)
+        assert len(job_ids()) == 1
+    assert job_ids() == [] and not list(tmp_path.iterdir())
 
 
 def test_a_preempted_job_drains_during_its_notice(cluster, client):
@@ -212,7 +240,7 @@ def test_the_command_takes_over_from_one_that_was_killed(tmp_path):
 
 
 def test_the_example_in_the_docs_from_inside_another_job(cluster):
-    (example,) = blocks("deploying.md", "python")
+    (example,) = (x for x in blocks("deploying.md", "python") if "SlurmWorkers" in x)
     command = ["srun", "--mem-per-cpu=1G", sys.executable, "-c", example]
     assert subprocess.check_output(command, cwd=cluster.cluster_file.parent) == b"499999500000\n"
     eventually(lambda: not job_ids())

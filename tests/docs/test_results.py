@@ -12,10 +12,10 @@ def test_the_tables_are_current():
     assert not list(pages.stale_pages()), _ADVICE
 
 
-def test_only_the_baseline_is_named_by_commit():
+def test_no_commit_is_named():
     text = "".join(page.read_text() for page in [DOCS.parent / "README.md", *DOCS.glob("*.md")])
-    hashes = re.findall(r"\b(?=[a-f]*\d)(?=\d*[a-f])[0-9a-f]{7}\b", text)
-    assert set(hashes) <= {"e273d4d"}
+    hashes = re.findall(r"\b(?=[a-f]*\d)(?=\d*[a-f])[0-9a-f]{7,8}\b", text)
+    assert not hashes
 
 
 def test_the_headline_is_in_its_table():

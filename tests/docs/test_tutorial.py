@@ -1,32 +1,12 @@
 """The tutorial and the API reference say what is so."""
 
-import contextlib
-import os
-import signal
-import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
 import tidegraph
 import tidegraph.deploy
-from tests.docs.pages import DOCS, blocks, files
-
-
-def run(folder, *command):
-    variables = {k: v for k, v in os.environ.items() if not k.startswith("TIDEGRAPH_")}
-    variables["PATH"] = f"{Path(sys.executable).parent}:{variables['PATH']}"
-    with (folder / "output").open("w") as output:
-        process = subprocess.Popen(
-            command, cwd=folder, env=variables, stdout=output, start_new_session=True
-        )
-    try:
-        assert process.wait() == 0
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)
-    return (folder / "output").read_text()
+from tests.docs.pages import DOCS, blocks, files, run
 
 
 @pytest.mark.slow

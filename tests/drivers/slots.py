@@ -81,8 +81,7 @@ class VirtualSlot(_Processless):
                 break
             self._witness.started(recipe)
             self._culprit = run
-            await asyncio.sleep(recipe.seconds)
-            if recipe.manner == "raise" or blob is None:
+            if not await self._work(run, recipe) or blob is None:
                 raised = run
                 break
             inputs = [values[source] for source in sources]
@@ -105,6 +104,11 @@ class VirtualSlot(_Processless):
         self._post(
             Executed(self._index, self.generation, done, sizes, marks, micros, skipped, raised)
         )
+
+    async def _work(self, assignment, recipe):
+        """False if it raises."""
+        await asyncio.sleep(recipe.seconds)
+        return recipe.manner != "raise"
 
     def kill(self, generation):
         if generation == self.generation:

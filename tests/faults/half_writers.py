@@ -1,6 +1,7 @@
 """Ways for a task to write a file, and to be cut short."""
 
 import os
+import re
 import signal
 import time
 
@@ -9,6 +10,7 @@ import pytest
 
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
+from tidegraph import keep_files
 
 # Each writer stores two ones, and calls ``midway`` between them.
 
@@ -87,6 +89,14 @@ def values(write, path):
     return list((zarr.open if path.is_dir() else h5py.File)(path)["v"][:])
 
 
+def tree(folder):
+    return {str(x.relative_to(folder)): x.is_dir() or x.read_bytes() for x in folder.rglob("*")}
+
+
+def is_named(path, error):
+    return bool(re.search(f"{path}(, .*)? may be half written", str(error)))
+
+
 def unless_there(write, path, midway):
     if not path.exists():
         write(path, midway)
@@ -100,10 +110,34 @@ def crash(tmp_path_factory):
     def once():
         if not marker.exists():
             marker.touch()
+            keep_files(marker)
             os.kill(os.getpid(), signal.SIGKILL)
 
     yield once
     assert marker.exists()
+
+
+@pytest.fixture
+def in_place(tmp_path_factory):
+    """Gives a task that first updates an old file, so that no lost run of it can be undone."""
+    (path := tmp_path_factory.mktemp("old") / "counter").write_text("0")
+
+    def first_updating(task, *arguments):
+        with path.open("r+") as file:
+            file.write(str(os.getpid()))
+        return task(*arguments)
+
+    return first_updating
+
+
+def once_raising(marker):
+    def fail():
+        if not marker.exists():
+            marker.touch()
+            keep_files(marker)
+            raise ValueError
+
+    return fail
 
 
 def slow(*cases):

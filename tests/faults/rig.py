@@ -15,8 +15,9 @@ import pytest
 
 from tests.faults.proxy import Proxy
 from tests.faults.tasks import Diary, blend, cell
+from tests.support import forks
 from tests.support.waiting import eventually, holds_nothing
-from tidegraph import Client, SchedulerUnavailable, at_most_once
+from tidegraph import Client, SchedulerUnavailable, StillRunning, at_most_once
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay, check
 from tidegraph.net.auth.clusterfile import ClusterFile
@@ -80,6 +81,12 @@ class Node:
         self.signal(signal.SIGCONT)
 
 
+def close_for_good(client: Client) -> None:
+    """For a test that is done with its tasks, whether or not they can be heard."""
+    with contextlib.suppress(StillRunning):
+        client.close(force=True)
+
+
 class Rig(contextlib.ExitStack):
     def __init__(self, folder: Path) -> None:
         super().__init__()
@@ -87,6 +94,7 @@ class Rig(contextlib.ExitStack):
         self.cluster_file = folder / "cluster.json"
         self.diary = Diary(folder)
         self.workers: list[Node] = []
+        self._has_had_scheduler = False
 
     def start(self, workers: int = 0, lease: float = AMPLE, *options: object, within=()) -> None:
         self._scheduler_command = ["scheduler", "--lease", lease, *options], within
@@ -105,7 +113,9 @@ class Rig(contextlib.ExitStack):
 
     def launch_scheduler(self, *options: object) -> Node:
         arguments, within = self._scheduler_command
-        return self._spawn([*arguments, *options], within, self.cluster_file)
+        # One that comes back takes as long over it as a real one.
+        is_first, self._has_had_scheduler = not self._has_had_scheduler, True
+        return self._spawn([*arguments, *options], within, self.cluster_file, may_fork=is_first)
 
     def refusal(self, *options: object) -> str:
         """What a scheduler says that must not start."""
@@ -121,7 +131,7 @@ class Rig(contextlib.ExitStack):
 
     def connect(self, cluster_file: Path | None = None, **options) -> Client:
         client = Client(cluster_file or self.cluster_file, progress=False, **options)
-        self.callback(client.close)
+        self.callback(close_for_good, client)
         return client
 
     def proxied_file(self) -> tuple[Proxy, Path]:
@@ -135,7 +145,7 @@ class Rig(contextlib.ExitStack):
     def launch_worker(self, *options: object, link: bool = False, within=()) -> Node:
         proxy, path = self.proxied_file() if link else (None, self.cluster_file)
         own = ["--no-share-memory", "--memory-limit=1GB", f"--machine=m{len(self.workers)}"]
-        worker = self._spawn(["worker", *own, *options], within, path)
+        worker = self._spawn(["worker", *own, *options], within, path, may_fork=True)
         worker.link = proxy
         self.workers.append(worker)
         return worker
@@ -200,7 +210,7 @@ class Rig(contextlib.ExitStack):
 
     def audit(self) -> None:
         """What must hold after any fault: nothing is left over, and no process met a bug."""
-        self.client.close()
+        close_for_good(self.client)
         self.client = self.connect()
         eventually(lambda: holds_nothing(self.client))
 
@@ -213,7 +223,8 @@ class Rig(contextlib.ExitStack):
         assert self.count("bytes_shared") == 0
         assert "Traceback" not in self.messages()
         self.close()
-        assert not [error for log in find_logs(self.folder) if (error := check(log).error)]
+        logs = find_logs(self.folder, of_files_too=True)
+        assert not [error for log in logs if (error := check(log).error)]
 
     def messages(self) -> str:
         return (self.folder / "messages").read_text()
@@ -221,15 +232,17 @@ class Rig(contextlib.ExitStack):
     def _proxy(self, *addresses: str) -> Proxy:
         return self.enter_context(contextlib.closing(Proxy(*addresses)))
 
-    def _spawn(self, arguments, within, cluster_file: Path) -> Node:
+    def _spawn(self, arguments, within, cluster_file: Path, may_fork=False) -> Node:
         command = [*within, sys.executable, "-m", "tidegraph", *arguments]
-        return self.run_in_background(*command, f"--cluster-file={cluster_file}")
+        command.append(f"--cluster-file={cluster_file}")
+        return self.run_in_background(*command, may_fork=may_fork and not within)
 
-    def run_in_background(self, *command: object) -> Node:
+    def run_in_background(self, *command: object, may_fork=False) -> Node:
         variables = {k: v for k, v in os.environ.items() if not k.startswith("TIDEGRAPH_")}
         variables["PYTHONPATH"] = os.pathsep.join([str(ROOT), os.environ.get("PYTHONPATH", "")])
         with (self.folder / "messages").open("ab") as messages:
-            process = subprocess.Popen(
+            process = forks.popen(
+                may_fork and forks.prepare(variables, flags=[()]),
                 list(map(str, command)),
                 stderr=messages,
                 env=variables,

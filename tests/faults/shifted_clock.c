@@ -1,5 +1,6 @@
-/* Preload this to shift one process's wall clock by the seconds in the file $CLOCK_SHIFT_FILE.
- * The machine's own clock is not touched, and neither is the monotonic one, as in a real jump. */
+/* Preload this to shift one process's wall clock by the seconds in the file $LD_SHIFT_FILE.
+ * The machine's own clock is not touched, and neither is the monotonic one, as in a real jump.
+ * A name that begins with LD_ is each machine's own, so tasks are not sent the client's. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -11,7 +12,7 @@
 
 static long shift(void) {
     char text[32] = "";
-    const char *path = getenv("CLOCK_SHIFT_FILE");
+    const char *path = getenv("LD_SHIFT_FILE");
     int saved = errno, fd = path ? open(path, O_RDONLY | O_CLOEXEC) : -1;
     if (fd >= 0) {
         if (read(fd, text, sizeof text - 1) < 0) text[0] = 0;

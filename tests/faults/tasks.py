@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from tidegraph import current_task
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 class Run(NamedTuple):
@@ -28,7 +29,7 @@ class Diary:
 
     def note(self, value: Any = None, *_: Any) -> Any:
         task = current_task()
-        with self._file.open("a") as file:
+        with unrecorded(), self._file.open("a") as file:
             file.write(f"{(task.key, task.fencing_token, os.getppid(), os.getpid())}\n")
         return value
 
@@ -69,7 +70,7 @@ def beat(path, seconds, value, until=None):
     """Takes this long, or lasts until a file exists, and keeps saying that it is running."""
     task, start = current_task(), time.time()
     while True:
-        with open(path, "a") as file:
+        with unrecorded(), open(path, "a") as file:
             file.write(f"{(task.key, os.getppid(), start, time.time())}\n")
         if time.time() > start + seconds or (until and until.exists()):
             return value

@@ -21,10 +21,13 @@ from tests.faults.half_writers import (
     by_zarr,
     fill,
     for_ever,
+    is_named,
     lazy_ones,
     mapped,
+    once_raising,
     slow,
     text,
+    tree,
     unless_there,
     values,
     xarray_netcdf,
@@ -32,15 +35,17 @@ from tests.faults.half_writers import (
 )
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
-from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.protocol.begun import BegunFile, Place, Start
+from tidegraph import Client, LocalCluster, TaskError, keep_files
+from tidegraph.protocol.begun import BegunFile, Place, SetAside, Start
 from tidegraph.runtime import half_files
 
-crash = half_writers.crash
+crash, in_place = half_writers.crash, half_writers.in_place
+LARGE = "old" * (2 << 20)  # of which no copy is kept
 
 
 @pytest.mark.parametrize(
-    "write", [text, by_netcdf4, *slow(by_pandas, xarray_netcdf, xarray_zarr, by_h5py)]
+    "write",
+    [text, by_netcdf4, mapped, *slow(by_pandas, xarray_netcdf, xarray_zarr, by_h5py, by_zarr)],
 )
 def test_a_new_file_is_written_again_by_a_task_that_would_skip_it(client, tmp_path, crash, write):
     client.submit(unless_there, write, path := tmp_path / "day", crash).result(PATIENCE)
@@ -48,18 +53,32 @@ def test_a_new_file_is_written_again_by_a_task_that_would_skip_it(client, tmp_pa
     assert os.listdir(tmp_path) == ["day"]
 
 
-@pytest.mark.parametrize("write", [mapped, *slow(by_zarr)])
-def test_skipping_a_file_whose_end_cannot_be_told_is_an_error(client, tmp_path, crash, write):
-    with pytest.raises(TaskError, match=f"unless_there.*{tmp_path}/day.* may be half written"):
-        client.submit(unless_there, write, tmp_path / "day", crash).result(PATIENCE)
+@pytest.mark.parametrize("write", slow(by_zarr, xarray_zarr))
+def test_skipping_a_store_that_cannot_be_undone_is_an_error(
+    client, tmp_path, crash, in_place, write
+):
+    with pytest.raises(TaskError, match=f"{tmp_path}/day.* may be half written"):
+        client.submit(in_place, unless_there, write, tmp_path / "day", crash).result(PATIENCE)
 
 
 @pytest.mark.slow
-def test_a_new_file_that_is_open_for_adding_is_kept_and_named(client, tmp_path, crash):
-    path = tmp_path / "day"
-    with pytest.raises(TaskError, match=f"{path} may be half written"):
-        client.submit(lambda: path.exists() or by_h5py(path, crash, "a")).result(PATIENCE)
-    assert os.listdir(tmp_path) == ["day"]
+def test_a_new_file_that_is_open_for_adding_is_written_again(client, tmp_path, tmp_path_factory):
+    def crash():
+        with contextlib.suppress(FileExistsError):
+            os.mkfifo(marker)  # which is not recorded, and is no news from outside
+            os._exit(1)
+
+    path, marker = tmp_path / "day", tmp_path_factory.mktemp("crash") / "marker"
+    client.submit(lambda: path.exists() or by_h5py(path, crash, "a")).result(PATIENCE)
+    assert values(by_h5py, path) == [1, 1] and os.listdir(tmp_path) == ["day"] and marker.exists()
+
+
+@pytest.mark.parametrize("write", [text, mapped])
+def test_so_is_the_last_file_of_a_run_that_cannot_be_undone(
+    client, tmp_path, crash, in_place, write
+):
+    client.submit(in_place, unless_there, write, path := tmp_path / "day", crash).result(PATIENCE)
+    assert values(write, path) == [1, 1]
 
 
 def zarr_at_the_root(path, midway):
@@ -83,10 +102,18 @@ def xarray_group(path, midway):
 @pytest.mark.slow
 @pytest.mark.parametrize("write", [zarr_at_the_root, zarr_group_first, xarray_group])
 @pytest.mark.parametrize("skips", [False, True])
-def test_a_store_is_begun_when_its_folder_is_made(client, tmp_path, crash, write, skips):
-    task = (unless_there, write) if skips else (write,)
+def test_a_store_is_begun_when_its_folder_is_made(client, tmp_path, crash, in_place, write, skips):
+    task = (in_place, unless_there, write) if skips else (write,)
     error = client.submit(*task, tmp_path / "day", crash).exception(PATIENCE)
-    assert "day may be half written" in str(error) if skips else error is None
+    assert is_named("/day", error) if skips else error is None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [zarr_at_the_root, zarr_group_first, xarray_group])
+def test_a_store_that_is_undone_is_as_a_serial_run_leaves_it(client, tmp_path, crash, write):
+    write(tmp_path / "serial", bool)
+    client.submit(unless_there, write, tmp_path / "day", crash).result(PATIENCE)
+    assert tree(tmp_path / "day") == tree(tmp_path / "serial")
 
 
 @pytest.mark.slow
@@ -96,7 +123,9 @@ def test_a_store_whose_group_was_finished_may_be_skipped(client, tmp_path, crash
 
 
 @pytest.mark.slow
-def test_writing_one_array_does_not_excuse_another_in_a_new_store(client, tmp_path, crash):
+def test_writing_one_array_does_not_excuse_another_in_a_new_store(
+    client, tmp_path, crash, in_place
+):
     def both():
         import zarr
 
@@ -105,14 +134,13 @@ def test_writing_one_array_does_not_excuse_another_in_a_new_store(client, tmp_pa
             fill(group.create_array("v", shape=2, chunks=(1,), dtype="f8"), crash)
         group["w"] = np.ones(2)
 
-    with pytest.raises(TaskError, match="day/v may be half written"):
-        client.submit(both).result(PATIENCE)
+    assert is_named("/day/v", client.submit(in_place, both).exception(PATIENCE))
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("version", [2, 3])
 def test_neither_an_empty_folder_nor_new_attributes_excuse_an_array(
-    client, tmp_path, crash, version
+    client, tmp_path, crash, in_place, version
 ):
     def then_label():
         import zarr
@@ -121,8 +149,7 @@ def test_neither_an_empty_folder_nor_new_attributes_excuse_an_array(
             fill(zarr.open(tmp_path, shape=2, chunks=(1,), zarr_format=version), crash)
         zarr.open(tmp_path).attrs["units"] = "K"
 
-    with pytest.raises(TaskError, match=f"{tmp_path} may be half written"):
-        client.submit(then_label).result(PATIENCE)
+    assert is_named(tmp_path, client.submit(in_place, then_label).exception(PATIENCE))
 
 
 @pytest.mark.slow
@@ -136,8 +163,9 @@ def test_each_variable_that_is_added_to_a_new_store_counts(client, tmp_path, cra
             if name == "v":
                 crash()
 
-    error = client.submit(one_at_a_time).exception(PATIENCE)
-    assert "day/v may be half written" in str(error) if is_midway else error is None
+    client.submit(one_at_a_time).result(PATIENCE)
+    store = __import__("zarr").open(tmp_path / "day")
+    assert [list(store[name][:]) for name in "uvw"] == [[1, 1]] * 3
 
 
 @pytest.mark.slow
@@ -174,14 +202,21 @@ def test_a_task_with_a_temporary_file_succeeds(client, tmp_path, crash, kind, wr
     assert values(write, tmp_path / "day") == [1, 1]
 
 
-def test_a_file_that_was_there_before_is_named_and_not_removed(client, tmp_path, crash):
+def test_a_file_that_was_there_before_is_put_back(client, tmp_path, crash):
     (path := tmp_path / "day").write_text("stale")
+    client.submit(lambda: path.stat().st_size == 5 and text(path, crash)).result(PATIENCE)
+    assert path.read_text() == "1\n1\n"
+
+
+def test_or_else_it_is_named_and_not_removed(client, tmp_path, crash):
+    (path := tmp_path / "day").write_text(LARGE)
     with pytest.raises(TaskError, match=f"{path} may be half written"):
-        client.submit(lambda: path.stat().st_size == 5 and text(path, crash)).result(PATIENCE)
+        client.submit(lambda: path.stat().st_size > 4 and text(path, crash)).result(PATIENCE)
     assert path.read_text() == "1\n"
 
 
-def test_a_rerun_may_not_build_on_what_it_had_emptied(client, tmp_path, crash):
+@pytest.mark.parametrize("is_large", [False, True])
+def test_a_rerun_may_not_build_on_what_it_had_emptied(client, tmp_path, crash, is_large):
     def extend():
         old = ""
         with contextlib.suppress(Exception):
@@ -190,27 +225,28 @@ def test_a_rerun_may_not_build_on_what_it_had_emptied(client, tmp_path, crash):
             crash()
             file.write(f"{old} new")
 
-    (path := tmp_path / "list").write_text("old")
-    with pytest.raises(TaskError, match=f"{path} may be half written"):
-        client.submit(extend).result(PATIENCE)
+    (path := tmp_path / "list").write_text(LARGE if is_large else "old")
+    error = client.submit(extend).exception(PATIENCE)
+    assert is_named(path, error) if is_large else (error, path.read_text()) == (None, "old new")
 
 
-def test_files_that_a_lost_run_had_finished_stay(client, tmp_path, crash):
+@pytest.mark.parametrize("keeps", [False, True])
+def test_finished_files_stay_only_if_the_lost_run_had_kept_them(client, tmp_path, crash, keeps):
     def days():
         if not (tmp_path / "first").exists():
             open(tmp_path / "first", "w").write(str(os.getpid()))  # noqa: SIM115
+        if keeps:
+            keep_files()
         unless_there(text, tmp_path / "second", crash)
         return str(os.getpid())
 
-    assert client.submit(days).result(PATIENCE) != (tmp_path / "first").read_text() != ""
+    last = client.submit(days).result(PATIENCE)
+    assert (first := (tmp_path / "first").read_text()) and (first != last) == keeps
+    assert values(text, tmp_path / "second") == [1, 1]
 
 
 def test_a_retry_does_not_skip_what_an_exception_cut_short(client, tmp_path):
-    def fail_once():
-        if not (tmp_path / "failed").exists():
-            (tmp_path / "failed").touch()
-            raise ValueError
-
+    fail_once = once_raising(tmp_path / "failed")
     client.get({"a": (unless_there, text, tmp_path / "day", fail_once)}, "a", retries=1)
     assert values(text, tmp_path / "day") == [1, 1]
 
@@ -233,6 +269,7 @@ def test_a_rerun_may_take_another_lock(client, tmp_path, crash, suffix):
         with open(locks[(tmp_path / "busy").exists()], "wb") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             (tmp_path / "busy").mkdir(exist_ok=True)
+            keep_files(tmp_path / "busy")
             crash()
 
     for path in (locks := [tmp_path / f"gpu-{number}{suffix}" for number in range(2)]):
@@ -247,21 +284,27 @@ def test_a_task_that_raises_leaves_its_file_as_a_serial_run_would(client, tmp_pa
 
 
 def test_the_next_graph_does_not_skip_a_cancelled_runs_file(client, tmp_path):
-    begin(client, path := tmp_path / "day").cancel()
-    client.submit(unless_there, text, path, bool).result(PATIENCE)
-    assert values(text, path) == [1, 1]
+    begin(client, path := tmp_path / "day").cancel(force=True)
+    assert is_named(path, client.submit(unless_there, text, path, bool).exception(PATIENCE))
+    assert values(text, path) == [1]
 
 
-def test_a_file_is_set_aside_when_its_run_times_out(client, tmp_path):
-    with pytest.raises(TaskError):
-        client.get({"a": (text, tmp_path / "day", for_ever)}, "a", timeout=2)
-    eventually(lambda: os.listdir(tmp_path) == [".day.incomplete"])
+def test_a_run_that_times_out_keeps_its_files_and_they_are_named(client, tmp_path):
+    def both():
+        text(tmp_path / "first", bool)
+        text(tmp_path / "day", for_ever)
+
+    with pytest.raises(TaskError, match=f"timed out.*{tmp_path}/day, {tmp_path}/first"):
+        client.get({"a": (both,)}, "a", timeout=5)
+    assert client.submit(values, text, tmp_path / "first").result(PATIENCE) == [1, 1]
+    assert is_named("/day", client.submit(values, text, tmp_path / "day").exception(PATIENCE))
+    assert values(text, tmp_path / "day") == [1]
 
 
 def test_a_file_that_another_task_has_added_to_is_not_set_aside(client, tmp_path):
     future = begin(client, path := tmp_path / "day")
     client.submit(lambda: print(2, file=path.open("a"))).result(PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     with pytest.raises(TaskError, match=f"{path} may be half written"):
         client.submit(values, text, path).result(PATIENCE)
     assert values(text, path) == [1, 2]
@@ -270,6 +313,7 @@ def test_a_file_that_another_task_has_added_to_is_not_set_aside(client, tmp_path
 def test_a_local_cluster_sets_files_aside_as_it_closes(tmp_path):
     with LocalCluster(workers=1) as cluster, Client(cluster) as client:
         _kept = begin(client, tmp_path / "day")
+        client.close(force=True)
     assert os.listdir(tmp_path) == [".day.incomplete"]
 
 
@@ -277,9 +321,10 @@ def test_neither_a_later_file_nor_another_machines_is_set_aside(tmp_path, monkey
     monkeypatch.setattr(half_files, "place_of", lambda _: Place("here", "1"))
     (path := tmp_path / "day").touch()
     file = BegunFile(bytes(path), Place("here", "1"), Start.NEW, time.time())
-    assert not half_files.set_aside(file._replace(time=time.time() - 60))
-    assert not half_files.set_aside(file._replace(place=Place("there", "2")))
-    assert half_files.set_aside(file)
+    others = file._replace(time=time.time() - 60), file._replace(place=Place("there", "2"))
+    assert all(half_files.visit(SetAside(0, [*others])).files) and path.exists()
+    assert half_files.visit(SetAside(0, [file])).files == [None]
+    assert os.listdir(tmp_path) == [".day.incomplete"]
 
 
 def test_what_is_watched_passes_for_the_original(client, tmp_path):

@@ -1,5 +1,6 @@
 """A detached job is said to be done only once its results would survive any one death."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -55,6 +56,14 @@ def test_a_lone_worker_finishes_and_each_successor_gets_copies(rig):
     rig.client.job(job).cancel()
 
 
+def becomes_a_file(folder):
+    """It may not at the first try, since a worker that has just joined is making files in it."""
+    shutil.rmtree(folder, ignore_errors=True)
+    with contextlib.suppress(IsADirectoryError):
+        folder.touch()
+    return folder.is_file()
+
+
 @pytest.mark.parametrize("fault", ["cannot receive", "cannot spill"])
 def test_a_worker_that_takes_no_copies_holds_up_no_job(rig, diary, fault):
     rig.start(0)
@@ -67,8 +76,7 @@ def test_a_worker_that_takes_no_copies_holds_up_no_job(rig, diary, fault):
         rig.add_worker(within=("prlimit", "--fsize=5000000"))
     else:
         rig.add_worker("--memory-limit=250MB", f"--spill-dir={rig.folder}/disk/spill")
-        shutil.rmtree(rig.folder / "disk", ignore_errors=True)
-        (rig.folder / "disk").touch()
+        eventually(lambda: becomes_a_file(rig.folder / "disk"))
     diary.open("joined")
     job.wait(60)
     assert rig.count("copies dropped")

@@ -26,9 +26,12 @@ from tests.faults.test_two_writers import SIZE, filled, frame, paused, wake
 from tests.support.s3 import Bucket, Front
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TargetInDoubt
-from tidegraph.graph.writes import s3_objects, uploads
+from tidegraph.graph.writes import uploads
+from tidegraph.graph.writes.conditions import Sender
+from tidegraph.graph.writes.s3_objects import S3Object
 from tidegraph.protocol.turns import Caution, Writer
 from tidegraph.protocol.wire import AskRelease
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:Consolidated")]
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
@@ -57,9 +60,9 @@ def bucket(front):
 
 
 def put(bucket, data, caution=CALM):
-    files, sender = bucket.files(), s3_objects.Sender(caution, lambda _: None)
+    files, sender = bucket.files(), Sender(caution, lambda _: None)
     files.retries = 1
-    sync(files.loop, s3_objects.change, files, f"{bucket.name}/a", data, sender)
+    sync(files.loop, S3Object(files, f"{bucket.name}/a").change, data, sender)
 
 
 def conditions(front):
@@ -127,9 +130,9 @@ def test_a_wary_writer_stops_a_late_request_by_writing_just_what_was_there(
             raise RuntimeError("its lease has ended")
 
     def late():
-        sender = s3_objects.Sender(CALM, check)
+        sender = Sender(CALM, check)
         with contextlib.suppress(RuntimeError):
-            sync(files.loop, s3_objects.change, files, f"{bucket.name}/a", b"late", sender)
+            sync(files.loop, S3Object(files, f"{bucket.name}/a").change, b"late", sender)
 
     files, is_over = bucket.files(), threading.Event()
     put(bucket, data := bytes(size), first)
@@ -152,7 +155,7 @@ def test_a_cancelled_graphs_request_cannot_make_a_chunk_that_is_now_fill(front, 
         with delaying(front, lambda request: "/c/" in request["PATH_INFO"]) as await_request:
             job = client.submit(save(da.ones(4), compute=False))
             await_request()
-            job.cancel()
+            job.cancel(force=True)
             save((da if is_lazy else np).full(4, np.nan))
         assert np.isnan(zarr.open_array(f"{url}/v", mode="r", **bucket.options)[:]).all()
 
@@ -160,7 +163,8 @@ def test_a_cancelled_graphs_request_cannot_make_a_chunk_that_is_now_fill(front, 
 def stop_once(marker):
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     return stop

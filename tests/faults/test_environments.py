@@ -95,8 +95,8 @@ def library(name, version):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_needed", [False, True])
-def test_a_retry_takes_an_added_library_only_if_it_failed_for_want_of_one(rig, tmp_path, is_needed):
-    """V75."""
+def test_a_retry_takes_an_added_library_only_if_its_user_says_so(rig, tmp_path, is_needed):
+    """V75 and V123. Why it failed says nothing of what its finished tasks would now give."""
 
     def last(_):
         return __import__("science").version(None) if is_needed else int(path.read_text())
@@ -110,11 +110,11 @@ def test_a_retry_takes_an_added_library_only_if_it_failed_for_want_of_one(rig, t
     rig.add_worker(within=new)
     os.kill(rig.workers[0].pid, signal.SIGTERM)
     rig.workers[0].process.wait(PATIENCE)
-    if is_needed:
-        assert job.retry().result(PATIENCE) == 1
-    else:
-        with pytest.raises(ClusterError, match="other libraries"):
+    for _ in range(2):
+        with pytest.raises(ClusterError, match=r"gained libraries since 'first' ran"):
             job.retry().result(PATIENCE)
+    assert job.retry(mix_libraries=True).result(PATIENCE) == 1
+    assert len(rig.diary.runs()) == 1
 
 
 ANALYST = """

@@ -14,7 +14,7 @@ from functools import partial
 
 import pytest
 
-from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil, is_served
+from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil, close_for_good, is_served
 from tests.faults.tasks import blend
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphLost, SchedulerUnavailable, at_most_once
@@ -123,7 +123,7 @@ def test_a_grant_that_could_not_be_written_is_not_given_again(rig, diary, tmp_pa
     rig.started("once")
     for node in (rig.scheduler, *rig.workers):  # no witness is left
         node.kill()
-    rig.client.close()
+    close_for_good(rig.client)
     (tmp_path / "cluster.json.private" / "mark").unlink()
     rig.start_scheduler()
     rig.client = rig.connect()

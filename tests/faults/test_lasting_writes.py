@@ -21,11 +21,13 @@ from dask._task_spec import Task, TaskRef, convert_legacy_graph
 from tests.faults.rig import AMPLE, NO_SPARES, PATIENCE
 from tests.faults.test_two_writers import SIZE, filled, frame
 from tests.faults.test_writers import WRITERS, Sources
+from tests.support import folders
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import TaskError
-from tidegraph.graph.recipes import fencing, permits
+from tidegraph.graph.recipes import fencing
 from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, pieces, staging
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 @pytest.fixture
@@ -39,7 +41,7 @@ def recording(log, fsync=os.fsync):
 
     def record(descriptor):
         fsync(descriptor)
-        with open(log, "ab", buffering=0) as file:  # one write, since several processes append
+        with unrecorded(), open(log, "ab", buffering=0) as file:  # one write, as several append
             file.write(json.dumps(state_of(descriptor)).encode() + b"\n")
 
     return record
@@ -259,19 +261,14 @@ def test_a_repeat_of_a_finished_write_is_not_led_astray_by_links(rig, out, link)
     assert set(pd.read_csv(latest / "0.csv").n) == {2}
 
 
-@pytest.mark.parametrize("is_concealed", [False, True])
-def test_a_staged_write_does_not_make_its_folder_again(
-    client, out, tmp_path, monkeypatch, is_concealed
-):
-    if not is_concealed:  # as on a disk without extended attributes
-        monkeypatch.setattr(permits, "grant", lambda *_: False)
+def test_a_staged_write_does_not_make_its_folder_again(client, out, tmp_path):
     frame(0).repartition(npartitions=2).to_parquet(out)
     held = frame(1, waits_for(gate := tmp_path / "gate")).repartition(npartitions=2)
     job = client.submit(held.to_parquet(out, write_metadata_file=True, compute=False))
-    names = list(permits.names_in(out) if is_concealed else out.glob(".tidegraph-*"))
+    names = folders.kept_for(out)
     assert len(names) == 2  # its fence, and its staging folder
     for name in names:
-        (staging.revoke if is_concealed else staging.discard)(str(out / name))
+        staging.discard(str(name))
     gate.touch()
     with pytest.raises(TaskError):
         job.result(PATIENCE)

@@ -13,12 +13,13 @@ import time
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.half_writers import (
     fill,
     for_ever,
+    is_named,
     lazy_ones,
+    once_raising,
     text,
     unless_there,
     values,
@@ -26,9 +27,9 @@ from tests.faults.half_writers import (
 from tests.faults.rig import PATIENCE
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
-from tidegraph import Client, TaskError
+from tidegraph import Client, TaskError, keep_files
 
-crash = half_writers.crash
+crash, in_place = half_writers.crash, half_writers.in_place
 
 
 def fails(client, path, *task):
@@ -85,34 +86,36 @@ def by_appends(path, midway):
 UNSEEN = [by_program, by_descriptor, by_c]
 
 
-@pytest.mark.parametrize("write", [*UNSEEN, by_appends, header_and_rows])
-def test_skipping_what_was_written_out_of_sight_is_an_error(client, tmp_path, crash, write):
-    fails(client, path := tmp_path / "day", unless_there, write, path, crash)
+@pytest.mark.parametrize("write", [*UNSEEN, by_appends, header_first, header_and_rows])
+def test_what_was_written_out_of_pythons_sight_is_not_skipped(client, tmp_path, crash, write):
+    client.submit(unless_there, write, path := tmp_path / "day", crash).result(PATIENCE)
+    assert values(text, path) == [1, 1]
+
+
+@pytest.mark.parametrize("write", [by_appends, header_first, header_and_rows])
+def test_skipping_what_cannot_be_undone_is_an_error(client, tmp_path, crash, in_place, write):
+    fails(client, path := tmp_path / "day", in_place, unless_there, write, path, crash)
     assert values(text, path) == [1]
 
 
-def test_so_it_is_in_an_installed_script_that_runpy_runs(client, tmp_path, crash):
+def test_nor_is_it_skipped_by_an_installed_script_that_runpy_runs(client, tmp_path, crash):
     (script := tmp_path / "site-packages" / "convert.py").parent.mkdir()
     script.write_text("path.exists() or write(path, midway)")
     given = {"path": tmp_path / "day", "write": by_c, "midway": crash}
-    fails(client, given["path"], lambda: bool(runpy.run_path(str(script), given)))
+    client.submit(lambda: bool(runpy.run_path(str(script), given))).result(PATIENCE)
+    assert values(text, given["path"]) == [1, 1]
 
 
 @pytest.mark.parametrize("write", UNSEEN)
-def test_writing_it_again_is_not(client, tmp_path, crash, write):
+def test_it_may_be_written_again(client, tmp_path, crash, write):
     client.submit(write, path := tmp_path / "day", crash).result(PATIENCE)
     assert client.submit(values, text, path).result(PATIENCE) == [1, 1]
 
 
 @pytest.mark.parametrize("write", UNSEEN)
-def test_nor_is_skipping_those_from_which_the_run_had_moved_on(client, tmp_path, crash, write):
+def test_and_is_whole_if_the_run_had_moved_on(client, tmp_path, crash, write):
     client.submit(lambda: (unless_there(write, tmp_path / "day", bool), crash())).result(PATIENCE)
-
-
-@open_bug("T116: a header that awaits its first row looks like a finished file")
-def test_skipping_a_closed_header_is_an_error(client, tmp_path, crash):
-    future = client.submit(unless_there, header_first, path := tmp_path / "day", crash)
-    expect(future.exception(PATIENCE) or values(text, path) == [1, 1], "it was skipped")
+    assert values(text, tmp_path / "day") == [1, 1]
 
 
 def by_script(path, midway):
@@ -132,21 +135,21 @@ def test_a_listing_does_not_excuse_what_was_long_open(client, tmp_path, crash, w
             if not (skips and tmp_path / name in done):
                 write(tmp_path / name, lambda then=midway: done or (time.sleep(2), then()))
 
-    error = client.submit(convert).exception(PATIENCE)
-    assert f": {tmp_path}/day.bin may be half written" in str(error) if skips else error is None
+    client.submit(convert).result(PATIENCE)
+    assert [values(text, path) for path in tmp_path.glob("*.bin")] == [[1, 1]] * 2
 
 
-@open_bug("T116: it is lost before its file has been sighted")
-def test_skipping_by_a_listing_what_c_code_wrote_is_an_error(client, tmp_path, crash):
+def test_nor_does_it_excuse_what_c_code_has_just_begun(client, tmp_path, crash):
     path = tmp_path / "day"
-    error = client.submit(lambda: os.listdir(tmp_path) or by_c(path, crash)).exception(PATIENCE)
-    expect(error is not None or values(text, path) == [1, 1], "it was skipped")
+    client.submit(lambda: os.listdir(tmp_path) or by_c(path, crash)).result(PATIENCE)
+    assert values(text, path) == [1, 1]
 
 
 def fill_folder(out, midway):
     out.mkdir(exist_ok=True)
     unless_there(text, out / "a", bool)
     midway()
+    unless_there(text, out / "b", bool)
 
 
 def only_if_missing(out, crash, force=False):
@@ -173,24 +176,52 @@ def and_goes_on(out, crash):
     crash()
 
 
-@pytest.mark.parametrize("task", [only_if_missing, by_a_helper, in_any_case, and_goes_on])
-def test_a_folder_is_unfinished_while_a_rerun_would_skip_the_work(client, tmp_path, crash, task):
-    error = client.submit(task, tmp_path / "out", crash).exception(PATIENCE)
-    assert (
-        error is None
-        if task in (in_any_case, and_goes_on)
-        else f": {tmp_path}/out may be half" in str(error)
+def by_a_variable(out, crash):
+    is_done = out.exists()
+    if not is_done:
+        fill_folder(out, crash)
+
+
+def while_it_is_empty(out, crash):
+    if not out.exists():
+        out.mkdir()
+        crash()
+        fill_folder(out, bool)
+
+
+SKIPPERS = [only_if_missing, by_a_helper, by_a_variable, while_it_is_empty]
+
+
+@pytest.mark.parametrize("task", [*SKIPPERS, in_any_case, and_goes_on])
+def test_a_half_filled_folder_is_not_skipped(client, tmp_path, crash, task):
+    client.submit(task, out := tmp_path / "out", crash).result(PATIENCE)
+    assert values(text, out / "a") == values(text, out / "b") == [1, 1]
+
+
+@pytest.mark.parametrize("task", SKIPPERS)
+def test_or_else_it_is_named(client, tmp_path, crash, in_place, task):
+    assert is_named(
+        "/out", client.submit(in_place, task, tmp_path / "out", crash).exception(PATIENCE)
     )
 
 
-@open_bug("T165: no branch is on the test's line")
-def test_nor_is_it_whole_if_the_test_was_kept_in_a_variable(client, tmp_path, crash):
-    def task(out):
-        is_done = out.exists()
-        if not is_done:
-            fill_folder(out, crash)
+@pytest.mark.parametrize("count", [2, 100])
+def test_a_stopped_runs_folder_may_be_read_and_resumed_but_not_skipped(client, tmp_path, count):
+    def days(midway):
+        out.mkdir(exist_ok=True)
+        for day in range(count):
+            unless_there(text, out / str(day), midway if day == count - 1 else bool)
 
-    expect(client.submit(task, tmp_path / "out").exception(PATIENCE), "it was skipped")
+    out, last = tmp_path / "out", tmp_path / "out" / str(count - 1)
+    future = client.submit(days, lambda: (time.sleep(1), (tmp_path / "midway").touch(), for_ever()))
+    eventually((tmp_path / "midway").exists, PATIENCE)
+    future.cancel(force=True)
+    assert client.submit(values, text, out / str(count - 2)).result(PATIENCE) == [1, 1]
+    fails(client, out, out.exists)
+    fails(client, last, days, bool)
+    last.unlink()
+    client.submit(days, bool).result(PATIENCE)
+    assert client.submit(out.exists).result(PATIENCE) and values(text, last) == [1, 1]
 
 
 def test_a_file_that_a_lost_run_was_waiting_for_is_not_its_own(client, tmp_path, crash):
@@ -218,7 +249,7 @@ def emptied(client, tmp_path):
     (path := tmp_path / "day.csv").touch()
     future = client.submit(text, path, for_ever)
     eventually(path.read_text)
-    future.cancel()
+    future.cancel(force=True)
     return path
 
 
@@ -275,11 +306,7 @@ def with_no_block(path, midway):
 @pytest.mark.parametrize("write", [text, in_one_line, with_no_block])
 @pytest.mark.parametrize("how", ["retries", "future", "job"])
 def test_no_retry_skips_what_an_exception_cut_short(client, tmp_path, write, how):
-    def fail_once():
-        with contextlib.suppress(FileExistsError):
-            (tmp_path / "failed").mkdir()
-            raise ValueError
-
+    fail_once = once_raising(tmp_path / "failed")
     task = unless_there, write, (path := tmp_path / "day"), fail_once
     if how == "retries":
         client.get({"a": task}, "a", retries=1)
@@ -287,7 +314,7 @@ def test_no_retry_skips_what_an_exception_cut_short(client, tmp_path, write, how
         handle = client.submit(*task) if how == "future" else client.submit({"a": task}, "a")
         with pytest.raises(TaskError) as caught:
             handle.result(PATIENCE)
-        assert f"not finished writing {path}" in str(caught.value.__cause__.__notes__)
+        assert f"not have finished writing {path}" in str(caught.value.__cause__.__notes__)
         (handle.retry() or handle).result(PATIENCE)
     assert values(text, path) == [1, 1]
 
@@ -297,6 +324,7 @@ def test_nor_what_its_last_flush_failed_to_write(client, tmp_path):
         limits = resource.getrlimit(resource.RLIMIT_FSIZE)
         with contextlib.suppress(FileExistsError):
             (tmp_path / "tried").mkdir()
+            keep_files(tmp_path / "tried")
             resource.setrlimit(resource.RLIMIT_FSIZE, (2, limits[1]))
         try:
             path.write_text("1\n1\n")
@@ -324,10 +352,11 @@ def test_a_retry_keeps_what_the_same_line_had_finished(client, tmp_path, by_libr
     assert (tmp_path / "a.out").read_text() == "1"
 
 
-def test_a_file_that_is_closed_in_the_line_that_opens_it_is_whole(client, tmp_path, crash):
+def test_a_mark_that_is_kept_is_whole(client, tmp_path, crash):
     def mark():
         if is_first := not path.exists():
             open(path, "w").close()
+            keep_files()
         crash()
         return is_first
 
@@ -339,17 +368,17 @@ def test_nor_what_a_failed_program_left(client, tmp_path):
     def convert(path, _):
         subprocess.run(f"echo 1 > {path}; false", shell=True, check=True)
 
-    with pytest.raises(TaskError, match="day may be half written"):
+    with pytest.raises(subprocess.CalledProcessError):  # a second time
         client.get({"a": (unless_there, convert, tmp_path / "day", 0)}, "a", retries=1)
 
 
-def test_a_file_that_a_caught_exception_closed_is_kept_and_named(client, tmp_path, crash):
+def test_a_file_that_a_caught_exception_closed_is_kept_and_named(client, tmp_path, crash, in_place):
     def try_it():
         with contextlib.suppress(ZeroDivisionError):
             unless_there(text, path, lambda: 1 / 0)
         crash()
 
-    fails(client, path := tmp_path / "day", try_it)
+    fails(client, path := tmp_path / "day", in_place, try_it)
     assert values(text, path) == [1]
 
 
@@ -375,7 +404,7 @@ def test_a_lost_runs_draft_is_taken_out_of_sight(client, tmp_path, crash, kind):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("then", ["patches", "resumes", "rewrites"])
-def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, then):
+def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, in_place, then):
     def write():
         import zarr
 
@@ -386,14 +415,14 @@ def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, then):
         array[{"patches": 2, "resumes": 1, "rewrites": 0}[then] :] = 1
 
     path = tmp_path / "day"
-    error = client.submit(write).exception(PATIENCE)
-    assert "day may be half written" in str(error) if then == "patches" else error is None
+    error = client.submit(in_place, write).exception(PATIENCE)
+    assert is_named("/day", error) if then == "patches" else error is None
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("size", [3, 5])
 @pytest.mark.parametrize("rest", [slice(0, 5), slice(1, 5), slice(2, 5), slice(3, 5)], ids=str)
-def test_nor_does_part_of_a_shard(client, tmp_path, crash, size, rest):
+def test_nor_does_part_of_a_shard(client, tmp_path, crash, in_place, size, rest):
     def write():
         import zarr
 
@@ -403,8 +432,8 @@ def test_nor_does_part_of_a_shard(client, tmp_path, crash, size, rest):
         zarr.open_array(path)[rest] = [1, 1, 0, 1, 1][:size][rest]
 
     path = tmp_path / "day"
-    error = client.submit(write).exception(PATIENCE)
-    assert "day may be half written" in str(error) if rest.start > 1 else error is None
+    error = client.submit(in_place, write).exception(PATIENCE)
+    assert is_named("/day", error) if rest.start > 1 else error is None
 
 
 @pytest.fixture(scope="module")
@@ -439,6 +468,7 @@ def test_a_retry_does_not_skip_what_is_half_written_in_a_bucket(
 
         with contextlib.suppress(FileExistsError):
             (tmp_path / "tried").mkdir()
+            keep_files(tmp_path / "tried")
             write(url, server, lambda: 1 / 0)
         if not (s3fs.S3FileSystem(skip_instance_cache=True, **server).exists(url) and skips):
             write(url, server, bool)
@@ -451,32 +481,32 @@ def test_a_retry_does_not_skip_what_is_half_written_in_a_bucket(
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("cache", "mode"), [("", "w"), ("", "a"), ("simplecache::", "w")])
-def test_a_cancelled_upload_leaves_the_old_object(client, tmp_path, server, cache, mode):
+@pytest.mark.parametrize("force", [False, True])
+def test_a_cancelled_upload_is_whole_or_unsent(client, tmp_path, server, cache, mode, force):
     def export():
         import fsspec
 
-        try:
-            with fsspec.open(f"{cache}{url}/day", mode, **options) as file:
-                file.write("half")
-                (tmp_path / "midway").mkdir()
-                for_ever()
-        except KeyboardInterrupt:
-            remote_text(f"{url}/note", server, bool)
+        with fsspec.open(f"{cache}{url}/day", mode, **options) as file:
+            file.write("half")
+            (tmp_path / "midway").mkdir()
+            for_ever() if force else time.sleep(2)
+            file.write(" and the rest")
+        remote_text(f"{url}/note", server, bool)
 
     url, options = (bucket := Bucket(server)).url, {"s3": server} if cache else server
     bucket.files().pipe(f"{url}/day", b"old")
     job = client.submit({"a": (export,)}, ["a"])
     eventually((tmp_path / "midway").exists, PATIENCE)
-    job.cancel()
-    eventually(lambda: "note" in bucket.contents(), PATIENCE)
-    assert bucket.contents() == {"day": b"old", "note": b"1\n"}
+    job.cancel(force)
+    finished = {"day": b"old" * (mode == "a") + b"half and the rest", "note": b"1\n"}
+    assert bucket.contents() == ({"day": b"old"} if force else finished)
 
 
 def test_another_users_task_does_not_read_a_half_file(cluster, client, tmp_path):
     (path := tmp_path / "day").touch()
     future = client.submit(text, path, for_ever)
     eventually(path.read_text, PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     fails(client, path, values, text, path)
     with Client(cluster, user="another") as other:
         fails(other, path, values, text, path)
@@ -488,7 +518,7 @@ def test_what_another_user_has_added_to_is_not_set_aside(cluster, client, tmp_pa
     future = half_writers.begin(client, path := tmp_path / "day")
     with Client(cluster, user="another") as other:
         other.submit(add_one, path).result(PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     fails(client, path, values, text, path)
     assert path.read_text() == "1\n1\n"
 
@@ -516,7 +546,7 @@ def test_a_left_file_is_remembered_through_a_restart(rig, diary):
     (path := rig.folder / "day").touch()
     future = rig.client.submit(text, path, for_ever)
     eventually(path.read_text, PATIENCE)
-    future.cancel()
+    future.cancel(force=True)
     fails(rig.client, path, values, text, path)
     rig.scheduler.kill()
     rig.start_scheduler()

@@ -62,16 +62,16 @@ def test_clocks_that_jump_change_nothing(rig, diary, rerun, tmp_path):
         pytest.skip("shifting a process's clock needs a C compiler")
     library, source = tmp_path / "clock.so", Path(__file__).with_name("shifted_clock.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    if rerun("env", f"LD_PRELOAD={library}", f"CLOCK_SHIFT_FILE={tmp_path / 'ours'}"):
+    if rerun("env", f"LD_PRELOAD={library}", f"LD_SHIFT_FILE={tmp_path / 'ours'}"):
         return
-    ours, theirs = Path(os.environ["CLOCK_SHIFT_FILE"]), tmp_path / "theirs"
+    ours, theirs = Path(os.environ["LD_SHIFT_FILE"]), tmp_path / "theirs"
 
     def shift(path, days):
         (draft := path.with_suffix(".draft")).write_text(str(days * DAY))
         draft.replace(path)
 
     rig.start(0, AMPLE, "--tls")  # the scheduler shares the client's clock
-    rig.add_workers(3, "--slots=2", within=("env", f"CLOCK_SHIFT_FILE={theirs}"))
+    rig.add_workers(3, "--slots=2", within=("env", f"LD_SHIFT_FILE={theirs}"))
     work, began = Stencil(rig, width=4), time.time()
     kept = rig.connect().submit({"x": (abs, -7)}, "x", detach=True, keep=DAY)
     for layer, (here, there) in enumerate([(400, 0), (-400, 400), (0, -400), (-30, 30)], 1):

@@ -20,9 +20,10 @@ import zarr
 from tests.faults.network import require_namespaces
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
-from tidegraph import at_most_once
+from tidegraph import at_most_once, keep_files
 from tidegraph.protocol.control import Unseen
 from tidegraph.runtime.executor import mounts
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def from_zarr(data):
@@ -56,13 +57,12 @@ def by_a_function(data):
 
 def start_without(rig, data):
     require_namespaces()
-    rig.start()
+    rig.start(0, AMPLE, "--no-compare-mounts")
     hide = "unshare", "-rm", "sh", "-c", f'mount -t tmpfs none {data} && exec "$@"', "-"
     return rig.add_worker(within=hide)
 
 
 def add_with(rig, data):
-    """Each then has a mount of its own there, so nothing is foreseen, and a read must fail."""
     show = "unshare", "-rm", "sh", "-c", f'mount --bind {data} {data} && exec "$@"', "-"
     return rig.add_worker(within=show)
 
@@ -88,7 +88,8 @@ def start_on_a_blind_worker(rig, work, name):
     """Gives the job, and a file with a byte for each run, whose writing no executor sees."""
 
     def prelude(source):
-        os.write(file := os.open(runs, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b".")
+        with unrecorded():
+            os.write(file := os.open(runs, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b".")
         os.close(file)
         while not os.access(gate, os.F_OK):
             time.sleep(0.01)
@@ -234,6 +235,7 @@ def test_a_blind_worker_is_tried_again(rig):
         if tried.exists():
             return "mounted"
         tried.mkdir()
+        keep_files()
         return path.read_text()
 
     rig.start(2, 2)

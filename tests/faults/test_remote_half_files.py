@@ -1,4 +1,4 @@
-"""A stopped run completes no upload, and what is half written in a bucket is never a result."""
+"""A cancelled run sends no half upload, and what is half written in a bucket is never a result."""
 
 import multiprocessing
 import subprocess
@@ -32,9 +32,10 @@ def arrow():
 try:
     with {opening}:
         os.mkdir(folder + "/midway")
-        time.sleep(600)
+        time.sleep({seconds})
+        os.mkdir(folder + "/filled")
 finally:
-    os.mkdir(folder + "/unwound")
+    os.mkdir(folder + "/ended")
 """
 OPENINGS = {
     "fsspec": "fsspec.open(url, 'wb', **options) as file",
@@ -50,76 +51,44 @@ def server():
         yield options
 
 
-def cancel_midway(client, folder, task):
+def cancel_midway(client, folder, task, force=True):
     job = client.submit({"a": (task,)}, ["a"])
     eventually((folder / "midway").exists, PATIENCE)
-    job.cancel()
+    job.cancel(force)
 
 
+@pytest.mark.parametrize("force", [False, True])
 @pytest.mark.parametrize("way", OPENINGS)
 @pytest.mark.parametrize("is_program", [False, True])
-def test_only_what_has_no_upload_under_way_unwinds(client, tmp_path, server, way, is_program):
+def test_an_upload_is_finished_or_never_sent(client, tmp_path, server, way, is_program, force):
     def export():
-        if not is_program:
-            return exec(code, {})
-        program = subprocess.Popen([sys.executable, "-c", code])
-        try:
-            for_ever()
-        finally:
-            program.wait()
+        subprocess.run([sys.executable, "-c", code]) if is_program else exec(code, {})
 
     (bucket := Bucket(server)).files().pipe(url := f"{bucket.url}/day", b"old")
-    code = EXPORT.format(given=(url, server, str(tmp_path)), opening=OPENINGS[way])
-    cancel_midway(client, tmp_path, export)
-    assert bucket.contents() == {"day": b"old"}
-    assert way != "local" or (tmp_path / "unwound").exists()
-    assert client.submit(read, url, server).result(PATIENCE) == b"old"
+    given = url, server, str(tmp_path)
+    code = EXPORT.format(given=given, opening=OPENINGS[way], seconds=600 if force else 2)
+    cancel_midway(client, tmp_path, export, force)
+    assert (tmp_path / "filled").exists() == (tmp_path / "ended").exists() != force
+    assert ((held := bucket.contents()["day"]) == b"old") == (force or way == "local")
+    assert client.submit(read, url, server).result(PATIENCE) == held
 
 
-@open_bug("T148: a program that has yet to connect looks like one that writes locally")
-def test_nor_does_a_program_that_connects_only_as_it_closes(client, tmp_path):
-    def export():
-        program = subprocess.Popen([sys.executable, "-c", code])
-        try:
-            for_ever()
-        finally:
-            program.wait()
-
+@pytest.mark.parametrize("force", [False, True])
+def test_so_is_one_that_connects_only_as_it_closes(client, tmp_path, force):
     code = f"""if True:
         import fsspec, os, time
         class Upload(fsspec.spec.AbstractBufferedFile):
-            def _initiate_upload(self):
-                os.mkdir("{tmp_path}/connected")
-        with Upload(fsspec.AbstractFileSystem(), "day", "wb"):
+            def _upload_chunk(self, final):
+                os.mkdir(b"{tmp_path}/sent " + self.buffer.getvalue())
+        with Upload(fsspec.AbstractFileSystem(), "day", "wb") as file:
+            file.write(b"half")
             os.mkdir("{tmp_path}/midway")
-            time.sleep(600)
+            time.sleep({600 if force else 2})
+            file.write(b" and the rest")
     """
-    cancel_midway(client, tmp_path, export)
-    expect(not (tmp_path / "connected").exists(), "it went on to upload")
-
-
-@pytest.mark.parametrize("mode", ["a", "r"])
-def test_a_program_that_has_local_work_to_save_unwinds(client, tmp_path, mode):
-    def update():
-        program = subprocess.Popen([sys.executable, "-c", code])
-        try:
-            for_ever()
-        finally:
-            program.wait()
-
-    zipfile.ZipFile(path := tmp_path / "a.zip", "w").close()
-    code = f"""if True:
-        import asyncio, os, socket, time, zipfile
-        held = {"socket.socket()" if mode == "a" else "asyncio.new_event_loop()"}
-        try:
-            with zipfile.ZipFile("{path}", "{mode}"):
-                os.mkdir("{tmp_path}/midway")
-                time.sleep(600)
-        finally:
-            open("{tmp_path}/unwound", "x").close()
-    """
-    cancel_midway(client, tmp_path, update)
-    assert (tmp_path / "unwound").exists()
+    cancel_midway(client, tmp_path, lambda: subprocess.run([sys.executable, "-c", code]), force)
+    sent = [path.name for path in tmp_path.glob("sent*")]
+    assert sent == ([] if force else ["sent half and the rest"])
 
 
 def read(url, options):
@@ -272,12 +241,12 @@ def test_a_file_that_is_let_go_in_a_cycle_is_saved_as_serially(client, tmp_path,
 ADD = """
 import contextlib, fsspec, os, time, zipfile
 with zipfile.ZipFile("{folder}/a.zip", "a") as archive:
-    archive.writestr("new", bytes(100_000))
+    archive.writestr(f"new {{len(archive.namelist())}}", bytes(100_000))
     try:
-        with {upload}:
-            os.mkdir("{folder}/midway")
-            for _ in range(6000):
-                time.sleep(0.1)
+        with {upload} as file:
+            os.makedirs("{folder}/midway", exist_ok=True)
+            time.sleep(2)
+            file and file.write(b"whole")
     finally:
         time.sleep(0.5)
 """
@@ -289,7 +258,7 @@ def run_code(code):
 
 @pytest.mark.parametrize("uploads", [False, True])
 @pytest.mark.parametrize("way", ["process", "pool", "futures", "program", "shell"])
-def test_a_child_closes_its_archive_and_sends_nothing(client, tmp_path, server, way, uploads):
+def test_a_child_finishes_its_archive_and_its_upload(client, tmp_path, server, way, uploads):
     def add():
         forks = multiprocessing.get_context("fork")
         if way == "process":
@@ -307,10 +276,10 @@ def test_a_child_closes_its_archive_and_sends_nothing(client, tmp_path, server, 
         archive.writestr("old", b"")
     upload = f"fsspec.open({url!r}, 'wb', **{server})" if uploads else "contextlib.nullcontext()"
     code = ADD.format(folder=tmp_path, upload=upload)
-    cancel_midway(client, tmp_path, add)
-    assert bucket.contents() == {"day": b"old"}
+    cancel_midway(client, tmp_path, add, force=False)
+    assert bucket.contents() == {"day": b"whole" if uploads else b"old"}
     with zipfile.ZipFile(tmp_path / "a.zip") as archive:
-        assert archive.namelist() == ["old", "new"]
+        assert archive.namelist() == ["old", "new 1", *["new 2"] * (way in ("futures", "shell"))]
 
 
 @pytest.mark.parametrize("child", ["deaf", "with a handler"])
@@ -320,16 +289,17 @@ def test_a_fork_spoils_neither_its_parents_archive_nor_an_object(client, tmp_pat
         with zipfile.ZipFile(path, "a") as archive:
             archive.writestr("new", bytes(100_000))
             (process := forks.Process(target=run_code, args=[code])).start()
-            try:
-                for_ever()
-            finally:
-                process.join()
+            process.join()
 
     (bucket := Bucket(server)).files().pipe(url := f"{bucket.url}/day", b"old")
     zipfile.ZipFile(path := tmp_path / "a.zip", "w").close()
-    code = f"import os; os.mkdir('{tmp_path}/midway'); sum(range(10**12))"
+    code = f"import os; os.mkdir('{tmp_path}/midway'); sum(range(10**8))"
     if child != "deaf":
         code = "import signal, sys; signal.signal(signal.SIGINT, lambda *_: sys.exit())"
-        code += EXPORT.format(given=(url, server, str(tmp_path)), opening=OPENINGS["fsspec"])
-    cancel_midway(client, tmp_path, add)
-    assert zipfile.is_zipfile(path) and bucket.contents() == {"day": b"old"}
+        code += EXPORT.format(
+            given=(url, server, str(tmp_path)), opening=OPENINGS["fsspec"], seconds=2
+        )
+    cancel_midway(client, tmp_path, add, force=False)
+    assert zipfile.is_zipfile(path)
+    assert bucket.contents() == {"day": b"old" if child == "deaf" else b""}
+    assert (tmp_path / "filled").exists() == (child != "deaf")

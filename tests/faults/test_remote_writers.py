@@ -4,6 +4,7 @@ import io
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 import uuid
@@ -29,6 +30,7 @@ from tests.faults.test_writers import PARTS, ROWS, SCHEMA, Sources, _count_down,
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -267,7 +269,8 @@ def test_a_request_that_was_under_way_cannot_replace_a_newer_graphs(rig, bucket,
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     rig.start(2, BRIEF)
@@ -286,7 +289,8 @@ def test_a_request_that_was_under_way_cannot_replace_an_object_written_as_it_was
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)
 
     rig.start(2, BRIEF)
@@ -491,6 +495,22 @@ def test_an_old_copy_on_a_workers_own_disk_is_refused_until_cleared(rig, bucket,
     shutil.rmtree(folder, ignore_errors=True)
     (tmp_path / "out of the client's reach").rename(folder)
     assert rig.client.submit(read).result(PATIENCE) == 2
+
+
+@pytest.mark.parametrize("change", ["written", "removed"])
+def test_an_old_chunk_that_another_program_left_is_refused(cluster, bucket, tmp_path, change):
+    """Zarr reads from within an event loop, and takes a chunk that it cannot have for fill."""
+    named = {"cache_storage": str(tmp_path / "far")}
+    options = {"s3": bucket.options["storage_options"], "simplecache": named}
+    opening = f"open_array('simplecache::{bucket.url}/a', mode='r', storage_options={options})"
+    read = f"int(__import__('zarr').{opening}[0])"
+    array = zarr.create_array(f"{bucket.url}/a", data=np.array([1]), **bucket.options)
+    subprocess.run([sys.executable, "-c", read], check=True)
+    with Client(cluster) as client:
+        assert client.submit(eval, read, {}).result(PATIENCE) == 1
+    array[0] = 2 * (change == "written")
+    with Client(cluster) as client, pytest.raises(GraphError, match="pop_from_cache"):
+        client.submit(eval, read, {}).result(PATIENCE)
 
 
 def test_a_named_cache_that_the_client_uses_too_keeps_its_copies(rig, tmp_path):

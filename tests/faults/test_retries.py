@@ -13,6 +13,7 @@ import pytest
 import zarr
 
 from tests.faults.rig import AMPLE, PATIENCE
+from tests.support import folders
 from tests.support.tasks import tree_sum
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, TaskError
@@ -20,6 +21,7 @@ from tidegraph.client.connection import Patience
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Attach, Retry
 from tidegraph.protocol.wire import AskRecipe
+from tidegraph.runtime.executor.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -31,7 +33,7 @@ def chunks(folder, count, length=1000, seconds=0.0):
         if number == count - 1 and not (folder / "mended").exists():
             raise OSError("bad file")
         time.sleep(seconds)
-        with open(folder / "loads", "a") as runs:
+        with unrecorded(), open(folder / "loads", "a") as runs:
             runs.write(".")
         return np.full(length, number + 1.0)
 
@@ -151,7 +153,7 @@ def test_a_detached_job_is_retried_next_morning(rig, is_written):
         assert zarr.open_array(path)[:, 0].tolist() == list(range(1, 21))
     assert len((rig.folder / "loads").read_text()) == 20 - is_written
     rig.client.job(job).cancel()
-    assert not list(rig.folder.rglob("out.zarr/.tidegraph*"))
+    assert not [x for own in rig.folder.rglob("out.zarr") for x in folders.leftovers(own)]
 
 
 def test_another_analyst_can_neither_see_nor_retry_it(rig):

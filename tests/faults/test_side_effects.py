@@ -8,6 +8,7 @@ import pytest
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
 from tests.support.waiting import eventually, is_running
 from tidegraph import TaskError, at_most_once, current_task
+from tidegraph.runtime.executor.recording import unrecorded
 
 slow = pytest.mark.slow
 
@@ -18,7 +19,7 @@ def test_a_worker_that_wakes_past_its_lease_starts_nothing_and_its_write_is_fenc
 
     def write():
         diary.wait("go")
-        with store.open("a") as file:
+        with unrecorded(), store.open("a") as file:
             print(current_task().key[1], current_task().fencing_token, file=file)
 
     def writes():

@@ -86,7 +86,7 @@ def test_a_task_that_gets_each_worker_killed_for_memory_is_named(rig):
 @pytest.mark.parametrize("check", [True, False], ids=["raises", "returns half"])
 def test_a_run_whose_subprocess_got_a_notice_of_preemption_does_not_count(rig, tmp_path, check):
     def work():
-        command = ["sh", "-c", f"mkdir {tmp_path}/begun && exec sleep 60; echo 7"]
+        command = ["sh", "-c", f"mkfifo {tmp_path}/begun && exec sleep 60; echo 7"]  # not undone
         return int(subprocess.run(command, check=check, capture_output=True).stdout or 0)
 
     rig.start(1)

@@ -20,6 +20,7 @@ import zarr
 
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, NO_STATE, PATIENCE
 from tests.faults.test_two_writers import SIZE, filled, frame, slowly
+from tests.support import folders
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
@@ -93,6 +94,7 @@ def test_appends_that_were_built_together_are_numbered_in_their_turn(client, out
         job.result(PATIENCE)
     appends[1].compute()  # again, which adds nothing
     assert days(out) == dict.fromkeys(range(3), SIZE) and not list(out.glob(".*"))
+    assert not folders.leftovers(out)
 
 
 def test_an_append_whose_summary_is_out_of_date_is_refused(client, out):
@@ -281,8 +283,8 @@ def test_a_thread_that_outlives_a_call_that_lost_its_turn_writes_nothing(client,
     """Zarr makes several writes at once, and raises as soon as the first one does."""
     with pytest.raises(GraphLost), holding(trees=[f"{out}/a"], store=f"{out}/a"):
         group, late = zarr.open_group(out / "a", mode="w"), contextvars.copy_context()
-        (fence,) = out.glob(".tidegraph-*")
-        staging.revoke(str(fence))
+        (fence,) = folders.kept_for(out)
+        staging.discard(str(fence))
         group.attrs["first"] = 1
     with pytest.raises(GraphLost):
         late.run(group.attrs.update, second=2)

@@ -20,9 +20,11 @@ import zarr
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
+from tests.support import folders
 from tests.support.tasks import waits_for
-from tests.support.waiting import eventually
-from tidegraph import Client, TaskError
+from tests.support.waiting import eventually, is_stopped
+from tidegraph import Client, StillRunning, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 SIZE = 8
 
@@ -90,7 +92,7 @@ def test_of_two_writes_submitted_without_waiting_the_second_prevails(client, out
     jobs = [client.submit(write(out, 1, slowly)), client.submit(write(out, 2, int))]
     for job in jobs:
         job.result(PATIENCE)
-    assert read(out) == {2} and not list(out.rglob(".tidegraph*"))
+    assert read(out) == {2} and not folders.leftovers(out)
 
 
 def test_appends_to_parquet_without_waiting_keep_all_their_rows(client, out):
@@ -155,7 +157,7 @@ def test_a_detached_job_keeps_its_turn_when_its_client_has_gone(cluster, out, co
         if not collected:
             second.compute(write(out, 2, int))
         (again := second.job(job.id)).result(PATIENCE)
-        assert read(out) == {1 if collected else 2} and not list(out.glob(".tidegraph*"))
+        assert read(out) == {1 if collected else 2} and not folders.leftovers(out)
         again.cancel()
 
 
@@ -164,11 +166,12 @@ def stopping_once(marker: Path, renames_in: Path | None):
 
     def stop():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             os.kill(os.getpid(), signal.SIGSTOP)
 
     def hook(event, arguments):
-        if event in ("os.rename", "os.remove") and str(renames_in) in str(arguments):
+        if event in ("os.rename", "os.remove") and folders.names_any_of(renames_in, arguments):
             stop()
 
     return (lambda: sys.addaudithook(hook)) if renames_in else stop
@@ -178,7 +181,7 @@ def paused(marker: Path) -> psutil.Process:
     """The executor that stopped itself, with its worker stopped too."""
     eventually(lambda: marker.exists() and marker.read_text(), PATIENCE)
     executor = psutil.Process(int(marker.read_text()))
-    eventually(lambda: executor.status() == "stopped")
+    eventually(lambda: is_stopped(executor))
     executor.parent().suspend()
     return executor
 
@@ -201,7 +204,8 @@ def test_a_run_that_outlives_its_graph_changes_nothing(rig, out, name, ending, s
     job = rig.client.submit(write(out, 2 - second, stop))
     executor = paused(rig.folder / "marker")
     if ending == "cancelled":
-        job.cancel()
+        with pytest.raises(StillRunning, match="its worker cannot be heard"):
+            job.cancel()
         eventually(
             lambda: (
                 any(w.state == "silent" for w in rig.client.status().cluster.workers)

@@ -27,8 +27,10 @@ import zarr
 from dask._task_spec import List, Task, convert_legacy_graph
 
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
-from tests.support.waiting import eventually
+from tests.support import folders
+from tests.support.waiting import eventually, is_stopped
 from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 ROWS, PARTS = 2000, 4
 SCHEMA = {"name": "n", "doc": "", "type": "record", "fields": [{"name": "n", "type": "int"}]}
@@ -43,7 +45,8 @@ def arm(trap):
 
     def hook(event, arguments):
         folder, moment = sys.trap
-        if event in moment and folder in str(arguments[:2]) and busy.acquire(blocking=False):
+        is_its = event in moment and folders.names_any_of(folder, arguments[:2])
+        if is_its and busy.acquire(blocking=False):
             try:
                 if Path(f"{folder}.armed").exists() and (event != "open" or _is_write(arguments)):
                     _count_down(folder)
@@ -64,11 +67,12 @@ def _is_write(arguments):
 
 def _count_down(folder):
     try:  # a trap that another worker has just sprung must not be armed again
-        with open(os.open(f"{folder}.armed", os.O_WRONLY | os.O_APPEND), "w") as file:
+        with unrecorded(), open(os.open(f"{folder}.armed", os.O_WRONLY | os.O_APPEND), "w") as file:
             file.write(".")
         if os.path.getsize(f"{folder}.armed") < 2:
             return
-        os.rename(f"{folder}.armed", f"{folder}.sprung")
+        with unrecorded():
+            os.rename(f"{folder}.armed", f"{folder}.sprung")
     except FileNotFoundError:
         return
     die()
@@ -326,7 +330,7 @@ def test_without_a_fault_every_writer_gives_the_serial_answer(client, tmp_path, 
     expected = serial(name, folder := tmp_path / "out")
     write(Sources(), folder)
     assert read(folder) == expected
-    assert not list(folder.rglob(".*"))
+    assert not list(folder.rglob(".*")) + folders.leftovers(folder)
 
 
 @pytest.mark.parametrize("name", REPEATED | STAGED)
@@ -341,6 +345,7 @@ def test_a_zarr_writer_that_is_killed_leaves_no_temporary_file(victims, tmp_path
     (folder := tmp_path / "out").mkdir()
     write_and_kill(victims, name, folder, "os.rename")
     assert not list(folder.rglob("*.partial")) and not list(folder.rglob(".*"))
+    assert not folders.leftovers(folder)
 
 
 @pytest.mark.parametrize(("version", "others"), [(3, ["c/1/1", "c/2/0"]), (2, ["1", "2"])])
@@ -369,7 +374,8 @@ class Mine:
 
     def __str__(self):
         if not self.marker.exists():
-            self.marker.write_text(str(os.getpid()))
+            with unrecorded():
+                self.marker.write_text(str(os.getpid()))
             self.action()
         return "mine"
 
@@ -441,11 +447,11 @@ def test_a_writer_that_wakes_after_its_replacement_changes_nothing(rig, options)
     job = rig.client.submit(dask.delayed(lazy))
     eventually(lambda: marker.exists() and marker.read_text(), PATIENCE)
     executor = psutil.Process(int(marker.read_text()))
-    eventually(lambda: executor.status() == "stopped")
+    eventually(lambda: is_stopped(executor))
     executor.parent().suspend()
     job.result(PATIENCE)
     before = files(out)
-    assert executor.status() == "stopped" and rig.deaths()
+    assert is_stopped(executor) and rig.deaths()
     executor.resume()
     eventually(lambda: executor.status() == "sleeping" and not writes_in(executor, out))
     executor.parent().resume()
@@ -469,7 +475,7 @@ def test_a_failed_graph_leaves_no_staging_folder(client, tmp_path, options):
     lazy = frame.to_csv(target(out, options), compute=False, **options)
     with pytest.raises(ValueError, match="too late"):
         dask.compute(lazy, dask.delayed(fail)())
-    assert not list(out.glob(".*"))
+    assert not list(out.glob(".*")) + folders.leftovers(out)
 
 
 @pytest.mark.parametrize("committed", [False, True])
@@ -486,7 +492,13 @@ def test_a_rollback_reaches_a_staged_write(rig, committed):
     frame = dd.from_delayed([drawn, dask.delayed(meta) if committed else held], meta)
     write = frame.to_csv(path, single_file=True, index=False, compute=False)
     job = rig.client.submit(write, dask.delayed(lambda part, _: part)(drawn, held))
-    eventually(lambda: path.exists() if committed else list(out.glob(".*/0")))
+    eventually(
+        lambda: (
+            path.exists()
+            if committed
+            else [x for own in folders.kept_for(out) for x in own.glob("0")]
+        )
+    )
     eventually(lambda: sum(w.assigned for w in rig.client.status().cluster.workers) <= 2)
     for worker in rig.workers:
         worker.kill()

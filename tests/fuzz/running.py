@@ -27,7 +27,7 @@ def run(source: str) -> Outcome:
     scope = namespace()
     try:
         with warnings.catch_warnings(action="ignore"):
-            exec(source, scope)
+            exec(source, scope)  # tidegraph: script only
     except Exception as error:
         own = getattr(error, "cause", None) or error  # a TaskError holds the task's exception
         return Outcome(errors=(_describe(own),))

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from tidegraph.graph.recipes import fencing, permits
-from tidegraph.graph.writes import rivals, staging
+from tidegraph.graph.recipes import anchors, fencing
+from tidegraph.graph.writes import staging
 from tidegraph.graph.writes.fences import Replacement
 
 
@@ -71,7 +71,7 @@ def test_missing_folders_are_fenced_too(tmp_path, monkeypatch, happens, step):
 class Stepped:
     """Runs a function in a thread, which stops before each change or look at the disk."""
 
-    CALLS = ("mkdir", "rmdir", "rename", "replace", "listdir", "getxattr", "removexattr")
+    CALLS = ("mkdir", "rmdir", "rename", "replace", "listdir", "open", "access")
 
     def __init__(self, function):
         self._go, self._stopped, self.is_done = threading.Semaphore(0), queue.Queue(), False
@@ -98,10 +98,7 @@ class Stepped:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("claim", ["", "{}"], ids=["goes again", "settles"])
-def test_a_concealed_fence_never_comes_back_however_its_runs_are_paused(
-    tmp_path, monkeypatch, claim
-):
+def test_a_fence_never_comes_back_however_its_runs_are_paused(tmp_path, monkeypatch):
     def write(name):
         with contextlib.suppress(OSError), contextlib.closing(Replacement(f"{out}/{name}")) as own:
             own.write(b"new")
@@ -113,13 +110,13 @@ def test_a_concealed_fence_never_comes_back_however_its_runs_are_paused(
         monkeypatch.setattr(os, name, functools.partial(Stepped.call, getattr(os, name)))
     counts = set()
     for seed in range(300):
-        os.makedirs(fence := f"{(out := tmp_path / str(seed))}/.tidegraph-0")
-        assert permits.grant(fence, {permits.CLAIM: ""})
-        os.rmdir(fence)
-        fences = fencing.Fences({str(out): fence}, True, concealed={fence: claim})
+        (out := tmp_path / str(seed)).mkdir()
+        os.mkdir(fence := f"{tmp_path}/fence-{seed}")
+        anchors.tie(fence, str(out), 1)
+        fences = fencing.Fences({str(out): fence}, True)
         monkeypatch.setattr(fencing, "_fences", fences)
         runs, draw = [Stepped(functools.partial(write, x)) for x in "abc"], random.Random(seed)
-        ending = Stepped(functools.partial(staging.revoke, fence))
+        ending = Stepped(functools.partial(staging.discard, fence))
         for _ in range(draw.randrange(30) if seed % 3 else 1000):
             draw.choice(runs).advance(draw.randrange(4))
         while not ending.is_done:
@@ -128,32 +125,29 @@ def test_a_concealed_fence_never_comes_back_however_its_runs_are_paused(
         for _ in range(1000):
             draw.choice(runs).advance(draw.randrange(4))
         assert all(run.is_done for run in runs) and (seed % 3 or len(written) == 3)
-        assert sorted(os.listdir(out)) == written and not permits.names_in(out), seed
+        assert sorted(os.listdir(out)) == written and not os.path.exists(fence), seed
         counts.add(len(written))
     assert counts == {0, 1, 2, 3}
 
 
-def test_a_concealed_fence_that_has_settled_is_not_made_again(tmp_path, monkeypatch):
-    def write(name):
-        with contextlib.closing(Replacement(str(tmp_path / name))) as change:
-            change.write(b"new")
+@pytest.mark.parametrize(("is_midway", "agrees"), [(False, True), (True, True), (True, False)])
+def test_a_fence_does_not_serve_its_folders_successor(tmp_path, monkeypatch, is_midway, agrees):
+    def make_again():
+        out.rmdir()
+        out.mkdir()  # which often has the same number, and the same birth time
+
+    (out := tmp_path / "out").mkdir()
+    os.mkdir(fence := str(tmp_path / "fence"))
+    with monkeypatch.context() as client:
+        if not agrees:  # it has the disk by sshfs, which numbers files for itself
+            client.setattr(anchors, "_signs", lambda _: ["0", "", ""])
+        anchors.tie(fence, str(out), 1)
+    monkeypatch.setattr(fencing, "_fences", fencing.Fences({str(out): fence}, True))
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    is_midway or make_again()
+    with contextlib.closing(Replacement(str(out / "a"))) as change:
+        change.write(b"new")
+        is_midway and make_again()
+        with pytest.raises(OSError, match="emptied its folder"):
             change.commit()
-
-    os.mkdir(fence := str(tmp_path / ".tidegraph-0"))
-    assert permits.grant(fence, {})
-    os.rmdir(fence)
-    fences = fencing.Fences({str(tmp_path): fence}, True, concealed={fence: '{"a": []}'})
-    monkeypatch.setattr(fencing, "_fences", fences)
-    write("a")
-    assert rivals.claim_in(fence) == {"a": []}
-    staging.discard(fence)  # by a program that empties the folder, or a rival that sees no permits
-    with pytest.raises(OSError, match="emptied its folder"):
-        write("b")
-
-
-def test_a_brief_claim_covers_every_name_and_spares_other_kinds_of_file():
-    claim = {f"2020-{day:03}-heat.csv": [] for day in range(366)}
-    ((span, box),) = rivals.brief(claim, "/out/.tidegraph-0").items()
-    assert all(rivals._is_wanted(span, box, {name: []}) for name in (*claim, rivals.ALL))
-    others = "2020-100-rain.csv", "2021-000-heat.csv", "2020-100-mean-heat.csv"
-    assert not rivals._is_wanted(span, box, {name: [] for name in others})
+    assert not os.listdir(out)

@@ -51,6 +51,26 @@ def test_a_lazy_module_is_not_loaded_by_the_search(hooked, monkeypatch, tmp_path
     assert library.one() == importer.one() == 2
 
 
+@pytest.mark.parametrize("member", [staticmethod(abs), abs])
+def test_a_member_that_is_not_given_its_object_stays_so(hooked, member):
+    library, _ = hooked
+    library.Kind = type("Kind", (), {"size": member})
+    Hooks({"a_library": {"Kind.size": lambda size, x: size(x) + 1}}).activate(True)
+    assert library.Kind().size(-1) == library.Kind.size(-1) == 2
+
+
+def test_a_target_is_lacking_unless_its_module_needs_an_absent_library(
+    hooked, monkeypatch, tmp_path
+):
+    (tmp_path / "needy.py").write_text("import no_such_library")
+    monkeypatch.syspath_prepend(tmp_path)
+    hooked[0].one = abs
+    hooks = Hooks({x: {"one": abs, "two": abs} for x in ("a_library", "needy", "moved_away")})
+    hooks.activate(True)
+    lacking = {target for target in hooks.targets if hooks.lacks(target)}
+    assert lacking == {"a_library.two", "moved_away.one", "moved_away.two"}
+
+
 @pytest.fixture
 def diverted(hooked):
     library, _ = hooked

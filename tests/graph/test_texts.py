@@ -7,7 +7,6 @@ import functools
 import marshal
 import os
 import pickle
-import sys
 from pathlib import Path
 
 import fsspec
@@ -17,13 +16,12 @@ import pytest
 
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.texts import Texts
-from tidegraph.runtime.executor.module_replay import Replay
 from tidegraph.values.codec import SuppliedPickler, encode
 
 
 def texts_in(value):
     encoded = bytes(encode(value, None, SuppliedPickler))
-    return Texts(lambda _: encoded).of(marshal.dumps((op.EXPRESSION, [op.SHARED, 0])), [])
+    return Texts(lambda _: encoded).of(marshal.dumps((op.EXPRESSION, [op.SHARED, 0])))
 
 
 def in_a_method(path):
@@ -63,15 +61,3 @@ def test_nothing_in_a_pickle_is_called(tmp_path):
     for value in Eager(), pickle.dumps(Eager(), 5), pickle.dumps(Eager(), 5) + b"\x80\x05\x95":
         assert str(tmp_path / "made") in texts_in(value)
     assert not (tmp_path / "made").exists()
-
-
-def test_an_import_that_raised_in_the_search_is_not_run_again(tmp_path, monkeypatch, capsys):
-    (tmp_path / "raises.py").write_text("print('run')\nraise OSError('no such mask')")
-    monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.setattr(sys, "meta_path", sys.meta_path.copy())
-    Replay(bytes, {}).switch((), Texts, 0)
-    Texts(bytes).of(b"", [pickle.dumps(pickle.encode_long, 5).replace(b"pickle", b"raises")])
-    assert capsys.readouterr().out == "run\n"
-    with pytest.raises(OSError, match="no such mask"):
-        __import__("raises")
-    assert not capsys.readouterr().out

@@ -10,6 +10,7 @@ import pytest
 
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.runtime.executor.recording import unrecorded
 
 HOG = "import os, time; print(os.getpid(), flush=True); x = b'x' * 350_000_000; time.sleep(100)"
 
@@ -23,7 +24,7 @@ def client():
 @pytest.mark.parametrize("how", ["child", "in its own session", "orphan"])
 def test_a_task_is_named_for_its_subprocess_which_is_ended(client, tmp_path, how):
     def start():
-        with open(tmp_path / "pids", "a") as pids:
+        with unrecorded(), open(tmp_path / "pids", "a") as pids:
             shell = ["sh", "-c", '"$@" &', "-"] if how == "orphan" else []
             command = [*shell, sys.executable, "-c", HOG]
             subprocess.run(command, stdout=pids, start_new_session="session" in how)

@@ -1,5 +1,6 @@
 """Cluster files hold no more than their principal needs, and nobody else can read them."""
 
+import errno
 import os
 import stat
 import tempfile
@@ -112,3 +113,14 @@ def test_what_root_edits_stays_the_schedulers():
         private = users.users_path(path).parent
         assert {each.stat().st_uid for each in (private, *private.iterdir())} == {65534}
         assert os.geteuid() == 0
+
+
+def test_a_file_system_without_locks_is_named(path, monkeypatch):
+    def flock(*_):
+        raise OSError(errno.ENOSYS, os.strerror(errno.ENOSYS))
+
+    add_user(path, "ada")
+    monkeypatch.setattr(users.fcntl, "flock", flock)
+    with pytest.raises(ClusterFileError, match="takes no locks"):
+        add_user(path, "ben")
+    assert [user.name for user in list_users(path)] == ["ada"]

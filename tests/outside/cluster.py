@@ -166,6 +166,7 @@ class Cluster:
             flags = ["--slots", options.slots, "--memory-limit", options.memory_limit]
             flags += ["--machine", worker.name, "--no-share-memory", "--read-only", ROOT]
             flags += ["--cluster-file", for_workers, "--log-dir", self.logs]
+            flags += ["--machine-variables", "OUTSIDE_PROCESS"]
             if options.spill_disks:
                 flags += ["--spill-dir", self._folder("spill", worker.name, options.spill_disks)]
             worker.start(*TIDEGRAPH, "worker", *flags)

@@ -30,6 +30,8 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
     if "SchedulerUnavailable" in types:
         faults = timeline.on(["s", op.machine], t - REFUSAL_SECONDS, t) + _stopping(timeline, t)
         return f"no scheduler in reach: {timeline.tell(*faults)}" if faults else None
+    if "StillRunning" in types:
+        return _worker_fell_silent(timeline, op, t) if "its worker cannot" in text else None
     if "CannotRetry" in types:
         return _cannot_retry(op, t)
     if "GraphLost" in types and "turn" in text:
@@ -76,6 +78,15 @@ def _stopping(timeline: Timeline, t: float) -> list[Fault]:
     fills = timeline.on(["disk-state"], t - REFUSAL_SECONDS, t, ["fill"])
     has_job = any(x["t"] < t for x in timeline.events["detaches"] + timeline.events["confirmed"])
     return [x for x in hangs if x.over - x.start > STALL_LEASES * timeline.lease] + fills * has_job
+
+
+def _worker_fell_silent(timeline: Timeline, op: Operation, t: float) -> str | None:
+    """Some worker must have been given up for its silence, while the cancellation waited."""
+    for x in timeline.events["gone"]:
+        is_timely = op.when("cancels") - 1 <= x["t"] <= t + 1 and "lease expired" in x["reason"]
+        if is_timely and (fault := timeline.cause_of_death(x["worker"])):
+            return f"a worker fell silent as it waited: {timeline.tell(fault)}"
+    return None
 
 
 def _cluster_was_full(timeline: Timeline, op: Operation, t: float) -> str | None:

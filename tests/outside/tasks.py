@@ -76,6 +76,7 @@ def flaky(step: Step, *inputs):
             os.mkdir(f"{step.op}/attempt-{attempt}")
         except FileExistsError:
             continue
+        tidegraph.keep_files()
         raise ValueError("not yet")
     return node(step, *inputs)
 

@@ -191,6 +191,22 @@ def test_a_file_may_be_called_unfinished_only_if_its_writer_was_hit():
     assert broken(named, fault("cut", "w1", 5, 20), fault("kill", "s", 3, 6)) == []
 
 
+def test_a_cancellation_may_give_up_only_on_a_worker_that_fell_silent_as_it_waited():
+    def doubt(since, why="its worker cannot be heard"):
+        return operation(1, 40) + at(since, "cancels") + raised(30, "StillRunning", why)
+
+    def silence(gone):
+        expired = at(gone, "gone", None, worker=1, reason="its lease expired")
+        return fault("pause", "w1", gone - 16, gone + 2) + expired
+
+    assert broken(doubt(20), silence(30)) == []
+    assert broken(doubt(20)) == [ERROR]
+    assert broken(doubt(25), silence(20)) == [ERROR]
+    assert broken(doubt(20), fault("pause", "w1", 22, 31)) == [ERROR]
+    assert broken(doubt(20), fault("kill", "w1", 29), death(1, 29)) == [ERROR]
+    assert broken(doubt(20, "the scheduler cannot be heard"), silence(30)) == [ERROR]
+
+
 def test_a_refusal_needs_a_scheduler_out_of_reach():
     refused = operation(20, 30) + raised(25, "SchedulerUnavailable")
     assert broken(refused, fault("cut", "c0", 19, 26)) == []

@@ -360,6 +360,16 @@ def collect(op, post=None):
 # Cancels, errors and retries
 
 
+def _cancel(op, job):
+    op.note("cancels")
+    try:
+        return job.cancel()
+    except tidegraph.StillRunning as error:
+        op.raised(error)
+        op.answer("a job whose run cannot be heard is cancelled", job.cancelled(), True)
+        return True
+
+
 @workload(1)
 def cancel(op):
     step, how = Step(op.name, f"beat-{op.name}", "beat", 8), op.random.randrange(3)
@@ -372,7 +382,7 @@ def cancel(op):
     else:
         job = op.client.submit(tasks.beat, step)
     op.rest(1.5)
-    if op.insist(job.cancel):
+    if op.insist(lambda: _cancel(op, job)):
         op.note("cancelled", is_detached=how == 2)
         try:
             got = job.result()
@@ -528,8 +538,7 @@ def skip_existing(op):
     if how == "cancelled":
         job = submit()
         op.rest(1)
-        op.note("cancels")
-        job.cancel()
+        _cancel(op, job)
     if how == "futures":
         written = op.client.map(tasks.write_unless_there, steps, paths)
         got = op.client.gather(op.client.map(tasks.read_numbers, written))

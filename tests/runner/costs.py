@@ -1,13 +1,15 @@
 """What jobs cost when they were last recorded. That decides their order and never a verdict.
 
-A command has a line, as does each long test. The other tests of a file share one.
+A command has a line, as does each long test, with its peak of memory. The other tests of a file
+share one, with their mean, since dozens of such batches run at once and do not peak together.
 """
 
 from pathlib import Path
 from typing import NamedTuple
 
 RECORD = Path(".ci/costs.tsv")
-_HEADING = "# seconds, processor seconds, MB, tests, name. Written by `make test ARGS=--record`."
+_HEADING = "# seconds, processor seconds, MB, tests, name. Written by tests/runner."
+_USUAL_CORES, _USUAL_MEGABYTES = 0.7, 600
 
 
 class Cost(NamedTuple):
@@ -22,10 +24,11 @@ class Cost(NamedTuple):
 
     def plus(self, other: "Cost") -> "Cost":
         """That of one after the other."""
+        seconds = self.seconds + other.seconds
         return Cost(
-            self.seconds + other.seconds,
+            seconds,
             self.processor_seconds + other.processor_seconds,
-            max(self.megabytes, other.megabytes),
+            (self.megabytes * self.seconds + other.megabytes * other.seconds) / (seconds or 1),
             self.tests + other.tests,
         )
 
@@ -34,7 +37,7 @@ class Cost(NamedTuple):
 
 
 def unrecorded(seconds: float, tests: int = 1) -> Cost:
-    return Cost(seconds * tests, seconds * tests, 1000, tests)
+    return Cost(seconds * tests, seconds * tests * _USUAL_CORES, _USUAL_MEGABYTES, tests)
 
 
 def read() -> dict[str, Cost]:
@@ -42,6 +45,6 @@ def read() -> dict[str, Cost]:
     return {name: Cost(*map(float, figures), int(tests)) for *figures, tests, name in rows}
 
 
-def write(costs: dict[str, Cost]) -> None:
+def write(costs: dict[str, Cost], path: Path = RECORD) -> None:
     rows = ("{:.1f}\t{:.1f}\t{:.0f}\t{}\t{}".format(*costs[name], name) for name in sorted(costs))
-    RECORD.write_text("\n".join([_HEADING, *rows, ""]))
+    path.write_text("\n".join([_HEADING, *rows, ""]))

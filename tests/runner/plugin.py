@@ -2,6 +2,7 @@
 
 import gc
 import json
+import zlib
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ _THRESHOLDS = gc.get_threshold()
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--list-to", type=Path, help="write the collected tests to this file")
+    parser.addoption("--part", help="like 0/8: collect only that share of the folders' files")
     parser.addoption("--job", type=Path, help="run the tests that this folder lists")
 
 
@@ -34,9 +36,18 @@ def pytest_configure(config: pytest.Config) -> None:
         config.pluginmanager.register(_Job(tests, folder / "reports.jsonl"))
 
 
+def pytest_ignore_collect(collection_path: Path, config: pytest.Config) -> bool | None:
+    if config.option.part and collection_path.is_file():
+        part, parts = map(int, config.option.part.split("/"))
+        if zlib.crc32(bytes(collection_path)) % parts != part:
+            return True
+    return None
+
+
 def stage_of(item: pytest.Item) -> str:
-    if item.get_closest_marker("fuzz"):
-        return "fuzz"
+    for stage in ("fuzz", "soak"):
+        if item.get_closest_marker(stage):
+            return stage
     if not item.get_closest_marker("slow"):
         return "quick"
     return "bugs" if item.nodeid.startswith("tests/bugs/") else "slow"

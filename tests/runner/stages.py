@@ -10,6 +10,7 @@ class Tests:
     unrecorded_seconds: float  # what a test is taken to last until it has been recorded
     options: tuple[str, ...] = ()
     variables: dict[str, str] = field(default_factory=dict)
+    fills_slack: bool = False  # it reads no clock, so it runs only when nothing else wants to
 
 
 @dataclass(frozen=True)
@@ -19,11 +20,13 @@ class Command:
     line: str
     own_cores: int = 0
     needs_packages: bool = False
-    fills_slack: bool = False  # it reads no clock, so it runs only when nothing else wants to
     own_disk: bool = False  # it runs last, beside only the ``QUIET`` jobs
 
 
-QUIET = "soak", "lint", "tests/sim/", "tests/scenarios/", "tests/graph/", "tests/rewrites/"
+QUIET = (
+    "lint",
+    *(f"tests/{x}/" for x in ("sim", "scenarios", "graph", "rewrites", "values", "fuzz")),
+)
 """How the names begin of jobs that write next to nothing."""
 
 PACKAGES = "packages"
@@ -31,13 +34,14 @@ STAGES: dict[str, Tests | Command] = {
     PACKAGES: Command("bash .ci/packages"),
     "lint": Command("make lint"),
     "quick": Tests(2),
-    "slow": Tests(20, ("--timeout=900",)),
-    "bugs": Tests(30),
+    "slow": Tests(12, ("--timeout=900",)),
+    "bugs": Tests(12),
     "fuzz": Tests(60, ("--timeout=700",), {"FUZZ_EXAMPLES": "100", "FUZZ_SEED": "0"}),
     "dask": Command("make test-dask ARGS=--quick"),
     "dask-versions": Command("bash .ci/dask-versions"),
+    "oldest": Command("make test-oldest JOBS=4"),
     "smoke": Command("make smoke"),
-    "soak": Command("make soak TRANSITIONS=30000000 CORES=18", fills_slack=True),
+    "soak": Tests(200, fills_slack=True),
     "core-mutants": Command("make core-mutants CORES=8"),
     "driver-mutants": Command("make driver-mutants CORES=4", needs_packages=True),
     "docs": Command("make docs"),

@@ -5,8 +5,13 @@ from collections import Counter
 from tests.runner.run import Run
 from tests.runner.stages import STAGES
 
+REPEATED_FAILURES, REPEATED_LINES = 10, 60
+
 
 def print_summary(runs: list[Run], began: float, ended: float) -> None:
+    """It repeats how the first failures ended, for whoever is shown only the end of the log."""
+    for name, text in [each for run in runs for each in run.told][:REPEATED_FAILURES]:
+        print(f"== The end of {name}", *text.splitlines()[-REPEATED_LINES:], "", sep="\n")
     for reason, count in sorted(Counter(skip for run in runs for skip in run.skips).items()):
         print(f"{count:4} {reason}")
     print(f"== Summary, in seconds\n{'':22}{'from':>6}{'to':>6}{'in jobs':>9}{'processor':>11}")

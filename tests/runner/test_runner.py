@@ -13,7 +13,7 @@ import pytest
 from tests.runner.__main__ import plan
 from tests.runner.costs import Cost
 from tests.runner.machine import NARROWEST, Machine
-from tests.runner.plan import Job, command_jobs, pytest_jobs, rounds
+from tests.runner.plan import Job, command_jobs, pytest_jobs
 from tests.runner.stages import PACKAGES, STAGES
 from tests.support.waiting import is_running
 
@@ -89,10 +89,30 @@ def test_each_test_is_in_one_job_whatever_the_record_says():
 
 
 def test_only_quiet_jobs_run_beside_chaos_and_they_wait_for_nothing_else():
-    chaos, soak, smoke = command_jobs(["chaos", "soak", "smoke"], {})
+    def starts(*jobs):
+        return {chosen.job: now for now, chosen, _ in play(jobs, 32, 96_000)}
+
+    chaos, lint, smoke = command_jobs(["chaos", "lint", "smoke"], {})
     sim, real = pytest_jobs([(f"tests/{x}/a.py::test", "quick", 0) for x in ("sim", "chaos")], {})
-    assert rounds([chaos, soak, smoke, sim, real]) == [[smoke, real], [chaos, soak, sim]]
-    assert rounds([soak, smoke, sim, real]) == [[soak, smoke, sim, real], []]
+    others = dict.fromkeys([lint, smoke, sim, real], 0)
+    assert starts(chaos, *others) == others | {chaos: smoke.cost.seconds}
+    assert starts(*others) == others
+
+
+def test_quiet_jobs_are_kept_for_the_time_of_chaos():
+    (chaos,) = command_jobs(["chaos"], {})
+    noisy = Job("slow", "tests/faults/", Cost(10, 10, 1))
+    quiet = Job("slow", "tests/sim/", Cost(99, 99, 1))
+    started = [chosen.job for _, chosen, _ in play([chaos, quiet, *[noisy] * 99], 32, 96_000)]
+    assert started[99:] == [quiet, chaos]
+
+
+def test_jobs_that_turn_out_to_wait_are_joined_by_more_until_the_cores_are_seen_to_be_busy():
+    jobs = list(pytest_jobs([(f"{n}.py::test", "bugs", 0) for n in range(99)], {}))
+    machine, running = Machine(list(range(32)), 96_000, jobs), []
+    while len(running) < 45:
+        running.append(machine.take(running, [0.5] * 32)._replace(seconds=10))
+    assert not machine.take(running, [0.95] * 32)
 
 
 def test_jobs_that_want_half_of_the_cores_between_them_start_together():
@@ -122,16 +142,15 @@ def test_every_job_runs_and_none_intrudes_on_cores_or_memory(cores):
 def play(jobs, cores, megabytes):
     """Each start, with its time and what runs beside it, if all last as long as is recorded."""
     now, idle = 0, [0] * cores
-    for some in rounds(jobs):
-        machine, running, ends = Machine(list(range(cores)), megabytes, some), [], []
-        while machine.waiting or running:
-            while chosen := machine.take(running, idle):
-                yield now, chosen, running
-                running.append(chosen._replace(seconds=chosen.job.cost.seconds / 2))
-                ends.append(now + chosen.job.cost.seconds)
-            assert running, f"{len(machine.waiting)} wait for ever on {cores} cores"
-            first = ends.index(now := min(ends))
-            del running[first], ends[first]
+    machine, running, ends = Machine(list(range(cores)), megabytes, jobs), [], []
+    while machine.waiting or running:
+        while chosen := machine.take(running, idle):
+            yield now, chosen, running
+            running.append(chosen._replace(seconds=chosen.job.cost.seconds / 2))
+            ends.append(now + chosen.job.cost.seconds)
+        assert running, f"{len(machine.waiting)} wait for ever on {cores} cores"
+        first = ends.index(now := min(ends))
+        del running[first], ends[first]
 
 
 @pytest.mark.slow
@@ -144,6 +163,8 @@ def test_all_of_ci_ends_on_a_machine_of_any_size():
             assert len(chosen.cores) >= min(job.own_cores or NARROWEST, cores)
             for other in beside:
                 assert not (job.needs_packages and other.job.stage == PACKAGES)
+                if job.own_disk or other.job.own_disk:
+                    assert job.is_quiet and other.job.is_quiet
                 if job.own_cores or other.job.own_cores:
                     assert set(chosen.cores).isdisjoint(other.cores)
         assert started[0].stage == PACKAGES and sorted(started) == sorted(jobs)

@@ -5,9 +5,9 @@ import os
 import pytest
 
 from tests.support.loops import on_loop
+from tidegraph.graph.mounts import Mount
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import Credential
-from tidegraph.runtime.confinement.paths import Mount
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.state import identities
 from tidegraph.runtime.scheduler.state.roll_call import RollCall

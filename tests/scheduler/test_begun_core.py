@@ -4,27 +4,47 @@ No run may succeed having skipped a file that was cut short before it was submit
 may be set aside, and nobody may wait for ever.
 """
 
+import io
 import itertools
 import random
 from collections import Counter, deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import msgspec
 import pytest
 
-from tidegraph.core.begun import BegunCore
-from tidegraph.protocol.begun import BegunFile, Event, FileNews, Place, Run, SetAside, Start
+from tidegraph.core.files import FilesCore
+from tidegraph.eventlog import flat_pickle
+from tidegraph.protocol.begun import (
+    Answered,
+    BegunFile,
+    Changed,
+    Errand,
+    Event,
+    FileEntry,
+    FileNews,
+    FileSettings,
+    FileStimulus,
+    Place,
+    Presence,
+    Run,
+    SetAside,
+    Standing,
+    Start,
+    Survey,
+    Told,
+)
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 
 PATHS = b"/out/a", b"/out/b"
 LEASE = 15.0
+DECODE = msgspec.msgpack.Decoder(list[FileStimulus]).decode
 
 
 @dataclass(eq=False)
 class File:
     writer: "Runner"
     is_whole: bool | None = False
-    rewriters: set[Run] = field(default_factory=set)  # which were allowed to begin it again
 
 
 class Runner:
@@ -32,6 +52,7 @@ class Runner:
         self.model, self.run, self.worker = model, run, worker
         self.path = model.paths[run.graph]
         self.asked = None
+        self.rewriters = set()  # which were allowed to begin its file since it was
         self.lost_before = {x.run for x in model.runners if model.is_known_lost(x)}
         self.is_alive, self.has_raised = True, False
         self.is_heir = bool(model.core.heirs_among("ada", run.graph, [(run.assignment, 0)]))
@@ -50,14 +71,14 @@ class Runner:
         is_taken = found and not found.is_whole and found.writer.is_alive
         if found and (is_taken or model.random.random() < 0.7):
             is_cut = found is model.cut[self.run.graph] or found.writer.run[:2] == self.run[:2]
-            is_raced = found.rewriters - self.lost_before
+            is_raced = found.writer.rewriters - self.lost_before
             if is_cut and found.is_whole is False and not is_raced and model.is_current(self.run):
                 assert left or model.is_sound(found.writer), "a half-written file was skipped"
                 model.counts["refused"] += 1
             return
         if model.claims.setdefault(self.path, self) is not self:  # two writers are a user's bug
             return
-        yield Event.BEGINS, (file := self.file(Start.EMPTIED if found else Start.NEW))
+        yield Event.BEGINS, (file := self.file(Start.EMPTIED if found else Start.MADE))
         disk[self.path] = own = File(self)
         yield None
         if model.random.random() < 0.2:
@@ -96,7 +117,9 @@ class Runner:
 
 
 class Model:
-    """It is the core's ``World`` too."""
+    """Each step is also read back as from an event log, and must make a twin decide alike."""
+
+    runner = Runner
 
     def __init__(self, seed):
         self.random, self.numbers, self.time = random.Random(seed), itertools.count(1), 0.0
@@ -104,43 +127,59 @@ class Model:
         self.paths, self.submitted, self.cut, self.latest = {}, {}, {}, {}  # by graph
         self.cancelled, self.done, self.silent = set(), set(), set()
         self.queues, self.errands, self.runners, self.unanswered = {}, [], [], {}
-        self.ledger, self.core = Ledger(0), BegunCore(self, 1)
+        self.told, self.allowed, self.ledger = {}, {}, Ledger(0)
+        self.start_core()
         self.join()
 
-    def now(self):
-        return self.time
+    def start_core(self):
+        settings = FileSettings(2 * LEASE, 1000 * next(self.numbers))
+        self.core, self.twin = FilesCore(settings), FilesCore(settings)
 
-    def patience(self):
-        return 2 * LEASE
+    def step(self, *stimuli):
+        """As the scheduler's driver does, it first says what has changed."""
+        facts, told = self.core.facts, [x for x in stimuli if type(x) is Told]
+        runs = sorted(self.core.runs().union(x.news.run for x in told))
+        workers = sorted(self.core.workers().union(self.queues, facts.workers))
+        news = [x for x in map(self.standing, runs) if x != facts.of(x.run)]
+        news += [x for x in map(self.presence, workers) if x != facts.worker(x.worker)]
+        if news or stimuli:
+            self.step_both([*news, *stimuli])
+
+    def step_both(self, stimuli):
+        instructions = self.core.step(self.time, stimuli)
+        assert self.twin.step(self.time, DECODE(msgspec.msgpack.encode(stimuli))) == instructions
+        for instruction in instructions:
+            if type(instruction) is Answered:
+                self.answer(instruction.heard)
+            elif type(instruction) is Errand:
+                self.errands.append((instruction.worker, instruction.order))
+            else:
+                self.ledger.enter(instruction)
+
+    def snapshot(self):
+        flat_pickle.dump(self.core, file := io.BytesIO())
+        self.twin = flat_pickle.load(io.BytesIO(file.getvalue()))
+
+    def standing(self, run):
+        is_current, is_over = self.is_current(run), run.graph in self.cancelled
+        is_replaced, submitted = self.latest[run.graph] > run.assignment, self.submitted[run.graph]
+        verdicts = is_current, is_replaced, is_current, self.is_due(run), is_over
+        return Standing(run, *verdicts, is_attended=True, submitted_at=submitted)
+
+    def presence(self, worker):
+        return Presence(worker, self.is_member(worker), self.is_in_touch(worker))
 
     def is_current(self, run):
         return run.graph not in self.cancelled and self.latest[run.graph] == run.assignment
 
-    is_heeded = is_current
-
     def is_due(self, run):
         return run.graph not in self.cancelled | self.done
-
-    def may_be_retried(self, entry):
-        return entry.run.graph not in self.cancelled
-
-    def submitted_at(self, graph):
-        return self.submitted[graph]
-
-    def is_attended(self, graph):
-        return True
 
     def is_member(self, worker):
         return worker in self.queues
 
     def is_in_touch(self, worker):
         return worker in self.queues and worker not in self.silent
-
-    def last_heard(self, worker):
-        return 0.0
-
-    def workers(self):
-        return self.queues
 
     def is_sound(self, runner):
         return runner.is_alive and self.is_current(runner.run) and self.is_in_touch(runner.worker)
@@ -150,28 +189,24 @@ class Model:
         has_said = not (runner.is_alive or any(x is runner for x, _ in self.unanswered.values()))
         return has_said or not (self.is_current(runner.run) and self.is_member(runner.worker))
 
-    def tell(self, runner, event, file):
-        news = FileNews(runner.run, event, file, next(self.numbers))
-        self.unanswered[news.request] = runner, news
+    def tell(self, runner, event, file, about=None):
+        news = FileNews(runner.run, event, file, next(self.numbers), about=about, time=self.time)
+        self.unanswered[news.request] = self.told[news.request] = runner, news
         self.queues[runner.worker].append(news)
         return news.request
 
     def some(self, among):
         return self.random.sample(among := list(among), min(1, len(among)))
 
-    def carry_out(self):
-        self.core.review()
-        for note in self.core.notes:
-            self.ledger.enter(note)
-        for _, news, answer in self.core.answers:
-            may_begin = news.event is Event.BEGINS and not answer.is_superseded
-            if may_begin and (found := self.disk.get(news.file.path)):
-                found.rewriters.add(news.run)
-            runner, _ = self.unanswered.pop(news.request, (None, None))
-            if runner and runner.asked == news.request:
-                runner.asked, runner.answer = None, answer
-        self.errands += self.core.errands
-        self.core.notes, self.core.answers, self.core.errands = [], [], []
+    def answer(self, heard):
+        runner, _ = self.unanswered.pop(heard.request, (None, None))
+        asker, news = self.told[heard.request]  # even if it has died since
+        if news.event is Event.BEGINS and not heard.is_superseded:
+            for earlier in (allowed := self.allowed.setdefault(asker.path, [])):
+                earlier.rewriters.add(news.run)
+            allowed.append(asker)
+        if runner and runner.asked == heard.request:
+            runner.asked, runner.answer = None, heard
 
     def join(self):
         self.queues[next(self.numbers)] = deque()
@@ -186,7 +221,8 @@ class Model:
     def assign(self, graph):
         for worker in self.some(filter(self.is_in_touch, self.queues)):
             self.latest[graph] = next(self.numbers)
-            self.runners.append(Runner(self, Run(graph, 0, self.latest[graph]), worker))
+            self.step()
+            self.runners.append(self.runner(self, Run(graph, 0, self.latest[graph]), worker))
 
     def rerun(self):
         due = (x for x in self.runners if self.is_current(x.run) and self.is_due(x.run))
@@ -203,9 +239,9 @@ class Model:
     def deliver(self):
         for worker in self.some(x for x in self.queues if self.queues[x] and self.is_in_touch(x)):
             if isinstance(news := self.queues[worker].popleft(), SetAside):
-                self.core.errand_done(news)
+                self.step(news)
             else:
-                self.core.hear(worker, None if news.run.graph in self.cancelled else "ada", news)
+                self.step(Told(worker, None if news.run.graph in self.cancelled else "ada", news))
 
     def run_errand(self):
         for worker, order in self.some(x for x in self.errands if self.is_in_touch(x[0])):
@@ -242,17 +278,28 @@ class Model:
 
     def tick(self):
         self.time += self.random.choice([0.1, 1.0, LEASE, 300 * LEASE])
-        self.core.survey()
+        self.survey()
+
+    def survey(self):
+        self.step(Survey())
 
     def restart(self):
         saved = msgspec.msgpack.decode(msgspec.msgpack.encode(self.ledger), type=Ledger)
-        self.core, self.errands = BegunCore(self, 1000 * next(self.numbers)), []
-        for entry in saved.files.values():
-            self.core.restore(entry)
+        self.errands = []
+        self.start_core()
+        changes = [Changed(log, [*own.values()]) for log, own in saved.changes.items()]
+        self.step_both([*map(self.as_of_old, saved.files.values()), *saved.logs.values(), *changes])
         for worker in self.queues:
             self.queues[worker] = deque(
                 x for by, x in self.unanswered.values() if by.worker == worker
             )
+
+    def as_of_old(self, entry):
+        """Only an earlier release's state has files that are to be set aside."""
+        found = self.disk.get(entry.file.path)
+        if entry.file.start is Start.MADE and found and found.writer.run == entry.run:
+            entry = msgspec.structs.replace(entry, file=entry.file._replace(start=Start.NEW))
+        return entry
 
     def play(self):
         calm = [self.work, self.deliver, self.run_errand]
@@ -262,20 +309,25 @@ class Model:
         ):
             self.time += 0.001
             action()
-            self.carry_out()
+            self.step()
         self.silent.clear()
+        self.snapshot()
         for _ in range(2000):
             if not self.living():
                 return self.counts
-            for action in (*calm, self.core.survey):  # no time passes, so no timer helps
+            for action in (*calm, self.survey):  # no time passes, so no timer helps
                 action()
-                self.carry_out()
+                self.step()
         raise AssertionError("a run waits for ever")
 
 
-@pytest.mark.parametrize(
-    "seeds", [range(300), pytest.param(range(300, 5000), marks=pytest.mark.slow)]
-)
+def in_parts(quick, total, parts=4):
+    """Each is well within a test's time limit."""
+    slow = (range(quick + n, total, parts) for n in range(parts))
+    return [range(quick), *(pytest.param(x, marks=pytest.mark.slow) for x in slow)]
+
+
+@pytest.mark.parametrize("seeds", in_parts(300, 5000))
 def test_no_history_takes_a_half_file_or_moves_a_whole_one(seeds):
     counts = Counter()
     for seed in seeds:
@@ -285,3 +337,25 @@ def test_no_history_takes_a_half_file_or_moves_a_whole_one(seeds):
             error.add_note(f"seed {seed}")
             raise
     assert min(counts["refused"], counts["set aside"]) > len(seeds) / 10
+
+
+@pytest.mark.parametrize("start", list(Start)[:5])
+def test_a_record_that_an_earlier_release_stored_is_honoured(start):
+    file = [b"/out/a", ["", ""], int(start), 5.0, None, None, False, False, False, 0, False]
+    stored = ["FileEntry", "ada", [1, 0, 1], 7, file, None, False, False, 0, False]
+    model = Model(0)
+    model.submitted[1], model.latest[1] = 0.0, 1
+    model.cancelled.add(1)
+    model.step_both([msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=FileEntry)])
+    model.step()
+    ((_, errand),) = model.errands
+    assert errand.files == [BegunFile(b"/out/a", Place(), start, 5.0)]
+    model.step(errand)
+    model.submitted[2], model.latest[2] = 1.0, 2
+    (worker,) = model.queues
+    told = [
+        Told(worker, "bob", FileNews(Run(2, 0, 2), event, errand.files[0]))
+        for event in (Event.ENTERS, Event.MEETS)
+    ]
+    entering, meeting = model.core.step(0.0, [model.standing(Run(2, 0, 2)), *told])
+    assert (entering.heard.watched, meeting.heard.left) == ([b"/out/a"], errand.files)

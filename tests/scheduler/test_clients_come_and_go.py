@@ -170,6 +170,8 @@ def test_every_detached_graph_ends_and_every_graph_is_forgotten(first):
         for _ in range(2):
             play.now += 1e6
             play.step()
+            for worker, owed in play.owed.items():  # a graph stays until its runs have stopped
+                play.step(io.FromWorker(worker, [x for x in owed if type(x) is control.Stopped]))
         assert not (play.spools or play.core.graphs), seed
 
 

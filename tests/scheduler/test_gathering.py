@@ -91,11 +91,15 @@ def test_the_report_of_a_worker_that_was_given_up_meanwhile_is_stale(paced):
     paced.finish()
 
 
-def test_the_reports_of_a_graph_that_was_closed_meanwhile_are_stale(paced):
+@pytest.mark.parametrize("harmless", [True, False])
+def test_the_reports_of_a_graph_that_was_closed_meanwhile_are_stale(paced, harmless):
+    """Unless it is harmless, it stays for the runs that its workers have yet to stop."""
+    paced.last.harmless, done = harmless, paced.last.tally.done
     paced.step(io.FromClient(paced.last.client, [jobs.Close(paced.last.id)]))
-    assert paced.last.id in paced.core.unrecorded and paced.last.id not in paced.core.graphs
+    assert paced.last.id in paced.core.unrecorded
+    assert (paced.last.id not in paced.core.graphs) == harmless
     paced.finish()
-    assert not paced.core.unrecorded
+    assert not paced.core.unrecorded and paced.last.tally.done == done
     assert not any(w.load.runs for w in paced.core.workers.values())
 
 

@@ -11,8 +11,6 @@ from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
 
-CROWDED = open_bug("K15: a wait for a turn has no bound")
-
 
 def cluster(machines):
     world = World(Conditions(audit_stride=1000))
@@ -44,15 +42,16 @@ def test_a_holder_whose_link_is_too_full_for_new_callers_is_not_isolated(sent, i
     assert world.scheduler.core.workers[holder.id].isolated == isolated
 
 
-@pytest.mark.parametrize("users", [1, pytest.param(60, marks=CROWDED)])
+@pytest.mark.parametrize("users", [1, 60])
 def test_a_graph_ends_within_a_minute_of_the_last_failure_and_its_compute_time(users):
+    """Every user has more work than this one, so each has an even share of the four slots left."""
     world, (worker, *_) = cluster(5)
     for n in range(1, users):
         world.add_client(f"user{n}").submit(flat(f"other{n}", 50, 0.25))
     job = world.add_client("ada").submit(plan := flat("large", 1000, 0.01))
     world.run_for(1.0)
     worker.kill()
-    world.run_for(GRACE + sum(plan.seconds))
+    world.run_for(max(GRACE + sum(plan.seconds), 1.1 * sum(plan.seconds) * users / 4))
     expect(job.outcome == "answered", "it is still waiting for its turns")
 
 
@@ -102,3 +101,17 @@ def test_in_a_jam_a_link_is_slow_only_beside_the_others(machines, sent, isolated
             worker.up.send([Flow(0.4, 5 * 10**5 if n else sent, 5 * 10**5, trickles)])
         world.run_for(0.4)
     expect(world.scheduler.core.counters["workers isolated"] == isolated, "the wrong ones are")
+
+
+def test_a_graph_of_very_many_tasks_need_not_grow_old_to_outweigh_such_a_stream():
+    """Half of the eight slots would do its 12 s of work in 3 s."""
+    world, _ = cluster(8)
+    script, small, large = world.add_client("ada"), [], None
+    for step in range(32):
+        while sum(not job.outcome for job in small) < 21:
+            small.append(script.submit(flat(f"small{len(small)}", 20, 0.05)))
+        if step == 8:
+            large = world.add_client("ada").submit(flat("large", 12_000, 0.001))
+        world.run_for(0.25)
+    assert large.outcome == "answered"
+    assert {job.outcome for job in small[:-42]} == {"answered"}

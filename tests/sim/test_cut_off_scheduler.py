@@ -76,3 +76,15 @@ def test_paused_workers_bring_back_many_graphs_values():
     world.run_for(33.0)
     assert not any(g.tally.outputs_left for g in world.scheduler.core.graphs.values())
     assert outcomes(world, client, jobs[-1]) == {"answered"}
+
+
+def test_a_reader_waits_for_the_first_word_of_a_worker_that_has_just_returned():
+    """J110. A busy machine's offers can come well after it is listed as a worker again."""
+    world, client, job = cut_off(1, kept(harmless=False), 40.0)
+    (old,) = world.living_workers()
+    world.add_worker(Machine("near", "near"))
+    while (returned := world.workers[old.machine.name]) is old:
+        world.run_for(5e-5 if world.now > 44.9 else 0.1)
+    returned.up.hold()
+    world.outside.after(1.5, returned.up.release)
+    assert outcomes(world, client, job) == {"answered"}

@@ -195,6 +195,9 @@ def test_no_start_is_granted_to_a_closed_graph():
     ((worker, order),) = stepper.step(1, lambda _: 1)
     asks = io.FromWorker(worker, [control.MayStart(g.id, order.tasks, [order.first])])
     orders = sent(stepper.core.step(2, [io.FromClient(1, [jobs.Close(g.id)]), asks]))
+    (cancel,) = (x for x in orders if isinstance(x, control.Cancel))
+    stopped = io.FromWorker(worker, [control.Stopped(g.id, cancel.ticket)])
+    orders += sent(stepper.core.step(3, [asks, stopped]))
     assert control.DropGraph(g.id) in orders and control.Grant(order.first) not in orders
 
 

@@ -115,11 +115,20 @@ def the_only_worker_leaves_a_bequest() -> run.Results:
 
 
 @pytest.mark.slow
-@pytest.mark.own_cores(8)  # on crowded ones it nears its timeout
+@pytest.mark.soak
+@pytest.mark.timeout(0)  # it gets only the processor time that other tests leave
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
-    results = sim.simulate(seed=0, transitions=20_000_000, jobs=min(8, os.cpu_count() or 1))
-    assert not results.failures, sim.describe(results)
-    assert set(report.never_reached(results)) <= {*IN_SICK_TESTS, *ONLY_SCRIPTED, *IN_TEST_ROOM}
+    """All 30 million transitions must pass, and the first 20 million must reach everything."""
+    unreached = []
+
+    def note(so_far: run.Results) -> None:
+        if so_far.transitions >= 20_000_000 and not unreached:
+            unreached.append(set(report.never_reached(so_far)))
+
+    results = sim.simulate(0, 30_000_000, len(os.sched_getaffinity(0)), note)
+    text = sim.describe(results)
+    assert not results.failures, text
+    assert unreached[0] <= {*IN_SICK_TESTS, *ONLY_SCRIPTED, *IN_TEST_ROOM}, text
 
 
 def test_a_scripted_run_reaches_what_no_random_run_does() -> None:

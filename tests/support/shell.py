@@ -45,12 +45,12 @@ class Shell:
         assert len(done.stderr.splitlines()) == 1, done.stderr
         return done.stderr
 
-    def start(self, *arguments: object, **variables: str) -> "subprocess.Popen[bytes]":
+    def start(self, *arguments: object, within=(), **variables: str) -> "subprocess.Popen[bytes]":
         if arguments[0] == "worker":  # or its shape would depend on the machine
             variables.setdefault("TIDEGRAPH_SLOTS", "1")
         with (self.folder / "messages").open("ab") as messages:
             process = subprocess.Popen(
-                [*_COMMAND, *map(str, arguments)],
+                [*within, *_COMMAND, *map(str, arguments)],
                 stderr=messages,
                 start_new_session=True,
                 **self._options(variables),

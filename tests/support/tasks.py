@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.support.waiting import eventually
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 class Gate:
@@ -17,7 +18,7 @@ class Gate:
         self._entered, self._opened = folder / "entered", folder / "opened"
 
     def __call__(self, value: Any = None) -> Any:
-        with self._entered.open("a") as file:
+        with unrecorded(), self._entered.open("a") as file:
             print(os.getpid(), file=file)
         eventually(self._opened.exists, 170)
         return value
@@ -36,7 +37,8 @@ def waits_for(gate: Path, started: Path | None = None) -> Callable[..., int]:
 
     def wait(*inputs: object) -> int:
         if started is not None:
-            started.touch()
+            with unrecorded():
+                started.touch()
         while not gate.exists():
             time.sleep(0.01)
         return 1
@@ -45,7 +47,7 @@ def waits_for(gate: Path, started: Path | None = None) -> Callable[..., int]:
 
 
 def count_run(tally: Path, value: Any = None) -> Any:
-    with tally.open("a") as file:
+    with unrecorded(), tally.open("a") as file:
         file.write("x")
     return value
 

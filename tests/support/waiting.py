@@ -1,7 +1,9 @@
 """Wait for something to come true, instead of guessing how long it takes."""
 
+import signal
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import psutil
@@ -28,3 +30,9 @@ def is_running(pid: int) -> bool:
 def holds_nothing(client: "Client") -> bool:
     cluster = client.status().cluster
     return not (cluster.graphs or cluster.dormant_graphs)
+
+
+def is_stopped(executor: psutil.Process) -> bool:
+    """By SIGSTOP, and not at a call that its recorder holds, which has the same state."""
+    fields = Path(f"/proc/{executor.pid}/stat").read_text().rpartition(") ")[2].split()
+    return fields[0] == "T" or (fields[0] == "t" and int(fields[-1]) & 0xFF == signal.SIGSTOP)

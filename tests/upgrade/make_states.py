@@ -2,6 +2,7 @@
 
 There is no reason to run it again, except to add a case. The releases come from git's history.
 The clusters' key is all zeros, and the files that hold credentials are left out.
+Jobs hold bytecode, so run it with each Python that the tests use.
 """
 
 import json
@@ -40,7 +41,19 @@ CASES = {
     "datasets": ("af1c33f2", []),
     "datasets-killed": ("af1c33f2", []),
     "datasets-saved": ("af1c33f2", ["--checkpoint-dir=checkpoints"]),
+    "sentinels": ("af1c33f2", []),
+    "datasets-4": ("2cd11efb", []),
+    "datasets-4-killed": ("2cd11efb", []),
+    "datasets-4-saved": ("2cd11efb", ["--checkpoint-dir=checkpoints"]),
+    "midway-4": ("2cd11efb", []),
 }
+SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py"
+PYTHON = "{}.{}".format(*sys.version_info)
+
+
+def archive_of(case: str) -> Path:
+    """For this Python."""
+    return HERE / (f"{case}.tar.xz" if PYTHON == "3.11" else f"{case}-py{PYTHON}.tar.xz")
 
 
 @dataclass
@@ -94,10 +107,37 @@ def _run_jobs(prefix: str) -> dict[str, str]:
         return {prefix + name: job.id for name, job in jobs.items()}
 
 
+def write_half(path: str) -> None:
+    with open(path, "w") as file:
+        file.write("half")
+        file.flush()
+        time.sleep(600)
+
+
+def gated(number: int, gate: str) -> int:
+    while number >= 4 and os.path.exists(gate):
+        time.sleep(0.1)
+    return number**2
+
+
+def _stop_midway(worker: subprocess.Popen) -> dict[str, str]:
+    """Leave a half-written file, a job that has made some of its values, and a client's graph."""
+    (gate := Path("gate").absolute()).touch()
+    client = Client("ada.json", progress=False)
+    client.submit({"x": (write_half, f"{HOME}/day.txt")}, "x")
+    squares = [dask.delayed(gated)(number, str(gate)) for number in range(8)]
+    job = client.submit(dask.delayed(sum)(squares), detach=True)
+    while not (os.path.exists("day.txt") and job.progress().done):
+        time.sleep(0.1)
+    worker.send_signal(signal.SIGSTOP)
+    return {"midway": job.id}
+
+
 def write_state(case: str) -> None:
     """This runs on the earlier release."""
     ClusterFile("127.0.0.1:0", KEY).write("cluster.json")
-    scheduler, worker = _scheduler(CASES[case][1]), _command("worker", "--no-confine", "--slots=1")
+    scheduler = _scheduler(CASES[case][1])
+    worker = _command("worker", "--no-confine", f"--slots={6 if case == 'midway-4' else 1}")
     try:
         for edit in ("add ada --weight 2", "add bob", "revoke bob"):
             assert _command("user", *edit.split()).wait() == 0
@@ -106,9 +146,16 @@ def write_state(case: str) -> None:
         if has_datasets:
             assert _command("user", "add", "grace").wait() == 0
             subprocess.run([sys.executable, HERE / "publisher.py"], check=True)
-            if case == "datasets-saved":
+            if CASES[case][0] == "2cd11efb":
+                subprocess.run([sys.executable, HERE / "modeller.py"], check=True)
+                subprocess.run([sys.executable, HERE / SCRIPTS[2], "ada.json"], check=True)
+            if case.endswith("saved"):
                 worker.terminate()  # which drains it
                 worker.wait()
+        elif case == "sentinels":
+            subprocess.run([sys.executable, HERE / SCRIPTS[2], "ada.json"], check=True)
+        elif case == "midway-4":
+            jobs = _stop_midway(worker)
         elif case == "killed":  # so that some jobs are in its snapshot, and some only in its log
             scheduler.terminate()
             scheduler.wait()
@@ -124,13 +171,13 @@ def write_state(case: str) -> None:
     finally:
         scheduler.send_signal(signal.SIGKILL if "killed" in case else signal.SIGTERM)
         scheduler.wait()
-        worker.send_signal(signal.SIGINT)
+        worker.send_signal(signal.SIGKILL if case == "midway-4" else signal.SIGINT)
         worker.wait()
 
 
 def _without_secrets(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     users = ("cluster", "worker", "ada", "bob", "grace")
-    left_out = ["cluster-logs", "gauges.py", "__pycache__", *(f"{x}.json" for x in users)]
+    left_out = ["cluster-logs", "gauges.py", "gate", "__pycache__", *(f"{x}.json" for x in users)]
     is_kept = Path(member.name).name not in left_out
     return member.replace(uid=0, gid=0, uname="", gname="", deep=False) if is_kept else None
 
@@ -143,9 +190,10 @@ def make(case: str) -> None:
             subprocess.run(["tar", "-xC", release], input=source, check=True)
             variables = os.environ | {"PYTHONPATH": f"{release}/src"}
             script = shutil.copy(__file__, release)  # or the state would have this checkout's path
-            shutil.copy(HERE / "publisher.py", release)
+            for name in SCRIPTS:
+                shutil.copy(HERE / name, release)
             subprocess.run([sys.executable, script, case], cwd=HOME, env=variables, check=True)
-        with tarfile.open(HERE / f"{case}.tar.xz", "w:xz") as archive:
+        with tarfile.open(archive_of(case), "w:xz") as archive:
             archive.add(HOME, ".", filter=_without_secrets)
     finally:
         shutil.rmtree(HOME)
@@ -154,6 +202,8 @@ def make(case: str) -> None:
 if __name__ == "__main__":
     for each in sys.argv[1:]:
         write_state(each)
+        os._exit(0)  # with a client that is still open
     for each in () if sys.argv[1:] else CASES:
-        if not (HERE / f"{each}.tar.xz").exists():
+        is_wanted = PYTHON == "3.11" or CASES[each][0] == "2cd11efb" or each == "sentinels"
+        if is_wanted and not archive_of(each).exists():
             make(each)

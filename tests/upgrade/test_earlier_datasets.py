@@ -1,4 +1,4 @@
-"""The datasets and jobs in states of format 3 open whole, and their recipes give what they gave.
+"""The datasets and jobs in states of formats 3 and 4 open whole, and their recipes still hold.
 
 If a change breaks these, mend the change or the migration. Never make the states again for that.
 """
@@ -12,17 +12,22 @@ import pytest
 from tests.faults.rig import AMPLE, PATIENCE, Rig
 from tests.upgrade import publisher
 from tests.upgrade.make_states import CASES
-from tests.upgrade.test_earlier_states import assert_collectable, same_python, unpack
+from tests.upgrade.test_earlier_states import (
+    assert_collectable,
+    for_this_python,
+    restart_with_todays_libraries,
+    unpack,
+)
 from tidegraph import Client
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.users import list_users
 
-pytestmark = same_python
+_CASES = for_this_python(*(case for case in CASES if case.startswith("datasets")))
 
 
-def connect(rig: Rig, name: str) -> Client:
+def connect(rig: Rig, name: str, weights: dict | None = None) -> Client:
     users = {user.name: user for user in list_users(rig.cluster_file)}
-    assert {x.name: x.weight for x in users.values()} == {"ada": 2, "grace": 1}
+    assert {x.name: x.weight for x in users.values()} == (weights or {"ada": 2, "grace": 1})
     ClusterFile.read(rig.cluster_file).issue(users[name].principal).write(rig.folder / name)
     return rig.connect(rig.folder / name)
 
@@ -54,7 +59,7 @@ def assert_datasets_are_whole(rig: Rig, serial: dict) -> None:
     np.testing.assert_equal(derived, serial["array"] + 1)
 
 
-@pytest.mark.parametrize("case", ["datasets", "datasets-killed", "datasets-saved"])
+@pytest.mark.parametrize("case", _CASES)
 def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     """No worker has outlasted it, so each chunk is read from storage, or remade and compared."""
     ended = unpack(case, rig.folder)
@@ -70,6 +75,8 @@ def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     history = {job["job"]: job["state"] for job in json.loads(capfd.readouterr().out)}
     assert (history[jobs["done"]], history[jobs["failed"]]) == ("done", "failed")
 
+    if CASES[case][0] == "2cd11efb":  # an earlier release's job may gain libraries
+        restart_with_todays_libraries(rig)
     rig.add_worker("--resources=GPU=1")
     assert_datasets_are_whole(rig, serial)
     assert ada.job(jobs["waiting"]).result(PATIENCE) == 274

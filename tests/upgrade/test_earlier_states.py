@@ -15,8 +15,9 @@ import numpy as np
 import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE, Rig
-from tests.upgrade.make_states import CASES, HERE, HOME, KEY, collections
+from tests.upgrade.make_states import CASES, HERE, HOME, KEY, archive_of, collections
 from tidegraph import Client, GraphLost
+from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import check
 from tidegraph.net.auth.clusterfile import ClusterFile
@@ -25,21 +26,53 @@ from tidegraph.runtime.scheduler.state import recovery, upgrade
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateFolder
 from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.version import environment_of, library_versions
 
 same_python = pytest.mark.skipif(
     sys.version_info[:2] != (3, 11), reason="a job is collected by the Python that submitted it"
 )
 
 
+def for_this_python(*cases: str) -> list:
+    reason = "a job is collected by the Python that submitted it"
+    lacks = {x: pytest.mark.skipif(not archive_of(x).exists(), reason=reason) for x in cases}
+    return [pytest.param(case, marks=mark) for case, mark in lacks.items()]
+
+
 def unpack(case: str, folder: Path) -> dict[str, str]:
     """Gives the ids of its jobs."""
-    with tarfile.open(HERE / f"{case}.tar.xz") as archive:
+    own = archive_of(case)
+    with tarfile.open(own if own.exists() else HERE / f"{case}.tar.xz") as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # from Python 3.11.4
         archive.extractall(folder)
-    for note in (folder / "cluster.json.private").glob("state-*.json"):
+    private = folder / "cluster.json.private"
+    for note in (*private.glob("state-*.json"), *private.glob("issued")):
         note.write_text(note.read_text().replace(str(HOME), str(folder)))
     ClusterFile("127.0.0.1:0", KEY).write(folder / "cluster.json")
     return json.loads((folder / "jobs.json").read_text())
+
+
+def restart_with_todays_libraries(rig: Rig) -> None:
+    """A job goes on only with the libraries that began it, and the tests' pins move.
+
+    Nor may its module be newer than it is, and a test has only just put that in place.
+    """
+
+    def todays(listed: dict) -> dict:
+        own = {name: version for name, version in listed.items() if name.startswith("tidegraph")}
+        return environment_of(library_versions()) | own
+
+    rig.scheduler.process.terminate()
+    rig.scheduler.process.wait(PATIENCE)
+    (path,) = rig.folder.glob("cluster.json.private/state/*/snapshot-*")
+    core, ledger = snapshots.load(path, trusted=True)
+    for g in core.graphs.values():
+        g.submitted_at, queues = core.now, g.queues
+        queues.versions = queues.versions and todays(queues.versions)
+        queues.versions_for = {need: todays(x) for need, x in queues.versions_for.items()}
+    path.unlink()
+    snapshots.wait(snapshots.start((core, ledger), path))
+    rig.start_scheduler()
 
 
 def as_ada(rig: Rig) -> Client:
@@ -121,18 +154,19 @@ def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
     assert contents() == before
 
 
+def recover(home: Path, epoch: int = 1 << 40) -> recovery.Recovered:
+    cluster = ClusterFile.read(home / "cluster.json")
+    with contextlib.closing(StateFolder(home / "cluster.json.private/state")) as folder:
+        marks = Marks(home / "cluster.json", cluster)
+        return recovery.claim_and_recover(folder, epoch, About.of(cluster), marks, None)
+
+
 @pytest.mark.parametrize("step", ["write_private", "finish"], ids=["before", "after"])
 def test_a_crash_on_either_side_of_the_deciding_step_loses_nothing(tmp_path, monkeypatch, step):
-    def recover(epoch: int) -> recovery.Recovered:
-        with contextlib.closing(StateFolder(tmp_path / "cluster.json.private/state")) as folder:
-            marks = Marks(tmp_path / "cluster.json", cluster)
-            return recovery.claim_and_recover(folder, epoch, About.of(cluster), marks, None)
-
     jobs = unpack("killed", tmp_path)
-    cluster = ClusterFile.read(tmp_path / "cluster.json")
     with monkeypatch.context() as patch, pytest.raises(SystemExit):
         patch.setattr(upgrade, step, lambda *_, **__: sys.exit())
-        recover(1 << 40)
-    state = recover(1 << 41)
+        recover(tmp_path)
+    state = recover(tmp_path, 1 << 41)
     assert len(state.core.detached) == len(jobs) - 2  # which were freed
     assert {message.graph for message in state.user_data()} == set(state.core.detached)

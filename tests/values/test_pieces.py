@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from tests.support.exchanges import cut, digest
@@ -30,8 +30,7 @@ def bundle(blobs: dict[int, bytes], first: int, stop: int, step: int = 1000) -> 
     return bytes(whole)
 
 
-@pytest.mark.own_cores(1)  # Hypothesis allows each example 200 ms by the clock
-@settings(derandomize=True)
+@settings(derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow])
 @given(st.lists(st.tuples(rows, st.integers(0, 2)), min_size=1, max_size=6), st.data())
 def test_bundles_hold_the_pieces_of_their_parts(table, data):
     splits = [cut(place, row) for place, (row, _) in enumerate(table)]

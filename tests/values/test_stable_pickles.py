@@ -64,7 +64,9 @@ def test_a_copy_of_a_spline_is_smoothed_again_like_the_original(before, after):
     both = spline, decode(bytes(encode(spline)))
     for each in both:
         each.set_smoothing_factor(after)
-    assert both[0](x).tolist() == both[1](x).tolist()
+    (status,) = {each._data[-1] for each in both}
+    # With 10, SciPy has warned that it returns no approximation, and its own is unwritten memory.
+    assert both[0](x).tolist() == both[1](x).tolist() or status == 10
 
 
 def test_an_empty_array_does_not_show_which_dtypes_are_one_object():

@@ -19,7 +19,7 @@ from tidegraph.protocol.begun import FileNews, FileNewsHeard
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.names import graph_id
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece
-from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied
+from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied, WantsLeave
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.worker.child import adopt_orphans
@@ -78,6 +78,8 @@ class Loaded:
 
 class Bench:
     """Plays the core's part for one slot."""
+
+    gives_leave = True
 
     async def __aenter__(self):
         self.news, self.printed, self.pulls, self._graphs = [], [], [], {}
@@ -152,6 +154,9 @@ class Bench:
         return decode(content(self.store.memory[graph.names[key]]))
 
     def _post(self, stimulus):
+        if isinstance(stimulus, WantsLeave) and self.gives_leave:
+            asyncio.get_running_loop().call_soon(self.slot.give_leave, stimulus.generation)
+            return
         self.news.append(stimulus)
         self._arrived.set()
 

@@ -16,7 +16,7 @@ def test_an_executor_whose_worker_has_already_gone_ends_quietly():
     workers_end.close()
     reading, writing = os.pipe()
     with requests, executors_end:
-        fds = [executors_end.fileno(), reading, reading, writing, writing]
+        fds = [executors_end.fileno(), reading, reading, writing, writing, executors_end.fileno()]
         send_order(requests, (Start(1, Policy()), []), fds)
     with theirs, open(reading), open(writing, "w"):
         command = python_command("tidegraph.runtime.executor.fork_server", theirs.fileno())

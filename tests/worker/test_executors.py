@@ -21,9 +21,9 @@ from tests.worker.rig import EPOCH, Bench
 from tidegraph.errors import TaskError
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
+from tidegraph.protocol.worker_io import WantsLeave
 from tidegraph.runtime.executor.current import current_task
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.worker.child import Child
 from tidegraph.values.segments import Segment
 
 
@@ -236,19 +236,13 @@ async def test_executors_have_one_hash_seed_one_thread_and_outlive_signals():
 
 
 @on_loop
-async def test_no_run_starts_between_an_interruption_and_its_kill(tmp_path, monkeypatch):
-    def kill_late(child, kill=Child.kill):
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(1)
-        kill(child)
-
+async def test_no_run_acts_between_the_decision_to_kill_it_and_its_kill(tmp_path):
     async with Bench() as bench:
-        os.kill(pid := await bench.call(os.getpid), signal.SIGSTOP)
+        bench.gives_leave = False
         call = asyncio.ensure_future(bench.call((tmp_path / "begun").mkdir))
-        await until(lambda: bench.slot.has_batch)
-        with monkeypatch.context() as patch:
-            patch.setattr(Child, "kill", kill_late)
-            bench.slot.interrupt(0)
+        await until(lambda: any(isinstance(news, WantsLeave) for news in bench.news))
+        await asyncio.sleep(1)
+        bench.slot.kill(0)
         call.cancel()
         await until(bench.deaths)
         assert not (tmp_path / "begun").exists()

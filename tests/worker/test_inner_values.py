@@ -12,9 +12,10 @@ import pytest
 
 from tests.support.loops import on_loop, until
 from tests.worker.rig import Bench
-from tidegraph import Client, LocalCluster, TaskError
+from tidegraph import Client, LocalCluster, TaskError, keep_files
 from tidegraph.protocol.worker_io import Execute
 from tidegraph.runtime.executor.passing import exclusive_bytes
+from tidegraph.runtime.executor.recording import unrecorded
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.values import decode, encode
 from tidegraph.values.segments import LARGE
@@ -195,7 +196,8 @@ async def test_a_crash_is_blamed_on_the_reader():
 @pytest.mark.parametrize("make", [np.ones, np.ma.ones], ids=["as it is", "copied"])
 async def test_a_lease_that_runs_out_divides_a_unit_and_blames_nobody(make, tmp_path):
     def gated():
-        (tmp_path / "begun").touch()
+        with unrecorded():
+            (tmp_path / "begun").touch()
         while not (tmp_path / "open").exists():
             time.sleep(0.001)
         return make(ITEMS)
@@ -240,7 +242,7 @@ def chain(folder, last):
     """Once the first results have shown that the graph's values are large, the rest are inner."""
 
     def step(number, array):
-        with open(folder / "starts", "a") as log:
+        with unrecorded(), open(folder / "starts", "a") as log:
             print(number, file=log)
         array += 1
         return array
@@ -261,6 +263,7 @@ def test_a_retry_never_sees_what_the_first_try_did_to_its_input(client, tmp_path
         array += 100
         if not (tmp_path / "tried").exists():
             (tmp_path / "tried").touch()
+            keep_files()
             fail()
         return array.max()
 
@@ -271,6 +274,7 @@ def test_a_retry_after_an_error_repeats_nothing_else(client, tmp_path):
     def flaky(array):
         if not (tmp_path / "tried").exists():
             (tmp_path / "tried").touch()
+            keep_files()
             raise OSError
         return array.max()
 

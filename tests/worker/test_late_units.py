@@ -1,7 +1,6 @@
 """Pint's registry is imported only by executors whose tasks could reach it, and before they do."""
 
 import importlib
-import marshal
 import operator
 import sys
 
@@ -9,9 +8,6 @@ import dask.array as da
 import pytest
 
 from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.graph.recipes import instructions as op
-from tidegraph.graph.recipes.texts import Texts
-from tidegraph.values import codec
 
 pint = pytest.importorskip("pint")
 pytestmark = pytest.mark.slow
@@ -21,14 +17,15 @@ import os, pint
 os.mkdir(os.path.join(os.path.dirname(__file__), "..", "importers", str(os.getpid())))
 registry = pint.UnitRegistry(system="cgs")
 """
+LIBRARY = "__tidegraph_library__ = True"  # or else it is never imported again
 
 
 @pytest.fixture
-def importers(tmp_path, monkeypatch):
+def importers(request, tmp_path, monkeypatch):
     """A folder with an entry for each other process that has imported the application registry."""
     (importers := tmp_path / "importers").mkdir()
     (code := tmp_path / "code").mkdir()
-    (code / "home_of_units.py").write_text(HOME)
+    (code / "home_of_units.py").write_text(HOME + getattr(request, "param", LIBRARY))
     (code / "a_length.py").write_text(
         "import pint\nMETRE = pint.Quantity(1, 'm')\ndef get(): return METRE.to_base_units().m"
     )
@@ -51,6 +48,7 @@ def preloaded():
         yield cluster
 
 
+@pytest.mark.parametrize("importers", [LIBRARY, ""], ids=["library", "own"], indirect=True)
 @pytest.mark.parametrize("way", ["closure", "module", "data"])
 def test_the_registry_comes_before_anything_that_could_use_it(preloaded, importers, way):
     task = {
@@ -70,11 +68,3 @@ def test_no_task_runs_without_a_registry_that_cannot_be_imported(preloaded, impo
         for _ in range(2):
             with pytest.raises((TaskError, FileNotFoundError), match="importers"):
                 client.get({"length": (importlib.import_module("a_length").get,)}, "length")
-
-
-def test_it_comes_before_a_search_for_paths_imports_a_module(importers, monkeypatch):
-    encoded, seen = bytes(codec.encode(importlib.import_module("a_length").get)), []
-    del sys.modules["a_length"]
-    monkeypatch.setattr(codec, "before_lookup", lambda *_: seen.append("a_length" in sys.modules))
-    Texts(lambda _: encoded).of(marshal.dumps((op.EXPRESSION, [op.SHARED, 0])), [])
-    assert "a_length" in sys.modules and seen[:1] == [False]

@@ -19,6 +19,7 @@ from tests.support.loops import on_loop, until
 from tests.worker.rig import Bench
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.executor.recording import unrecorded
 
 _LARGE = 300_000  # travels as a blob, or in a segment
 _GRACE = 0.15  # in which a task that was going to start does
@@ -33,12 +34,14 @@ def _by_value():
 
 def wait_at(gate):
     while Path(gate, "shut").exists():
-        Path(gate, "reached").touch()
+        with unrecorded():
+            Path(gate, "reached").touch()
         time.sleep(0.002)
 
 
 def start(folder, *_):
-    Path(folder, "started").touch()
+    with unrecorded():  # or the recorder would hold it, and hide that the task has started
+        Path(folder, "started").touch()
 
 
 def unpickle(gate, _padding):

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.scheduler.stepping import Stepper
+from tidegraph.core.scheduler.tuning import SLOW_DISK_LAG
 from tidegraph.core.worker import WorkerCore
 from tidegraph.protocol import control, scheduler_io
 from tidegraph.protocol import worker_io as io
@@ -69,3 +70,22 @@ def test_spare_segments_push_no_value_out(spares, spills):
     core.step(1, [io.Executed(0, 0, [1], [LIMIT // 2], [1], [1], [])])
     instructions = core.step(2, [io.MemorySampled(LIMIT // 5, [0], [0], spares=spares)])
     assert any(type(each) is io.Spill for each in instructions) == spills
+
+
+@pytest.mark.parametrize(("writes_a_second", "is_slow"), [(20, False), (2, True)])
+def test_a_disk_that_is_always_busy_with_tiny_spills_is_judged_by_their_time(
+    writes_a_second, is_slow
+):
+    core, spills, lags = worker_running(0), [], []
+    core.step(0, [io.MemorySampled(LIMIT * 6 // 10, [0], [0])])
+    for name in range(1, 6 * writes_a_second):
+        now = name / writes_a_second
+        orders = [control.Assign(7, name + 1, [name], [0], [0], [], [], [])]
+        orders += [control.Ping(now, now)] * (name % writes_a_second == 0)
+        stimuli = [io.Executed(0, 0, [name], [1000], [name], [1], []), io.FromScheduler(orders)]
+        stimuli += [io.Spilled(spills.pop(), True)] if spills else []
+        for each in core.step(now, stimuli):
+            spills += [each.spill] if type(each) is io.Spill else []
+            reports = each.messages if type(each) is io.Report else []
+            lags += [x.disk_lag for x in reports if type(x) is control.Pong]
+    assert core.spilled and (max(lags) > SLOW_DISK_LAG) == is_slow

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tidegraph.graph import mounts
 from tidegraph.runtime.confinement import paths
 
 NFS = """\
@@ -21,7 +22,7 @@ def test_nfs_mounts_of_parts_of_one_export_are_recognised(tmp_path, monkeypatch,
         (tmp_path / name).mkdir(parents=True)
     (tmp_path / "lab").symlink_to("all/our lab")
     (tmp_path / "alias").symlink_to("all")
-    table = paths._parse_mounts(NFS.format(tmp_path, kind).encode())
+    table = mounts._parse_mounts(NFS.format(tmp_path, kind).encode())
     monkeypatch.setattr(paths, "mount_table", lambda: table)
 
     def others(name):

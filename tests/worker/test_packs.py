@@ -9,6 +9,7 @@ import pytest
 from tidegraph.protocol.wire import PIECE_BYTES
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.packs import PackName
+from tidegraph.runtime.checkpoints.places import SharedFolder
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.worker.store import Store
 from tidegraph.values.segments import view_of
@@ -29,7 +30,8 @@ def scenario(play, root, patience=60.0):
         await until(lambda: os.listdir(root))
         store = Store(EPOCH, 1 << 30, None, lambda _: None, lambda _: 1)
         try:
-            await play(folders, store, PackTransfers(root, EPOCH, store.pool, patience, [b"key"]))
+            packs = PackTransfers(SharedFolder(root), EPOCH, store.pool, patience, [b"key"])
+            await play(folders, store, packs)
         finally:
             store.close()
 
@@ -113,7 +115,7 @@ def test_no_damage_to_a_pack_gives_a_wrong_value(tmp_path):
 
 def test_a_pack_that_no_worker_wrote_is_refused(tmp_path):
     async def play(_, store, packs):
-        forger = PackTransfers(tmp_path, EPOCH, store.pool, 60.0, [b"a guess"])
+        forger = PackTransfers(SharedFolder(tmp_path), EPOCH, store.pool, 60.0, [b"a guess"])
         assert await forger.save(GRAPH, PACK, [1], lambda _: [memoryview(b"a pickle")])
         with pytest.raises(OSError, match="forged"):
             await packs.restore(GRAPH, PACK, [1])
@@ -163,6 +165,6 @@ def test_syncs_of_names_hold_up_no_writer(tmp_path, monkeypatch):
             release.set()
         assert all(await asyncio.gather(*saves))
 
-    monkeypatch.setattr("tidegraph.runtime.checkpoints.packs.sync_folder", sync_folder)
+    monkeypatch.setattr("tidegraph.runtime.checkpoints.places.sync_folder", sync_folder)
     scenario(play, tmp_path)
     assert set(synced) == {*tmp_path.iterdir(), tmp_path, tmp_path.parent}

@@ -12,6 +12,7 @@ from dask.array.core import getter
 
 from tidegraph import Client, LocalCluster
 from tidegraph.runtime.executor import read_ahead
+from tidegraph.runtime.executor.recording import unrecorded
 
 zarr = pytest.importorskip("zarr")
 DATA = np.arange(24.0 * 4).reshape(24, 4) + 1
@@ -25,7 +26,7 @@ class Slow(zarr.storage.LocalStore):
     async def get(self, key, *args, **named):
         if key.startswith(("c/", "v/c/")):
             folder, row, column = key.rsplit("/", 2)
-            with open(self.root / "reads", "a") as reads:
+            with unrecorded(), open(self.root / "reads", "a") as reads:
                 print(time.monotonic(), file=reads)
             if int(row) not in range(len(DATA)):
                 (self.root / "outside").touch()

@@ -22,6 +22,7 @@ from tidegraph.net.auth.users import add_user
 from tidegraph.net.transfer.fetcher import Fetcher, PrivateMemory
 from tidegraph.protocol.control import Peer, Slice
 from tidegraph.protocol.names import FIRST_BUNDLE
+from tidegraph.runtime.executor.recording import unrecorded
 
 CHUNK = 500_000  # elements: 4 MB
 
@@ -59,7 +60,8 @@ def two_passes(count, gate=int):
 
 def gate_in(folder):
     def gate():
-        (folder / "waiting").touch()
+        with unrecorded():
+            (folder / "waiting").touch()
         while not (folder / "go").exists():
             time.sleep(0.01)
         return 0
@@ -129,7 +131,7 @@ def test_values_reach_peers_and_clients_when_no_port_can_be_reached():
 
 def test_sigterm_drains_without_losing_values(tmp_path):
     def make(i):
-        with (tmp_path / "runs").open("a") as runs:
+        with unrecorded(), (tmp_path / "runs").open("a") as runs:
             runs.write("x")
         return np.full(CHUNK, i)
 
@@ -176,7 +178,7 @@ def test_workers_wait_for_a_scheduler_and_die_with_their_launcher(tmp_path):
         with LocalCluster(0) as cluster, Client(cluster) as client:
             (tmp_path / "cluster.json").symlink_to(cluster.cluster_file)
             wait_for(lambda: len(joined(client)) == 3)
-            wait_for(lambda: len(family.children(recursive=True)) == 9)  # with fork servers
+            wait_for(lambda: len(family.children(recursive=True)) == 12)  # servers, recorders
             descendants = [child.pid for child in family.children(recursive=True)]
             for pid in joined(client):
                 assert not any("numpy" in m.path for m in psutil.Process(pid).memory_maps())

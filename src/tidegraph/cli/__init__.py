@@ -10,9 +10,10 @@ from typing import NoReturn
 
 import click
 
-from tidegraph.cli import forensics, give_up, operate, serve, simulate, slurm, users
+from tidegraph import unsupported
+from tidegraph.cli import doctor, forensics, give_up, operate, serve, share, simulate, slurm, users
 from tidegraph.cli.messages import printable
-from tidegraph.errors import TidegraphError
+from tidegraph.errors import ClusterError, TidegraphError
 from tidegraph.version import VERSION
 
 
@@ -29,13 +30,16 @@ from tidegraph.version import VERSION
         operate.dashboard,
         operate.cancel,
         operate.retry,
+        operate.aside,
         operate.drain,
         operate.release,
         give_up.give_up,
+        share.share,
         forensics.why,
         forensics.replay,
         forensics.timeline,
         simulate.simulate,
+        doctor.doctor,
         users.user,
         users.worker_file,
     ],
@@ -49,6 +53,9 @@ def tidegraph() -> None:
     memory-limit in the TOML file named by --config, in that order of precedence. In the file, a
     table such as [worker] holds settings for that command alone.
     """
+    is_serving = click.get_current_context().invoked_subcommand in ("up", "scheduler", "worker")
+    if is_serving and (why := unsupported.off_linux()):
+        raise ClusterError(why)
 
 
 def main() -> NoReturn:

@@ -53,7 +53,7 @@ def replay(log_dirs: tuple[Path, ...], from_snapshots: bool, jobs: int | None) -
     from tidegraph.eventlog.reader import find_logs
     from tidegraph.eventlog.replay import check_afresh
 
-    logs = find_logs(*log_dirs)
+    logs = find_logs(*log_dirs, of_files_too=True)
     steps = failed = 0
     for verdict in check_afresh(logs, jobs or len(os.sched_getaffinity(0)), from_snapshots):
         steps += verdict.steps

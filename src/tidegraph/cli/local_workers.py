@@ -37,7 +37,8 @@ def local_workers(config: WorkerConfig, count: int) -> Iterator["Service"]:
     async def start(driver: "Driver") -> AsyncIterator[None]:
         os.write(give_cue, b"!")
         with contextlib.ExitStack() as stack:
-            if driver.config.checkpoint_dir and driver.config.state_dir:
+            storage = driver.config.checkpoint_dir or driver.config.checkpoint_bucket
+            if storage and driver.config.state_dir:
                 draining = _drain_on_sigterm(driver, launcher, config.drain_grace)
                 stack.callback(asyncio.create_task(draining).cancel)
             yield

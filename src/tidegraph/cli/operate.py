@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from tidegraph.cli.messages import printable
 from tidegraph.cli.paths import FILE
 from tidegraph.cli.settings import Command, Job, cluster_file, job, seconds, setting
 
@@ -132,18 +133,17 @@ def dashboard(part: str | None, cluster_file: Path) -> None:
 
 @click.command(cls=Command)
 @click.argument("jobs", metavar="JOB...", nargs=-1, required=True, type=job)
+@click.option("--force", is_flag=True, help="Kill tasks that may be writing, instead of waiting.")
 @cluster_file
-def cancel(jobs: tuple[Job, ...], cluster_file: Path) -> None:
+def cancel(jobs: tuple[Job, ...], force: bool, cluster_file: Path) -> None:
     """Cancel jobs, by the ids that status and Job.id give."""
+    from tidegraph.cli.cancelling import cancel_jobs
     from tidegraph.cli.remote import Conversation, converse
-    from tidegraph.protocol.job_ids import format_job_id
-    from tidegraph.protocol.wire import AskCancel
 
     async def talk(scheduler: Conversation) -> None:
         for doomed in jobs:
             doomed.require_origin(scheduler.origin)
-            await scheduler.ask(AskCancel, doomed.graph)
-            click.echo(f"Cancelled job {format_job_id(scheduler.origin, doomed.graph)}.")
+        await cancel_jobs(scheduler, [doomed.graph for doomed in jobs], force)
 
     converse(cluster_file, talk)
 
@@ -151,8 +151,9 @@ def cancel(jobs: tuple[Job, ...], cluster_file: Path) -> None:
 @click.command(cls=Command)
 @click.argument("jobs", metavar="JOB...", nargs=-1, required=True, type=job)
 @click.option("--wait", is_flag=True, help="Return only once they have ended.")
+@click.option("--mix-libraries", is_flag=True, help="Go on though workers have gained libraries.")
 @cluster_file
-def retry(jobs: tuple[Job, ...], wait: bool, cluster_file: Path) -> None:
+def retry(jobs: tuple[Job, ...], wait: bool, mix_libraries: bool, cluster_file: Path) -> None:
     """Have your failed detached jobs go on, and run only what is missing."""
     from tidegraph.client.client import Client
 
@@ -162,9 +163,34 @@ def retry(jobs: tuple[Job, ...], wait: bool, cluster_file: Path) -> None:
             if not each._has_failed():
                 raise click.ClickException(f"job {each.id} has not failed")
         for each in found:
-            click.echo(f"Retrying job {each.retry().id}.")
+            click.echo(f"Retrying job {each.retry(mix_libraries=mix_libraries).id}.")
         for each in found if wait else ():
             each.wait()
+
+
+@click.command(cls=Command)
+@click.option("--recover", nargs=2, metavar="ID FOLDER", help="Copy those into a new folder.")
+@click.option("--discard", multiple=True, metavar="ID", help="Delete those.")
+@cluster_file
+def aside(recover: tuple[str, str] | None, discard: tuple[str, ...], cluster_file: Path) -> None:
+    """List the files that were set aside when your lost runs were undone, or get them back."""
+    from tidegraph.client.client import Client
+
+    with Client(cluster_file, progress=False) as client:
+        try:
+            if recover:
+                client.recover_aside(*recover)
+            for each in discard:
+                client.discard_aside(each)
+        except KeyError as error:
+            raise click.ClickException(error.args[0]) from None
+        except OSError as error:
+            raise click.ClickException(str(error).partition("\n")[0]) from None
+        for x in () if recover or discard else client.list_aside():
+            click.echo(printable(f"{x.id}  {x.time:%Y-%m-%d %H:%M:%S}  {x.host}  {x.task}"))
+            more = [f"and {x.total - len(x.paths)} more"] * (x.total > len(x.paths))
+            for line in x.paths + more:
+                click.echo(printable(f"    {line}"))
 
 
 @click.command(cls=Command)

@@ -10,6 +10,7 @@ import click
 # A path that is like one of these is taken at its word only if it exists.
 _NOT_A_PATH: Final = re.compile(r"""^[\s"'\[]|\s$|://""")
 _NOT_ONE_PATH: Final = re.compile(r"""[\s"',;*?\[\]{}]""")
+_LOOK_SECONDS: Final = 2.0
 _VARIABLE: Final = re.compile(r"\$\{?(\w*)")
 
 
@@ -40,6 +41,21 @@ def several(text: str) -> list[Path]:
     return list(map(Path, paths))
 
 
+def bucket(text: str) -> str:
+    """Raises ``ValueError`` unless it is the URL of remote storage, whose library is installed."""
+    import fsspec
+
+    if not (url := re.fullmatch(r"(\w+)://[^/\s*?\[][^\s*?\[]*", text)):
+        raise ValueError(f"{text!r} is not a URL such as s3://bucket/prefix")
+    if url[1] in ("file", "local", "memory"):
+        raise ValueError(f"{text!r} is no bucket: give a folder to --checkpoint-dir")
+    try:
+        fsspec.get_filesystem_class(url[1])
+    except ImportError as error:
+        raise ValueError(str(error)) from None
+    return text
+
+
 class _Path(click.Path):
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
         try:
@@ -48,6 +64,20 @@ class _Path(click.Path):
             self.fail(str(error), param, ctx)
 
 
+class _Storage(_Path):
+    """It may hang, and a scheduler can start without it."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        from tidegraph.runtime.checkpoints.threads import DaemonPool
+
+        look = DaemonPool(1, "tidegraph-options").submit(super().convert, value, param, ctx)
+        try:
+            return look.result(_LOOK_SECONDS)
+        except TimeoutError:
+            return Path(os.path.expandvars(os.path.expanduser(value)))
+
+
+STORAGE: Final = _Storage(file_okay=False, path_type=Path)
 FOLDER: Final = _Path(file_okay=False, path_type=Path)
 FILE: Final = _Path(dir_okay=False, path_type=Path)
 EXISTING_FILE: Final = _Path(exists=True, dir_okay=False, path_type=Path)

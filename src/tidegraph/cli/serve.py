@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Final
 
 import click
 
-from tidegraph.cli.paths import FOLDER, several
+from tidegraph.cli.paths import FOLDER, STORAGE, bucket, several
 from tidegraph.cli.settings import (
     Command,
     Several,
@@ -24,8 +24,10 @@ from tidegraph.cli.settings import (
     setting,
     settings,
     size,
+    variable_names,
 )
 from tidegraph.net import shape
+from tidegraph.net.sockets import address_of, is_wildcard
 
 if TYPE_CHECKING:
     from tidegraph.eventlog import LogSettings
@@ -110,9 +112,37 @@ _scheduler = settings(
     # journal/runs-of-the-rebuilt-scheduler.md.
     setting(
         "--checkpoint-dir",
-        type=FOLDER,
+        type=STORAGE,
         help="A folder that every worker sees at this path. Checkpoints go there, where they "
         "outlive all workers, instead of into other workers' memory.",
+    ),
+    setting(
+        "--checkpoint-bucket",
+        type=bucket,
+        metavar="URL",
+        help="For workers that share no folder, such as s3://bucket/prefix. Checkpoints go there, "
+        "encrypted. The scheduler and each worker use their own credentials, as fsspec finds them.",
+    ),
+    setting(
+        "--drain-space",
+        type=size,
+        default="4GiB",
+        help="Without either, how much of the state's disk may hold the data of draining "
+        "workers that no other worker can take.",
+    ),
+    setting(
+        "--shared",
+        cls=Several,
+        type=several,
+        metavar="PATH[:PATH...]",
+        help="Folders that every worker must have. One that lacks any takes no task. Mark each "
+        "with `tidegraph share`, unless it is itself a network's mount.",
+    ),
+    setting(
+        "--compare-mounts/--no-compare-mounts",
+        default=True,
+        help="Without --shared, run nothing on a worker that lacks a mount which the client or "
+        "another worker has. Turn it off if tasks need no shared folder.",
     ),
     setting("--state/--no-state", default=True, help="Keep what a restart needs to resume graphs."),
     setting(
@@ -159,6 +189,14 @@ _worker = settings(
         type=resources,
         metavar="NAME=N[,NAME=N...]",
         help="What each worker has for the tasks that ask for it, such as GPU=1.",
+    ),
+    setting(
+        "--machine-variables",
+        cls=Several,
+        type=variable_names,
+        metavar="NAME[,NAME...]",
+        help="Environment variables that tasks' own code takes from the worker, such as "
+        "SCRATCH or AWS_*.",
     ),
     setting("--spill-dir", type=FOLDER, help="Where values overflow to.  [default: $TMPDIR]"),
     setting(
@@ -235,6 +273,12 @@ def scheduler(**options: Any) -> None:
     metavar="HOST:PORT[-PORT]",
     help="For peers.  [default: any port, on the interface that reaches the scheduler]",
 )
+@setting(
+    "--interface",
+    type=address_of,
+    metavar="NAME",
+    help="The network interface for peers, such as ib0, in place of --listen's host.",
+)
 @_advertise
 @setting("--machine", help="The same for workers that fail together.  [default: the host name]")
 @setting("--label", help="Any text, such as a batch job's id, for status --json to show.")
@@ -245,6 +289,9 @@ def worker(count: int | None, listen: tuple[str, int, int] | None, **options: An
     from tidegraph.runtime.worker.memory import machine_memory
 
     host, first, last = listen or ("", 0, 0)
+    if options["interface"] and not is_wildcard(host):
+        raise click.UsageError("--interface and the host in --listen say the same: give only one")
+    host = options["interface"] or host
     ports = last - first + 1
     if options["slots"] == _AUTO or not (options["slots"] or count or _is_sized(options)):
         cores = min(shape.usable_cores(), max(1, machine_memory() // _LEAST_SLOT_BYTES))
@@ -274,7 +321,7 @@ def up(workers: int | None, **options: Any) -> None:
     guards = guards_in_file() if options["confine"] else ()
     places = ("state-dir", "state-mirror") if options["state"] else ()
     mind_ignored("worker", vital=guards)
-    mind_ignored("scheduler", vital=("checkpoint-dir", "tls", *places))
+    mind_ignored("scheduler", vital=("checkpoint-dir", "checkpoint-bucket", "tls", *places))
     if options["slots"] == _AUTO:
         count, options["slots"] = shape.whole_machine(shape.usable_cores(), workers, alone=True)
     else:
@@ -311,6 +358,8 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
     from tidegraph.runtime.scheduler import SchedulerConfig
 
     require_on("state", "state_dir", "state_mirror")
+    if options["checkpoint_dir"] and options["checkpoint_bucket"]:
+        raise click.UsageError("give --checkpoint-dir or --checkpoint-bucket, not both")
     path: Path = options["cluster_file"]
     state_dir = options["state_dir"] or private_folder(path) / "state"
     return SchedulerConfig(
@@ -319,6 +368,8 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         advertise=options["advertise"] or "",
         tls=options["tls"],
         client_wait=options["client_wait"],
+        shared=[os.path.abspath(x) for x in options["shared"] or ()],
+        compares_mounts=options["compare_mounts"] and not options["shared"],
         settings=SchedulerSettings(
             lease=options["lease"],
             memory_budget=options["memory_budget"],
@@ -328,7 +379,9 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         spool_dir=options["spool_dir"],
         spool_memory=options["spool_memory"],
         checkpoint_dir=options["checkpoint_dir"],
+        checkpoint_bucket=options["checkpoint_bucket"] or "",
         state_dir=state_dir if options["state"] else None,
+        drain_space=options["drain_space"],
         state_mirror=options["state_mirror"] if options["state"] else None,
         standby=options.get("standby", False),
         direct_connections=options["direct_connections"],
@@ -364,6 +417,7 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         machine=options.get("machine") or "",
         label=options.get("label") or "",
         resources=dict(options["resources"]),
+        machine_variables=options["machine_variables"],
         spill_dir=spill_dir,
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],

@@ -289,6 +289,13 @@ def resources(text: str) -> list[tuple[str, float]]:
     return list(checked_resources(given).items())
 
 
+def variable_names(text: str) -> list[str]:
+    for name in (names := text.replace(",", " ").split()):
+        if not re.fullmatch(r"[\w*]+", name):
+            raise ValueError(f"{name!r} is not a variable's name, or a pattern such as AWS_*")
+    return names
+
+
 def host_and_ports(text: str) -> tuple[str, int, int]:
     """The host, and the first and last port, of ``HOST:PORT`` or ``HOST:PORT-PORT``."""
     if match := _PORTS.fullmatch(text):

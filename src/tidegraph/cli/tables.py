@@ -50,9 +50,18 @@ def print_status(report: StatusReport, keys: TaskKeys, everything: bool) -> None
     if driver.stranded:
         stranded = amount(driver.stranded)
         console.print(f"The spool disk is full or failing: {stranded} waits.", style="bold red")
+    for sentence in driver.lacking:
+        console.print(f"Taking no task: {sentence}.", style="bold red")
     for gap, exposed in driver.unconfined.items():
         where = f"{len(exposed)} workers, such as" if exposed[1:] else "worker"
         console.print(f"Not confined: on {where} {exposed[0]}, tasks can {gap}.", style="bold red")
+    for reason, blind in driver.unwatched.items():
+        where = f"{len(blind)} workers, such as" if blind[1:] else "worker"
+        console.print(
+            f"Files are not watched on {where} {blind[0]} ({reason}). A task that is lost there "
+            "fails, unless it has retries or side_effects=False.",
+            style="bold red",
+        )
     for title, rows in (
         ("Graphs", [_graph(graph, driver.origin) for graph in cluster.graphs]),
         ("Failed, and can be retried", [_failed(x, driver.origin) for x in cluster.failed]),

@@ -4,7 +4,6 @@ import dis
 import functools
 import inspect
 import itertools
-import re
 from collections import ChainMap
 from collections.abc import Collection
 from types import FrameType, FunctionType, MethodType
@@ -13,12 +12,6 @@ from typing import Any, Final
 _SUSPENDING: Final = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _ATTRIBUTES: Final = ("LOAD_ATTR", "LOAD_METHOD")
 _NO_CALLEE: Final = ("PUSH_NULL", "EXTENDED_ARG", "KW_NAMES", "LOAD_CONST")  # though at its place
-_CONSUMERS: Final = ("list", "tuple", "sum", "max", "min", "sorted", "extend", "map")
-_LOADS_A_VARIABLE: Final = re.compile("LOAD_(FAST|NAME|GLOBAL|DEREF)")
-_BEFORE_A_LOOP: Final = (  # from Python 3.12, a comprehension is set up in line
-    *("GET_ITER", "SWAP", "LOAD_FAST_AND_CLEAR", "MAKE_CELL"),
-    *("BUILD_LIST", "BUILD_SET", "BUILD_MAP"),
-)
 _IN_AN_EXIT: Final = ("SWAP", "LOAD_CONST", "PRECALL", "CALL", "POP_TOP")
 _IDLE_MANAGERS: Final = (  # any other may commit, or roll back
     *("open_dataset", "open_dataarray", "open_datatree", "open_mfdataset", "open_zarr"),
@@ -91,45 +84,6 @@ def is_direct(frame: FrameType, place: int, called: Collection[str]) -> bool:
     found = _named_by(callee, frame)
     is_python = isinstance(found, FunctionType | MethodType | functools.partial)
     return is_python or hasattr(found, "__wrapped__") or inspect.isfunction(type(found).__call__)
-
-
-def is_iterating(frame: FrameType) -> bool:
-    """Of one that is being given an item: whether it is taking each in turn."""
-    steps = [x for x in dis.get_instructions(frame.f_code) if x.offset <= frame.f_lasti]
-    if steps[-1].opname in ("FOR_ITER", "LIST_EXTEND", "CALL_FUNCTION_EX", "SEND"):
-        return True
-    return any(step.argval in _CONSUMERS for step in _callee(steps, steps[-1])[-1:])
-
-
-def is_counting(frame: FrameType, count: int) -> bool:
-    """Whether its last argument or subscript is the variable of a loop over ``range(count)``."""
-    steps = [x for x in dis.get_instructions(frame.f_code) if x.offset <= frame.f_lasti]
-    steps = [x for x in steps if x.opname not in ("PRECALL", "EXTENDED_ARG") or x is steps[-1]]
-    if not _LOADS_A_VARIABLE.search(steps[-2].opname):
-        return False
-    name = _variables(steps[-2])[-1]
-    stores = [n for n, x in enumerate(steps) if "STORE" in x.opname and _variables(x)[0] == name]
-    if not stores or steps[stores[-1] - 1].opname != "FOR_ITER":
-        return False
-    if steps[stores[-1] - 1].argval <= frame.f_lasti:  # that loop has ended
-        return False
-    steps = steps[: stores[-1] - 1]
-    if ".0" in (steps[-1].argval, steps[-2].argval):  # a comprehension, which is given its iterator
-        counter = frame.f_locals[".0"]
-        if type(counter) is not type(iter(range(0))):
-            return False
-        numbers: Any = counter.__reduce__()[1][0]  # from Python 3.12, only those that are left
-        return bool(numbers == range(count))
-    end = 1 + max(n for n, x in enumerate(steps) if x.opname not in _BEFORE_A_LOOP)
-    start = max((n for n, x in enumerate(steps[:end]) if x.argval == "range"), default=end)
-    bound = [x for x in steps[start + 1 : end - 1] if x.opname != "PUSH_NULL"]
-    if len(bound) > 1 and bound[-1].argval == "npartitions":
-        return getattr(_named_by(bound[:-1], frame), "npartitions", None) == count
-    return bool(bound) and type(found := _named_by(bound, frame)) is int and found == count
-
-
-def _variables(step: dis.Instruction) -> tuple[Any, ...]:
-    return step.argval if type(step.argval) is tuple else (step.argval,)
 
 
 def _begins(step: dis.Instruction, call: dis.Instruction) -> bool:

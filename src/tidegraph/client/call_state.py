@@ -23,6 +23,9 @@ class Graph(Protocol):
     sources: set["Graph"]  # those that it reads, whose errors are its own
 
     @property
+    def id(self) -> str: ...
+
+    @property
     def cluster(self) -> tuple[str, int]: ...
 
     def error_of(self, failed: GraphFailed) -> Exception: ...
@@ -33,7 +36,7 @@ class Graph(Protocol):
 
     def note_heard(self, tasks: list[int]) -> None: ...
 
-    def await_unwinding(self, tasks: set[int]) -> None: ...
+    def await_stop(self, tasks: set[int], force: bool) -> None: ...
 
     def secure(
         self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]
@@ -77,6 +80,7 @@ class Lost:
 class Call:
     __slots__ = (
         "__weakref__",
+        "_cancelled_at",
         "_watchers",
         "again",
         "attempt",
@@ -95,6 +99,7 @@ class Call:
         # An encoded value, one that is held, an error, or a way to unpickle an error.
         self.outcome: bytes | Held | Exception | Callable[[], Exception] | None = None
         self.place: tuple[Graph, int] | None = None  # while the cluster is running it
+        self._cancelled_at: tuple[Graph, int] | None = None  # where its run may be going on
         self._watchers: tuple[Watcher, ...] = ()
         self.again: Any = None  # how to send it again, while that may be wanted and is allowed
         self.attempt = 0
@@ -145,7 +150,9 @@ class Call:
         self._settle("cancelled", error, ("pending", "finished", "error"))
         if (place := self.place) is not None:
             place[0].forget(place[1])
-            if_sent(*place)
+            self._cancelled_at = place if pending else self._cancelled_at
+        if self._cancelled_at is not None:
+            if_sent(*self._cancelled_at)
         return pending
 
     def withdraw(self) -> None:

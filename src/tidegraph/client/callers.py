@@ -26,9 +26,10 @@ _WRITERS: Final = {  # likewise, which write nothing after their graph
 _IN_WRITERS: Final = {"compute", "persist", "compute_as_if_collection", "sync"}
 _CARRIERS: Final = {  # modules that only hand on a value or an error
     *(f"tidegraph.client.{name}" for name in ("client", "current", "retrying", "file_savers")),
-    "tidegraph.client.writing",
+    *("tidegraph.client.writing", "tidegraph.client.partition_ends"),
     *("tidegraph.graph.writes.interrupts", "tidegraph.graph.recipes.library_hooks"),
     *(
+        "tidegraph.graph.safeguards.checks",
         "tidegraph.graph.writes.zarr_shards",
         "concurrent.futures.thread",
         "concurrent.futures._base",

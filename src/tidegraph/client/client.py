@@ -1,11 +1,11 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
+import contextlib
 import dataclasses
 import functools
 import logging
 import math
 import os
-import sys
 import time
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
@@ -19,17 +19,21 @@ from tidegraph.client import (
     calls,
     current,
     dask_defaults,
+    display,
     finishing,
     kept_classes,
+    naming,
     notices,
     retrying,
     submission,
 )
+from tidegraph.client.aside import SettingAside
 from tidegraph.client.call_state import Held
+from tidegraph.client.cluster import Cluster
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
 from tidegraph.client.environment import Module, archive_modules
-from tidegraph.client.futures import cancelling, chores, waiting
+from tidegraph.client.futures import cancelling, chores, of_jobs, waiting
 from tidegraph.client.futures.dispatcher import Dispatcher
 from tidegraph.client.futures.executor import ClientExecutor
 from tidegraph.client.futures.future import Deadline, Future, as_settled, seal_values
@@ -68,10 +72,10 @@ _PLAIN: Final = (list, tuple, set, frozenset)
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
-class Client(Publishing):
+class Client(Publishing, SettingAside):
     """Runs Dask graphs and collections on a cluster. Any number of threads may share one.
 
-    ``cluster`` is a ``LocalCluster`` or the path of a cluster file. By default it is the file named
+    ``cluster`` is a cluster object or the path of a cluster file. By default it is the file named
     by ``$TIDEGRAPH_CLUSTER``, or else a ``LocalCluster`` that lasts as long as the client. The
     client connects in the background, and reconnects if the scheduler is restarted.
 
@@ -96,7 +100,8 @@ class Client(Publishing):
             to try it, and raises ``UnusableEnvironment`` if that fails.
         progress: whether to show a bar; by default, on a terminal or in a notebook.
         user: whose share of the cluster to use. Only an administrator's cluster file may choose.
-        name: what its jobs are called, unless a call says otherwise; by default, as the script is.
+        name: what its jobs are called, unless a call says otherwise. By default each is named by
+            the line that made it and by what it writes, and futures by the script.
         default: False makes it Dask's scheduler only inside a ``with`` block. True keeps it open
             even if nothing refers to it.
         local: ``n_workers`` and other arguments for a ``LocalCluster`` of its own.
@@ -109,7 +114,7 @@ class Client(Publishing):
 
     def __init__(
         self,
-        cluster: LocalCluster | str | os.PathLike[str] | None = None,
+        cluster: Cluster | str | os.PathLike[str] | None = None,
         *,
         retries: int = 0,
         timeout: Timeout = None,
@@ -125,7 +130,7 @@ class Client(Publishing):
         outage_timeout: float | None = None,
         **local: Any,
     ) -> None:
-        self.name = name or _script_name()
+        self.name = name or naming.script_name()
         self.retries = retries
         self.timeout = timeout
         self.speculate = speculate
@@ -146,17 +151,17 @@ class Client(Publishing):
             raise TypeError(f"a client of an existing cluster takes no {', '.join(local)}")
         elif "://" in str(cluster):
             raise ValueError(_NO_ADDRESSES)
-        self.cluster = cluster if isinstance(cluster, LocalCluster) else None
-        path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
+        self.cluster = cluster if isinstance(cluster, Cluster) else None
+        path = cluster.cluster_file if isinstance(cluster, Cluster) else cluster
         self._connection = Connection(
             os.path.expanduser(path), user, outage_timeout, compares_versions=environment is None
         )
-        if self.cluster is not None:  # whose folder goes even if this process is killed
+        if isinstance(cluster, LocalCluster):  # whose folder goes even if this process is killed
             self._connection.editions = Editions(os.path.dirname(path))
         self._writing: set[WritingJob] = set()
         self._dispatcher = Dispatcher(self._connection)
         parts = self._connection, own, self._writing, self._dispatcher
-        self._close = weakref.finalize(self, _close, *parts)
+        self._close = weakref.finalize(self, _close_unasked, *parts)
         chores.call_as_a_child_exits(self._close)
         finishing.connections.add(self._connection)
         current.enter(self._connection, self)
@@ -179,23 +184,28 @@ class Client(Publishing):
             f"<Client of {self._connection.cluster_file}{'' if self._close.alive else ', closed'}>"
         )
 
+    def _repr_html_(self) -> str:
+        latest = {"Latest job": job} if (job := self._connection.last_job) else {}
+        return display.cluster_card("Tidegraph client", self._connection, latest)
+
     if not TYPE_CHECKING:
 
         def __getattr__(self, name: str) -> Any:
             raise unsupported.missing(self, name)
 
-    def close(self) -> None:
+    def close(self, timeout: float | None = None, *, force: bool = False) -> None:
         """Cancel unfinished jobs, except detached ones, and free what was persisted.
 
-        It first waits for whatever was given to ``fire_and_forget``, and after a task's error for
-        the tasks that have started.
+        It first waits for whatever was given to ``fire_and_forget``. Then it waits for tasks that
+        may be writing, unless ``force`` or Ctrl-C kills them. It raises ``StillRunning`` after
+        ``timeout`` seconds of that, or if they cannot be heard. The client is closed all the same.
         """
         try:
             if self._close.alive:
                 self._dispatcher.chores.warn_of_unfinished()
         finally:
             if parts := self._close.detach():
-                _close(*parts[2], script_goes_on=True)
+                _close(*parts[2], force=force, timeout=math.inf if timeout is None else timeout)
 
     def get(
         self,
@@ -222,9 +232,10 @@ class Client(Publishing):
         job = self._start(dsk, keys, self._options(*given, keep_going, is_waited_for=True))
         return retrying.waiting(job, job.result)
 
-    def _start_unnoticed(self, dsk: Any, keys: Any) -> Job:
-        """For a graph that the user did not ask for, and is not waiting for."""
-        options = self._options(None, None, None, None, 0, (), None, is_asked_for=False)
+    def _start_unnoticed(self, dsk: Any, keys: Any, is_urgent: bool = False) -> Job:
+        """For a graph that the user did not ask for."""
+        priority = whole_priority(math.inf) if is_urgent else 0
+        options = self._options(None, None, None, None, priority, (), None, is_asked_for=False)
         return self._start(dsk, keys, options)._lighten()
 
     def compute(
@@ -240,16 +251,29 @@ class Client(Publishing):
         keep_going: bool | None = None,
         optimize_graph: bool = True,
         sync: bool = False,
+        wait: bool = True,
     ) -> Any:
         """Like ``dask.compute``: a tuple of the arguments, in order, with collections computed.
 
-        It always waits. For one argument, Dask distributed's ways of getting the bare value work
+        For one argument, Dask distributed's ways of getting the bare value work
         too: ``sync=True``, ``gather(compute(x))`` and ``compute(x).result()``. As there, one
         list, tuple or set of collections gives a list with an item for each, but of their values.
+
+        Without ``wait`` it returns at once, with a ``Future`` in place of each value, and for one
+        argument just that future. They are one job, so they finish or fail together.
         """
+        if sync and not wait:
+            raise TypeError("sync=True waits, and wait=False does not: give only one")
         is_several = len(arguments) == 1 and type(arguments[0]) in _PLAIN
-        found = _collections_in(tuple(arguments[0]) if is_several else arguments, optimize_graph)
+        found = _collections_in(
+            each := tuple(arguments[0] if is_several else arguments), optimize_graph
+        )
         given = retries, timeout, speculate, side_effects, priority, modules, name
+        if not wait:
+            job = self._start(*found.graph(), self._options(*given, keep_going), found.restore)
+            keys = [self._dispatcher.new_key("compute", self) for _ in each]
+            futures = of_jobs.futures_for(job._lighten(), keys)
+            return futures if is_several else futures[0] if len(each) == 1 else tuple(futures)
         job = self._start(*found.graph(), self._options(*given, keep_going, is_waited_for=True))
 
         def finish() -> Any:
@@ -346,13 +370,16 @@ class Client(Publishing):
         return waiting.gather(futures, errors)
 
     def cancel(self, futures: Any, force: bool = False) -> None:
-        """Cancel each of these futures and jobs. See ``Future.cancel``."""
+        """Cancel each of these futures and jobs. See ``Job.cancel``."""
         handles = list(waiting.handles_in(futures))
-        with cancelling.together():
+        jobs = [item for item in handles if isinstance(item, Job)]
+        for job in jobs:
+            job._begin_to_cancel()
+        with cancelling.together(force):
             for item in handles:
-                item.cancel()
+                item.cancel(force)
 
-    def retry(self, failed: Any) -> Any:
+    def retry(self, failed: Any, *, mix_libraries: bool = False) -> Any:
         """Run again only what is missing of these futures, jobs or persisted collections.
 
         They are not waited for: see ``Job.retry`` and ``Future.retry``. Given the error of a
@@ -360,13 +387,13 @@ class Client(Publishing):
         or None for a writer. It raises ``CannotRetry`` if that call had more to do than this job.
         """
         if isinstance(failed, BaseException):
-            return retrying.go_on(failed)
+            return retrying.go_on(failed, mix_libraries)
         handles = list(dict.fromkeys(waiting.handles_in(failed)))
         if not handles and not (isinstance(failed, _PLAIN) and not failed):
             raise TypeError("only jobs, futures, persisted collections and errors can be retried")
         jobs = [item for item in handles if isinstance(item, Job)]
         for job in sorted(jobs, key=lambda job: job._remote.graph):  # writers before their readers
-            job.retry()
+            job.retry(mix_libraries=mix_libraries)
         self._dispatcher.retry([item.key for item in handles if isinstance(item, Future)])
         return None
 
@@ -561,7 +588,7 @@ class Client(Publishing):
             time.sleep(min(deadline.left, TICK + count / 1000))
 
     def shutdown(self) -> None:
-        """Close the client, and its cluster if that is a ``LocalCluster``."""
+        """Close the client, and its cluster object if it has one."""
         self.close()
         if self.cluster is not None:
             self.cluster.close()
@@ -629,6 +656,7 @@ class Client(Publishing):
                     return self._start(dsk, keys, options, restore)
             finally:
                 files.give_up()
+        plan = plan._replace(fences=tuple(files.claims.own_folders))
         with files.beginning():
             remote = self._launch(compiled, plan, options)
         if remote.detached:
@@ -643,6 +671,9 @@ class Client(Publishing):
         connection = self._connection
         if not compiled.tasks:
             return RemoteGraph.empty(connection.session(Patience()))
+        if options.name == naming.script_name():
+            name = naming.job_name(compiled.files.claims.addresses if compiled.files else ())
+            options = dataclasses.replace(options, name=name[:_LONGEST_NAME])
         remote = submission.launch(connection, compiled, plan, options)
         if remote.detached and remote.tentative:  # it has failed, and nobody could collect that
             error = Job(self, connection, remote, plan, compiled)._failure()
@@ -666,13 +697,6 @@ def _compile(dsk: Any, keys: Any, persist: bool) -> CompiledGraph:
                 raise error
 
 
-def _script_name() -> str:
-    """Or the notebook's, which Jupyter gives to its kernels."""
-    path = getattr(sys.modules["__main__"], "__file__", None) or os.environ.get("JPY_SESSION_NAME")
-    folder, file = os.path.split(path or "python")
-    return os.path.basename(folder) if file == "__main__.py" else file
-
-
 def _collections_in(arguments: tuple[Any, ...], optimize: bool) -> Arguments:
     """Anything else is returned as it is, which nobody who passes a job can have meant."""
     for argument in arguments:
@@ -688,19 +712,28 @@ def _close(
     writing: set[WritingJob],
     dispatcher: Dispatcher,
     *,
-    script_goes_on: bool = False,
+    force: bool,
+    timeout: float,
 ) -> None:
-    try:
+    with contextlib.ExitStack() as last:  # each step is taken, whatever the earlier ones raise
+        if own is not None:
+            last.callback(own.close, timeout, force=force)
+        last.callback(connection.editions.close)
+        last.callback(_join, writing)
+        last.callback(dispatcher.close)
+        last.callback(connection.close)
+        last.callback(finishing.before_closing, connection, force=force, timeout=timeout)
+        last.callback(dask_defaults.withdraw, connection)
+        last.callback(current.leave, connection)
         dispatcher.finish_awaited()
-        finishing.before_closing(connection)
-    finally:
-        current.leave(connection)
-        dask_defaults.withdraw(connection)
-        is_patient = script_goes_on and not connection.is_cluster_closed
-        connection.close(lambda session: finishing.abandon(session, is_patient))
-        dispatcher.close()
+
+
+def _join(writing: set[WritingJob]) -> None:
     for job in list(writing):
         job.join()
-    connection.editions.close()
-    if own is not None:
-        own.close()
+
+
+def _close_unasked(*parts: Any) -> None:
+    """It has been collected, or the process is exiting."""
+    with finishing.unasked() as timeout:
+        _close(*parts, force=False, timeout=timeout)

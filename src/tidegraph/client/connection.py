@@ -50,7 +50,6 @@ _PULL_PATIENCE: Final = 60.0
 _REPORT_PATIENCE: Final = 15.0
 
 _T = TypeVar("_T")
-_Work = Callable[[Session], Coroutine[Any, Any, None]]
 
 
 class Patience:
@@ -93,16 +92,16 @@ class Connection:
         self.editions = Editions(None)
         self._token = secrets.token_hex(8)
         self.forwarded: dict[str, int] = {}  # as in ``Logs``; replaced, and never changed
-        self.has_persisted = False  # so later graphs may have ``forerunners``
-        self.is_cluster_closed = False  # by this process, which lets its tasks unwind
+        self.is_cluster_closed = False  # by this process, so none of its tasks is left
         self.last_job = ""  # the id of the latest
+        self.recordings: dict[object, list[str]] = {}  # each gains the id of every new job
         self._user = user or _login_name()
         self._pid = os.getpid()
         self._session: Session | None = None
         self._linked = threading.Event()
         self._trouble: OSError | None = None  # why the latest attempt to connect failed
+        self._defect: Exception | None = None  # why the latest session could not begin
         self._closed = False
-        self._last: _Work | None = None
         self._loop = uvloop.new_event_loop()
         self._stop = asyncio.Event()
         self._thread = threading.Thread(target=self._run, name="tidegraph-client", daemon=True)
@@ -116,6 +115,9 @@ class Connection:
             raise ClusterError("the client is closed")
         self.refuse_forks()
         while (session := self._session) is None or (linked and not self._linked.is_set()):
+            if (defect := self._defect) is not None:
+                reason = f"the scheduler answered, but this client failed: {defect!r}"
+                raise ClusterError(reason) from defect
             if isinstance(self._trouble, Rejected) or not patience.wait(self._linked):
                 raise self.unavailable()
         return session
@@ -134,15 +136,23 @@ class Connection:
 
     def can_wait(self) -> bool:
         """Whether this thread could wait for the loop. A finalizer may be running on that."""
-        return not (self._closed or self.is_forked or threading.current_thread() is self._thread)
+        is_over = self._closed or self.is_forked or self.is_cluster_closed
+        return not (is_over or threading.current_thread() is self._thread)
 
-    def has_work_beside_a_failure(self) -> bool:
-        """And this thread could wait for it. See ``finishing``."""
-        if not self.can_wait():
-            return False
-        if (session := self._session) is None:
-            return False
-        return any(x <= session.beside_failure for x in [*session.graphs, *session.let_go])
+    def is_responsive(self) -> bool:
+        """Not if a finalizer has cut in where this thread has a lock that the loop waits for."""
+        patience = Patience()
+        self.post((reached := threading.Event()).set)
+        while not reached.is_set() and patience.wait(reached):
+            pass
+        return reached.is_set()
+
+    @property
+    def is_alive(self) -> bool:
+        return self._thread.is_alive()
+
+    def linked_session(self) -> Session | None:
+        return self._session if self._linked.is_set() else None
 
     def refuse_forks(self) -> None:
         """A forked process has no background thread, so it would wait for ever."""
@@ -208,10 +218,13 @@ class Connection:
 
         return self.call(from_its_session, Patience(_PULL_PATIENCE))
 
-    def close(self, last: _Work | None = None) -> None:
-        """``last`` is run on the loop, once nothing more can be submitted."""
+    def stop_submitting(self) -> Session | None:
+        self._closed = True
+        return self._session
+
+    def close(self) -> None:
         if os.getpid() == self._pid:
-            self._closed, self._last = True, last
+            self._closed = True
             self.post(self._stop.set)
             if threading.current_thread() is not self._thread:  # as it can be in a finalizer
                 self._thread.join()
@@ -225,8 +238,6 @@ class Connection:
     async def _serve(self) -> None:
         self._dialer = client_dialer(self.cluster_file, self, self._limit)
         await self._stop.wait()
-        if self._last and self._session:
-            await self._last(self._session)
         for remote in list(self._session.graphs.values()) if self._session else []:
             remote.abandon()
         if self._session is not None:
@@ -238,7 +249,11 @@ class Connection:
         return ClientHello(self._user, library_versions(), processes.own_name())
 
     def joined(self, welcome: Welcome) -> None:
-        self._session = Session(self._dialer, welcome)
+        try:
+            self._session, self._defect = Session(self._dialer, welcome), None
+        except Exception as error:  # which would otherwise pass for the scheduler's silence
+            self._defect = error
+            raise
         self.is_cluster_closed = False
         self.link_changed(True)
 
@@ -271,7 +286,8 @@ class Connection:
     def dial_failed(self, error: OSError) -> None:
         self._trouble = error
         session, welcome = self._session, self._dialer.welcome
-        if session and session.graphs and welcome and welcome.state_dir and not self.waiting:
+        is_news = not (self.waiting or self.is_cluster_closed)
+        if session and session.graphs and welcome and welcome.state_dir and is_news:
             self.waiting = True
             logger.warning(
                 "Tidegraph's scheduler is away; waiting up to %g s for it to come back%s (%s).",

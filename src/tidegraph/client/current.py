@@ -3,14 +3,18 @@
 import contextlib
 import os
 import sys
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, Final
 
+from tidegraph import unsupported
 from tidegraph.client import notices
 from tidegraph.client.connection import Connection
-from tidegraph.client.report import write_report
+from tidegraph.client.report import write_block
+from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.protocol.reports import JobReport
 
 _open: Final[dict[object, weakref.ref[Any]]] = {}  # by claimant, oldest first
 
@@ -38,14 +42,39 @@ def leave(claimant: object) -> None:
 
 @contextlib.contextmanager
 def performance_report(filename: str | os.PathLike[str] = "dask-report.html") -> Iterator[None]:
-    """As in Dask distributed, but the file is ``Job.report`` of the block's last job."""
+    """Write one HTML file on all the jobs that the newest client submits during the block.
+
+    It lists them, and has the page of ``Job.report`` for each. A block that raises gets one too.
+    """
     connection: Connection = get_client()._connection
-    before = connection.last_job
-    yield
-    if connection.last_job == before:
-        notices.warn_ignored("performance_report wrote nothing, since its block submitted no job")
-    else:
-        write_report(connection.report(connection.last_job), filename)
+    jobs: list[str] = []
+    token, began = object(), time.monotonic()
+    with connection.numbering:
+        connection.recordings[token] = jobs
+    try:
+        yield
+    finally:
+        with connection.numbering:
+            del connection.recordings[token]
+        seconds = time.monotonic() - began
+        if jobs:
+            write_block(_reports(connection, jobs), len(jobs), seconds, filename)
+        else:
+            notices.warn_ignored("performance_report wrote nothing: its block submitted no job")
+
+
+def _reports(connection: Connection, jobs: list[str]) -> list[JobReport]:
+    """Those that the scheduler has kept. Of a flood of quick jobs it keeps only a sample."""
+    found = []
+    for job in jobs:
+        try:
+            found.append(connection.report(job))
+        except SchedulerUnavailable:
+            raise
+        except ClusterError:
+            if connection.closed:
+                raise
+    return found
 
 
 class WeakGet:
@@ -86,11 +115,23 @@ def _naming_backend(position: int) -> Callable[..., Any]:
     return hook
 
 
+def _refusing_to_train(original: Any, client: Any = None) -> Any:
+    """A hook for the function by which XGBoost or LightGBM finds its client."""
+    if client is None:
+        with contextlib.suppress(ValueError):  # unless one of Dask distributed's is open too
+            return original(client)
+    elif not any(reference() is client for reference in list(_open.values())):
+        return original(client)
+    raise NotImplementedError(unsupported.TRAINING)
+
+
 _hooks: Final = Hooks(
     {
+        "xgboost.dask": {"_get_client": _refusing_to_train},
+        "lightgbm.dask": {"_get_dask_client": _refusing_to_train},
         "joblib.parallel": {
             "parallel_config.__init__": _naming_backend(1),
             "Parallel.__init__": _naming_backend(2),
-        }
+        },
     }
 )

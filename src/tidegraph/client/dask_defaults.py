@@ -15,6 +15,7 @@ from tidegraph.client.exchanges import use_exchanges
 from tidegraph.client.file_savers import protect_files
 from tidegraph.client.kept_marks import keep_marks
 from tidegraph.graph.dask.collections import keep_argument_order
+from tidegraph.graph.safeguards import checks
 
 TASK_BASED: Final = {"array.rechunk.method": "tasks"}
 """Dask's other method needs its own cluster's plugins. ``exchanges`` sees to shuffles."""
@@ -35,6 +36,8 @@ def claim(claimant: object, settings: dict[str, Any]) -> None:
         keep_marks(True)
         mark_hooks.hooks.activate(True)  # in case Dask was half imported the first time
         protect_files(True)
+        checks.watch("script")
+        checks.watch("client")
 
 
 def withdraw(claimant: object) -> None:
@@ -51,3 +54,4 @@ def withdraw(claimant: object) -> None:
         build_quickly(bool(_originals))
         keep_marks(bool(_originals))
         protect_files(bool(_originals))
+        checks.watch("client", bool(_originals))

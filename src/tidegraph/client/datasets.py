@@ -21,7 +21,7 @@ from dask.core import flatten
 from dask.delayed import Delayed
 from dask.utils import key_split
 
-from tidegraph.client import submission
+from tidegraph.client import earlier_sentinels, submission
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures.future import Future
 from tidegraph.client.job import Job, PersistedOutputs, Plan
@@ -120,6 +120,7 @@ class Publishing:
         classes, value = decode(pickled)
         if found.user == session.user:
             decode(classes)
+            earlier_sentinels.learn(connection, found.graph, pickled)
         token = _opening.set(_Published(self, session, found))
         try:
             return decode(bytearray(value))

@@ -1,7 +1,8 @@
 """Put the ways in which a graph can fail into words."""
 
-import re
+import os
 import signal
+from collections import Counter
 from collections.abc import Hashable, Sequence
 
 from dask.utils import format_bytes
@@ -21,9 +22,7 @@ from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
 
 _MOST_LINES, _LONGEST_LINE = 100, 300
-_WANT_OF_LIBRARY = re.compile(
-    r"ImportError|ModuleNotFoundError|\s[Ii]nstall(ed)?\b|codec not available|Protocol not known"
-)
+_MOST_FILES = 20
 
 
 def explain(
@@ -84,6 +83,13 @@ def explain(
             return TaskError(key, f"{reason} than those for the rest of its graph; {advice}")
         case Ending.TOO_MANY_CORES:
             return TaskError(key, f"asks for more cores than your cap of {failed.amount} slots")
+        case Ending.OTHER_LIBRARIES if failed.suspension:
+            return ClusterError(
+                f"job {job} was not retried: its workers have gained libraries since {key!r} ran, "
+                "and that task may have had an effect or been read, so it is not run again. Its "
+                "result could differ with them. Submit the job again, or keep what it has "
+                "finished with retry(mix_libraries=True)"
+            )
         case Ending.OTHER_LIBRARIES:
             return ClusterError(
                 f"job {job} cannot go on: the workers that are left have other libraries than "
@@ -116,6 +122,33 @@ def explain(
             return GraphLost(f"there is no job {job}")
 
 
+def with_files(error: Exception, failed: GraphFailed, paths: list[bytes]) -> Exception:
+    """A task that has raised has named them itself."""
+    if not (paths and isinstance(error, TaskError)) or failed.ending is Ending.RAISED:
+        return error
+    names = ", ".join(map(os.fsdecode, paths[:_MOST_FILES])) + " and others" * bool(
+        paths[_MOST_FILES:]
+    )
+    return TaskError(error.key, f"{error.reason}. Its files are as it left them: {names}")
+
+
+def with_hot_key(error: Exception, failed: GraphFailed, seen: list[tuple[str, int]]) -> Exception:
+    """``seen`` has the keys that the job's splits have found hot, with their rows."""
+    is_of_memory = failed.ending in (Ending.OUT_OF_MEMORY, Ending.TOO_BIG)
+    if not (seen and is_of_memory and isinstance(error, TaskError)):
+        return error
+    totals = Counter[str]()
+    for key, rows in seen:
+        totals[key] += rows
+    ((key, rows),) = totals.most_common(1)
+    return TaskError(
+        error.key,
+        f"{error.reason}. The key {key} is hot in this job: a shuffle sends its rows, of which "
+        f"there are about {int(float(f'{rows:.2g}')):,} or more, to one task. Select fewer columns "
+        "first, treat that key's rows apart, or merge with broadcast=True if one table is small",
+    )
+
+
 def together(errors: list[Exception]) -> Exception:
     """The first, with a line for each of the others."""
     first, *others = errors = list({id(error): error for error in errors}.values())
@@ -131,13 +164,6 @@ def together(errors: list[Exception]) -> Exception:
         first = task_error(first.key, reason, first.cause, first.remote_traceback)
     first.failures = first.failures or errors
     return first
-
-
-def is_want_of_library(error: BaseException | None) -> bool:
-    """Whether it asks its user to install one. Libraries say that with errors of many types."""
-    failures = error.failures if isinstance(error, TaskError) else []
-    texts = (f"{x} {getattr(x, 'remote_traceback', '')}" for x in (error, *failures))
-    return any(map(_WANT_OF_LIBRARY.search, texts))
 
 
 def _exit(status: int) -> str:

@@ -7,21 +7,21 @@ imports Dask's arrays or dataframes, which is slow.
 The rewrites of arrays and dataframes copy what Dask's own code does, so a release of Dask that we
 do not know builds its own tasks instead. They must leave a dataframe's expression as it is, since
 its name seeds the sample from which ``set_index`` and ``sort_values`` choose their divisions.
+
+What keeps those divisions the serial ones acts in any release, and ``graph.safeguards`` checks it.
 """
 
 import functools
 import inspect
-import sys
-import traceback
 from contextvars import ContextVar
 from typing import Any, Final
 
 import dask.config
 
-from tidegraph.client import call_sites
-from tidegraph.errors import GraphError
+from tidegraph.client import partition_ends
 from tidegraph.graph.dask.collections import is_frame
 from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.graph.dask.unknowns import unjudged
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 _may_exchange: Final = ContextVar("may_exchange", default=False)
@@ -33,6 +33,7 @@ _adds_axes: Final = ContextVar("adds_axes", default=False)
 
 def use_exchanges(wanted: bool) -> None:
     _hooks.activate(wanted)
+    partition_ends.hooks.activate(wanted)
 
 
 def _rechunk(original: Any, *arguments: Any, **keywords: Any) -> Any:
@@ -127,49 +128,19 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
 
 
 def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
-    if installed_is_known():
-        from tidegraph.graph.dask.serial_names import as_named_serially
+    from tidegraph.graph.dask.serial_names import as_named_serially
 
-        column = as_named_serially(column)
-    return original(frame, column, *others, **named)
-
-
-def _draw_rows(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> Any:
-    given = inspect.signature(original).bind(frame, *arguments, **keywords).arguments
-    if given.get("random_state") is not None and installed_is_known():
-        from tidegraph.graph.dask.unknown_divisions import require_serial_partitions
-
-        require_serial_partitions(frame.expr)
-    return original(frame, *arguments, **keywords)
-
-
-def _choose_partitions(original: Any, frame: Any, index: Any) -> Any:
-    chosen = original(frame, index)
-    if chosen.npartitions < frame.npartitions and installed_is_known():
-        from tidegraph.graph.dask.unknown_divisions import require_serial_ends
-
-        try:
-            require_serial_ends(frame.expr)
-        except GraphError:
-            callers = (caller for caller, _ in traceback.walk_stack(sys._getframe()))
-            ours = ("dask.utils", "tidegraph.")  # the indexer, which has no ``__iter__``
-            user = next(x for x in callers if not str(x.f_globals.get("__name__")).startswith(ours))
-            counter = user.f_back if user.f_code.co_name == "get_partition" else None
-            is_counted = call_sites.is_counting(counter or user, frame.npartitions)
-            if not (is_counted or call_sites.is_iterating(user)):
-                raise
-    return chosen
+    with unjudged():
+        return original(frame, as_named_serially(column), *others, **named)
 
 
 def _from_dask_array(
     original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
 ) -> Any:
-    frame = original(x, columns, index, meta)
-    if installed_is_known():
-        from tidegraph.graph.dask.serial_names import note_made_from
+    from tidegraph.graph.dask.serial_names import note_made_from
 
-        build = functools.partial(original, columns=columns, meta=meta)
-        note_made_from(x, build, frame.expr, index)
+    frame = original(x, columns, index, meta)
+    note_made_from(x, functools.partial(original, columns=columns, meta=meta), frame.expr, index)
     return frame
 
 
@@ -177,7 +148,7 @@ def _to_dataframe(
     original: Any, bag: Any, meta: Any = None, columns: Any = None, optimize_graph: bool = True
 ) -> Any:
     frame = original(bag, meta, columns, optimize_graph)
-    if optimize_graph and installed_is_known():
+    if optimize_graph:
         from tidegraph.graph.dask.serial_names import Named, note_made_from
 
         meta = frame._meta  # which may have been inferred from an item, and then keeps it
@@ -193,12 +164,15 @@ def _to_dataframe(
 
 
 def _optimize(original: Any, *arguments: Any, **keywords: Any) -> Any:
-    results = original(*arguments, **keywords)
-    if len(arguments) == 1 and is_frame(arguments[0]) and installed_is_known():
-        from tidegraph.graph.dask.serial_names import note_optimized
+    if not (len(arguments) == 1 and is_frame(frame := arguments[0])):
+        return original(*arguments, **keywords)
+    from tidegraph.graph.dask import serial_names, unknown_divisions
 
-        kind = type(arguments[0])
-        note_optimized(arguments[0].expr, lambda twin: original(kind(twin)), results[0].expr)
+    doubt, kind = unknown_divisions.kept_doubt(frame.expr), type(frame)
+    with unjudged():
+        results = original(frame, **keywords)
+    serial_names.note_optimized(frame.expr, lambda twin: original(kind(twin)), results[0].expr)
+    unknown_divisions.note(results[0].expr, doubt)
     return results
 
 
@@ -248,9 +222,6 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
     "dask.dataframe.dask_expr._collection": {
         "FrameBase.shuffle": _shuffle_frame,
-        "FrameBase._partitions": _choose_partitions,
-        "FrameBase.sample": _draw_rows,
-        "FrameBase.random_split": _draw_rows,
         "from_graph": _from_graph,
     },
     "dask.dataframe.io.io": {"from_dask_array": _from_dask_array},

@@ -92,7 +92,7 @@ def _protecting(
         yield named
         return
     wanted = [] if is_held else [path]
-    with holding(wanted * lazy, wanted, for_graph=lazy and compute, stays_in_sight=True):
+    with holding(wanted * lazy, wanted, for_graph=lazy and compute):
         skeletons.await_writers(path)
         other = abandoned.settle(path, replacing=mode == "w")
         if other is not None and lazy and not compute:
@@ -231,7 +231,7 @@ def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
         paths = [(file_targets.local_path(name) or name, name) for name in names]
         local = list(filter(None, (file_targets.local_path(named) for _, named in paths)))
         # All at once, or two calls might deadlock.
-        stack.enter_context(holding(local, for_graph=compute, stays_in_sight=True))
+        stack.enter_context(holding(local, for_graph=compute))
         for path, named in paths:
             if path not in places:
                 protection = _protecting(

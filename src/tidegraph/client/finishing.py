@@ -1,157 +1,265 @@
-"""A task's error must not cut other tasks short, though it ends the script that submitted them.
+"""Wait for the runs that go on after they were cancelled, dropped or closed.
 
-The scheduler sees to that within a graph. Futures and other jobs go on beside a failure, until
-their client or their local cluster closes. So closing first waits for those that have started.
+One that has acted outside its process is left to finish: see ``core.scheduler.safety.stopping``.
+Whatever the script did meanwhile could meet its work. So each of those calls returns only once no
+such run is left, or else raises ``StillRunning``.
 """
 
 import asyncio
 import contextlib
-import logging
+import ctypes
+import math
 import os
 import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Final
 
-from tidegraph.client.connection import Connection, Patience
+from tidegraph.client.connection import PATIENCE, TICK, Connection
+from tidegraph.client.forerunners import Work
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
-from tidegraph.errors import ClusterError
-from tidegraph.protocol.jobs import Pause
-from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskCancel, AskProgress, AskUnwinding
-from tidegraph.protocol.worker_io import UNWIND_SECONDS
+from tidegraph.errors import StillRunning
+from tidegraph.protocol.views import Stops, StopView, describe_stops
+from tidegraph.protocol.wire import AskCancel, AskKill, AskStopping
 
-logger = logging.getLogger(__name__)
+EXIT_WAIT: Final = "TIDEGRAPH_EXIT_WAIT"
+EXIT_THREAD: Final = "tidegraph-exit"  # in a child that ``multiprocessing`` has forked
 
-_POLL_SECONDS: Final = 0.1
-_ANSWER_SECONDS: Final = 2.0
+_EXIT_SECONDS: Final = 300.0  # unless that variable is set
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.005, 0.2
 _QUIET_SECONDS: Final = 2.0
-_CLOSING_SECONDS: Final = 17.0 + UNWIND_SECONDS  # by default, a silent worker is given up by then
+_RESTART_SECONDS: Final = 7.0  # besides a lease, for a scheduler to come back
+_NOTHING: Final = Work(has_effects=False)
 
 connections: Final[weakref.WeakSet[Connection]] = weakref.WeakSet()
 """Of this process's clients."""
 
 
-def say_why(reason: str) -> None:
+def say(text: str) -> None:
     if sys.stderr is not None:
-        advice = "Waiting for the tasks that have started to finish. Ctrl-C stops them."
-        print(f"{reason}\n{advice}", file=sys.stderr, flush=True)
+        print(text, file=sys.stderr, flush=True)
 
 
-def await_unwinding(connection: Connection, remote: RemoteGraph) -> None:
-    """After a cancellation, or its tasks' clean-up could undo what the script does next."""
+class Wait:
+    """For the cancelled runs of ``graphs``, or with none for all of this session's.
 
-    async def watch() -> None:
-        stopped, seen = [remote], set[int]()
-        for graph in stopped:  # which grows by the dropped data that went with it
-            sources = map(remote.session.graphs.get, graph.work.sources - seen)
-            dropped = [x for x in sources if isinstance(x, RemoteGraph) and x.is_dropped]
-            stopped += filter(_has_tasks_left, dropped)
-            seen |= graph.work.sources
-        await asyncio.gather(*map(unwound, stopped))
-
-    wait_for(connection, remote.session, watch)
-
-
-def _has_tasks_left(remote: RemoteGraph) -> bool:
-    return not remote.settled.is_set() and bool(getattr(remote, "pending", True))
-
-
-async def abandon(session: Session, is_patient: bool) -> None:
-    """Closing cancels too. Even if it is patient, it waits out only a short outage."""
-    own = [x for x in session.graphs.values() if isinstance(x, RemoteGraph) and not x.detached]
-    stopped = [x for x in own if x.work.has_effects and _has_tasks_left(x)]
-    for remote in list(session.graphs.values()):
-        remote.abandon()
-
-    async def watch() -> None:
-        if session.let_go and (is_patient or session.dialer.connected):
-            with contextlib.suppress(TimeoutError):
-                limit = None if is_patient else _ANSWER_SECONDS
-                stopped.extend(await asyncio.wait_for(_stop_dropped(session), limit))
-        await asyncio.gather(*(unwound(x, is_patient) for x in stopped))
-
-    await asyncio.wait([session.spawn(watch())], timeout=_CLOSING_SECONDS)
-
-
-async def _stop_dropped(session: Session) -> list[RemoteGraph]:
-    """The scheduler would do so only once we had gone. What a detached job reads is not failing."""
-    graphs = sorted(set(session.let_go), reverse=True)  # readers before their sources
-    answers = await asyncio.gather(*(session.ask(AskProgress, x) for x in graphs))
-    left = [x for x, answer in zip(graphs, answers, strict=True) if answer.result]
-    for graph in left:
-        if getattr((await session.ask(AskProgress, graph)).result, "state", "") == "failing":
-            await session.ask(AskCancel, graph)
-    return [RemoteGraph(session, graph) for graph in left]
-
-
-async def unwound(remote: RemoteGraph, is_patient: bool = True) -> None:
-    """Its runs unwind only when they hear, so this outlasts an outage, or a worker's silence.
-
-    The time limit is for a run that cannot even be killed.
+    ``watch`` runs on the connection's loop, and the rest in the thread that has cancelled them.
     """
-    session = remote.session
-    patience = UNWIND_SECONDS + _ANSWER_SECONDS + session.lease * is_patient
-    may_unwind = is_patient and remote.work.has_effects and not remote.tentative
-    while patience > 0 and (may_unwind or session.dialer.connected):
-        began, question = time.monotonic(), session.spawn(session.ask(AskUnwinding, remote.graph))
-        if not (await asyncio.wait([question], timeout=_ANSWER_SECONDS))[0]:
-            if not may_unwind:
+
+    def __init__(
+        self,
+        connection: Connection,
+        session: Session,
+        graphs: list[int],
+        *,
+        tasks: set[int] | None = None,
+        force: bool = False,
+    ) -> None:
+        self._connection, self._session = connection, session
+        self._graphs, self._tasks, self._force = graphs, tasks, force
+        self._doubted: list[int] = []  # graphs whose unknown code is not yet known to have ended
+        self._stops: list[StopView] = []
+        self._asked_at = math.inf  # while the scheduler owes an answer
+
+    def until_over(
+        self,
+        work: Callable[[], Coroutine[Any, Any, None]] | None = None,
+        *,
+        timeout: float = math.inf,
+        outage: float = math.inf,
+    ) -> None:
+        """``work`` is to call ``watch``. ``outage`` is for how long the scheduler may be silent.
+
+        That includes what earlier waits have spent, since one statement can drop many graphs.
+        """
+        connection, tasks = self._connection, list[asyncio.Task[None]]()
+        over = threading.Event()
+
+        def begin() -> None:
+            tasks.append(self._session.spawn((work or self.watch)()))
+            tasks[0].add_done_callback(lambda _: over.set())
+
+        connection.post(begin)
+        try:
+            self._outlast(over, timeout, outage)
+        except KeyboardInterrupt:
+            self._force = True
+            if not over.wait(PATIENCE):
+                say(self._doubt("it is not yet known to have been killed"))
+            raise
+        finally:
+            connection.post(lambda: tasks[0].cancel())
+        if over.is_set() and not tasks[0].cancelled():
+            tasks[0].result()
+        elif (self._doubted or self._stops) and not self._is_anothers_to_tell():
+            raise StillRunning(self._doubt("the scheduler cannot be heard"))
+
+    def _is_anothers_to_tell(self) -> bool:
+        """Another thread has closed the client or its cluster, and has waited for all runs."""
+        return self._connection.is_cluster_closed or not self._connection.is_alive
+
+    def _outlast(self, over: threading.Event, timeout: float, outage: float) -> None:
+        began, has_spoken = time.monotonic(), False
+        while not over.wait(TICK) and self._connection.is_alive:
+            now, dialer = time.monotonic(), self._session.dialer
+            silence = now - self._asked_at
+            if not (self._doubted or self._stops):
+                if silence > _QUIET_SECONDS or (silence > 0 and not dialer.connected):
+                    return
+            elif now > self._session.silent_since + outage or self._session.ended is not None:
                 return
-            logger.warning("Cancelling waits for the scheduler to stop job %s's tasks.", remote.id)
-        if not (await question).result:
-            return
-        await asyncio.sleep(_POLL_SECONDS / 10)
-        patience -= min(time.monotonic() - began, _ANSWER_SECONDS)
+            elif now > began + timeout and (self._stops or silence > _QUIET_SECONDS):
+                raise StillRunning(self._doubt(f"it has not ended after {timeout:g} s"))
+            elif now > began + _QUIET_SECONDS and not has_spoken and not self._force:
+                has_spoken, limit = True, "" if timeout == math.inf else f" up to {timeout:g} s"
+                say(
+                    f"Waiting{limit} for {self.described()}, which may be writing. "
+                    "Ctrl-C kills it, and may leave files half written."
+                )
+
+    async def watch(self) -> None:
+        session, pause = self._session, _FIRST_PAUSE
+        graphs = list(self._graphs)
+        for graph in graphs:  # which grows by the dropped data that may end with it
+            sources = session.unconfirmed.get(graph, _NOTHING).sources
+            new = sorted(sources.intersection(session.unconfirmed).difference(graphs))
+            graphs += [x for x in new if getattr(session.graphs.get(x), "is_dropped", True)]
+        asked = graphs or list(session.unconfirmed)
+        self._doubted = [x for x in asked if session.unconfirmed.get(x, _NOTHING).has_effects]
+        while True:
+            workers, self._asked_at = [stop.worker for stop in self._stops], time.monotonic()
+            session.silent_since = min(session.silent_since, self._asked_at)
+            found = (await session.ask(AskStopping, graphs, workers)).result
+            assert isinstance(found, Stops)
+            self._asked_at = math.inf
+            if found.unheard:
+                self._stops = [stop for stop in self._stops if stop.worker in found.unheard]
+                raise StillRunning(self._doubt("its worker cannot be heard"))
+            self._stops = [own for stop in found.going_on if (own := self._own_part(stop))]
+            if not self._stops:
+                break
+            for stop in self._stops if self._force else ():
+                is_of_calls = self._tasks is not None and stop.graph == self._graphs[0]
+                if stop.tasks or not is_of_calls:
+                    await session.ask(AskKill, stop.graph, stop.tasks if is_of_calls else [])
+            await asyncio.sleep(pause)
+            pause = min(1.5 * pause, _LONGEST_PAUSE)
+        dropped = found.wanted if self._tasks is None else ()  # and may yet have runs to stop
+        for graph in set(asked).difference(dropped, (stop.graph for stop in found.going_on)):
+            session.unconfirmed.pop(graph, None)
+
+    def _own_part(self, stop: StopView) -> StopView | None:
+        if self._tasks is not None and stop.tasks and stop.graph == self._graphs[0]:
+            stop.tasks = sorted(self._tasks.intersection(stop.tasks))
+            return stop if stop.tasks else None
+        return stop
+
+    def described(self) -> str:
+        return describe_stops(self._session.origin, self._stops or map(StopView, self._doubted))
+
+    def _doubt(self, why: str) -> str:
+        advice = "`tidegraph cancel --force JOB` kills it"
+        return f"{self.described()} may still be writing: {why}. {advice}"
 
 
-def wait_for(
-    connection: Connection, session: Session, watch: Callable[[], Coroutine[Any, Any, None]]
-) -> None:
-    if connection.is_cluster_closed or not connection.can_wait():
+def after_cancelling(connection: Connection, remote: RemoteGraph, *, force: bool = False) -> None:
+    """It outlasts an outage for as long as the session does."""
+    if connection.can_wait() and remote.graph and remote.session.ended is None:
+        Wait(connection, remote.session, [remote.graph], force=force).until_over()
+
+
+def drop(connection: Connection, remote: RemoteGraph, how: Callable[[], None]) -> None:
+    """The finalizer of persisted data, whose error Python can only print."""
+    may_act = remote.work.has_effects and not remote.settled.is_set()
+    connection.post(how)
+    if may_act and connection.can_wait() and connection.is_responsive():
+        outage = remote.session.lease + _RESTART_SECONDS
+        Wait(connection, remote.session, [remote.graph]).until_over(outage=outage)
+
+
+def before_closing(connection: Connection, *, force: bool, timeout: float) -> None:
+    """Cancel all but the detached graphs."""
+    could_wait = connection.can_wait()
+    if (session := connection.stop_submitting()) and could_wait:
+        wait = Wait(connection, session, [], force=force)
+
+        async def work() -> None:
+            session.is_closing = True
+            own = list(session.graphs.values())
+            for remote in own:
+                remote.abandon()
+            if session.unconfirmed or any(getattr(x, "work", _NOTHING).has_effects for x in own):
+                await wait.watch()
+
+        outage = PATIENCE if force else session.lease + _RESTART_SECONDS
+        wait.until_over(work, timeout=timeout, outage=outage)
+
+
+def before_closing_cluster(cluster_file: Path, *, force: bool, timeout: float) -> None:
+    """Cancel the graphs of this process's clients, since the cluster's end kills every run."""
+    own = [x for x in list(connections) if x.cluster_file == os.path.realpath(cluster_file)]
+    try:
+        for connection in () if force else own:
+            if connection.can_wait() and (session := connection.linked_session()):
+                _cancel_all(connection, session, timeout)
+    finally:
+        for connection in own:
+            connection.is_cluster_closed = True
+
+
+def _cancel_all(connection: Connection, session: Session, timeout: float) -> None:
+    graphs: list[int] = []
+    wait = Wait(connection, session, graphs)
+
+    async def work() -> None:
+        for remote in reversed(session.graphs.values()):  # readers before their sources
+            if isinstance(remote, RemoteGraph) and remote.is_wanted and remote.work.has_effects:
+                session.send(AskCancel(session.expect(bool), remote.graph))
+                session.note_unconfirmed(remote.graph, remote.work)
+        graphs.extend(session.unconfirmed)
+        if graphs:
+            await wait.watch()
+
+    try:
+        wait.until_over(work, timeout=timeout, outage=PATIENCE)
+    except StillRunning:
+        if timeout < math.inf:
+            raise
+        say(f"The cluster closes, and kills {wait.described()}, which cannot be heard.")
+
+
+@contextlib.contextmanager
+def unasked() -> Iterator[float]:
+    """Around a closing that a finalizer does. Gives for how long it may wait."""
+    if not is_exiting():
+        yield math.inf
         return
-    over = threading.Event()
-    connection.post(lambda: session.spawn(watch()).add_done_callback(lambda _: over.set()))
-    while not (over.wait(_POLL_SECONDS) or connection.closed):
-        pass
+    try:
+        yield _patience_at_exit()
+    except StillRunning as error:
+        say(f"tidegraph.StillRunning: {error}")
+        # Python ignores what an exit hook raises, and ``os._exit`` would lose unflushed files.
+        libc = ctypes.CDLL(None)
+        libc["__cxa_atexit"](libc.exit, ctypes.c_void_p(1), None)
+        if threading.current_thread().name == EXIT_THREAD:  # such a child ends by ``os._exit``
+            end = os._exit
+            vars(os)["_exit"] = lambda status: end(status or 1)
 
 
-def before_closing_cluster(cluster_file: Path) -> None:
-    for connection in list(connections):
-        if connection.cluster_file == os.path.realpath(cluster_file):
-            try:
-                before_closing(connection)
-            finally:
-                connection.is_cluster_closed = True
+def is_exiting() -> bool:
+    main, own = threading.main_thread(), threading.current_thread()
+    return own.name == EXIT_THREAD or (own is main and not main.is_alive())
 
 
-def before_closing(connection: Connection) -> None:
-    if not connection.has_work_beside_a_failure():
-        return
-    speak_at = time.monotonic() + _QUIET_SECONDS
-    with contextlib.suppress(ClusterError):
-        while connection.call(_pause, Patience()):
-            if time.monotonic() > speak_at:
-                say_why("A task has failed, and the client is closing.")
-                speak_at = float("inf")
-            time.sleep(_POLL_SECONDS)
-
-
-async def _pause(session: Session) -> bool:
-    """Gives whether some of the graphs that were open at the failure still have such runs."""
-    session.is_closing = True
-    own = [
-        x.graph for x in session.graphs.values() if isinstance(x, RemoteGraph) and not x.detached
-    ]
-    own += session.let_go
-    for graph in own:
-        session.send(Pause(graph))
-    for graph in filter(session.beside_failure.__ge__, own):
-        view = (await session.ask(AskProgress, graph)).result
-        if isinstance(view, GraphView) and (view.has_effects_under_way or view.state == "failing"):
-            return True
-    return False
+def _patience_at_exit() -> float:
+    """Without a terminal there is nobody to press Ctrl-C."""
+    if (given := os.environ.get(EXIT_WAIT)) is not None:
+        with contextlib.suppress(ValueError):
+            if float(given) >= 0:
+                return float(given)
+        say(f"{EXIT_WAIT} is ignored, since {given!r} is not a number of seconds")
+    return math.inf if os.isatty(0) and os.isatty(2) else _EXIT_SECONDS

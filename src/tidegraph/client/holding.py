@@ -29,18 +29,15 @@ def holding(
     empties: bool = False,
     is_refilled: bool = False,
     remote: overwriting.Remote | None = None,
-    stays_in_sight: bool = False,
 ) -> Iterator[Caution]:
     """Have a turn at these addresses while a library changes them, before there is any graph.
 
     Unless the block is going to wait for a graph too, it can do without the scheduler.
-    The trees may be in a ``store``. Its fence goes beside it, to last when it is emptied.
+    The trees may be in a ``store``. Its parent has the fence, to last when it is emptied.
     The call itself ``writes`` some addresses there. If it ``empties`` the trees, those are all
     that it or its graph is going to fill. What ``is_refilled`` by tasks must be within their reach.
-    A fence ``stays_in_sight`` while the call's graphs run if something has a link to it.
     """
     claims = Claims()
-    claims.stays_in_sight = stays_in_sight
     interrupts.on_failure(claims.close)
     for address in filter(addresses.is_local, files):
         claims.add(*os.path.split(address))
@@ -89,10 +86,10 @@ def holding(
 
 def _require(claims: Claims, address: str) -> None:
     """A quick check, before each of the library's own writes."""
-    fence = claims.fence_over(address)
+    folder = claims.folder_over(address)
     if isinstance(claims.scheduler, SessionTurns):
-        claims.scheduler.require(claims.name, is_fenced=fence is not None)
-    if fence is not None and not claims.show(fence):
+        claims.scheduler.require(claims.name, is_fenced=folder is not None)
+    if folder is not None and not claims.stands(folder):
         raise GraphLost(LOST)
 
 

@@ -2,7 +2,9 @@
 
 import contextlib
 import copy
+import functools
 import itertools
+import math
 import os
 import threading
 import time
@@ -10,10 +12,10 @@ import weakref
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
-from tidegraph.client import finishing, notices
+from tidegraph.client import display, finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, is_want_of_library, together
+from tidegraph.client.endings import explain, together, with_files, with_hot_key
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -22,6 +24,7 @@ from tidegraph.client.session import Session
 from tidegraph.errors import (
     CannotRetry,
     ClusterError,
+    GraphError,
     GraphLost,
     JobCancelled,
     SchedulerUnavailable,
@@ -35,6 +38,7 @@ from tidegraph.graph.recipes.environment import pack_amendment
 from tidegraph.graph.writes import reads
 from tidegraph.graph.writes.claims import Claims, await_end, under_way
 from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.protocol.names import SMALL_GRAPH
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, AskSaved, Preamble
 from tidegraph.values import computed_text, decode
@@ -42,6 +46,13 @@ from tidegraph.values import computed_text, decode
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 _QUIET_TICKS: Final = 2  # of the scheduler, for which a failure is held back without a word
 _COPY_SECONDS: Final = 10.0
+_MOST_CARRIED: Final = 100_000_000  # bytes
+_FETCHED_AT_ONCE: Final = SMALL_GRAPH // 4  # so as not to queue behind the graph that waits for it
+_TOO_LARGE: Final = (
+    f"all that was persisted with it is over {_MOST_CARRIED // 10**6} MB, or is another user's. "
+    "Give the part that the task needs to a dask.delayed function, which then receives its value"
+)
+_AWAITS_TASKS: Final = "Waiting for the tasks that have started to finish. Ctrl-C cancels them."
 _NOT_KEPT: Final = (
     "its work is not kept. That is so if no task's own error ended it, if an at_most_once task had "
     "begun and not finished, if its target has been written since, if a call that waits had yet to "
@@ -58,16 +69,15 @@ class Plan(NamedTuple):
     at_most_once: frozenset[int]
     fusion: Fusion
     restore: Callable[[Any], Any] | None
-    fences: tuple[str, ...]  # for whoever sees it end to remove
+    fences: tuple[str, ...]  # for whoever sees it end to remove, once it has its turn
     writes: bool = False
     futures: Mapping[tuple[int, int], Hashable] = {}  # that it reads, by their graphs and tasks
     claims: Claims | None = None  # if it writes, and could go on after a failure
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
-        fences = tuple(graph.files.claims.fences) if graph.files else ()
         once, fusion = graph.at_most_once, graph.fusion
-        rest = once, fusion, restore, fences, graph.files is not None
+        rest = once, fusion, restore, (), graph.files is not None
         futures = {(x.graph.graph, x.task): x.name for x in graph.owners if isinstance(x, Held)}
         claims = graph.files.claims if graph.files and graph.files.can_go_on else None
         return cls(graph.tasks, graph.outputs, graph.answer, *rest, futures, claims)
@@ -84,7 +94,9 @@ class Submitter(Protocol):
 
     def get(self, dsk: Any, keys: Any) -> Any: ...
 
-    def _start_unnoticed(self, dsk: Any, keys: Any) -> "Job": ...
+    def scatter(self, data: Any) -> Any: ...
+
+    def _start_unnoticed(self, dsk: Any, keys: Any, is_urgent: bool = False) -> "Job": ...
 
 
 class Job:
@@ -130,6 +142,15 @@ class Job:
     def __repr__(self) -> str:
         return f"<Job {self.id}: {self._latest()}>"
 
+    def _repr_html_(self) -> str:
+        bar, remote = self.progress()._repr_html_(), self._remote
+        name = remote.name or (remote.view.name if remote.view else "")
+        facts = {"Name": name} if name else {}
+        if self.done() and (error := self._failure()) is not None:
+            facts["Error"] = str(error)
+        page = self.id if self._plan.tasks else ""
+        return display.card("Tidegraph job", facts, self._connection, page, bar)
+
     def __reduce__(self) -> NoReturn:
         raise TypeError("a Job cannot be sent to a task: pass its result(), or use dask.delayed")
 
@@ -143,8 +164,11 @@ class Job:
             return failure.ending is Ending.CANCELLED
         return isinstance(failure, JobCancelled)
 
-    def cancel(self) -> bool:
+    def cancel(self, force: bool = False) -> bool:
         """Stop its tasks and free its values. Returns False if it had already ended.
+
+        It waits for a task that may be writing, unless ``force`` or Ctrl-C kills that. It raises
+        ``StillRunning`` if the task's worker cannot be heard.
 
         A detached job can then no longer be collected, however it ended. For one of those, this
         raises ``SchedulerUnavailable`` unless the scheduler has taken note.
@@ -162,16 +186,24 @@ class Job:
             except ClusterError as error:
                 fate = "be kept" if remote.failure is None else "run"
                 raise SchedulerUnavailable(f"job {self.id} may still {fate}: {error}") from None
-        if was_running:
-            finishing.await_unwinding(self._connection, remote)
+        if was_running or self.cancelled():
+            finishing.after_cancelling(self._connection, remote, force=force)
         return self.cancelled()
 
-    def retry(self) -> Self:
+    def _begin_to_cancel(self) -> None:
+        if not self._remote.detached:
+            self._connection.refuse_forks()
+            self._connection.post(self._remote.cancel)
+
+    def retry(self, *, mix_libraries: bool = False) -> Self:
         """After a failure, run only what is missing, as it was submitted. Returns this job.
 
         Failed persisted collections that it reads are retried too. It does nothing unless the job
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
         It first waits for those of this process's unfinished writes that the job names.
+
+        If the workers have gained libraries meanwhile, the job begins again, or fails anew if that
+        could repeat an effect. With ``mix_libraries`` it keeps the results that it made without.
         """
         self._connection.refuse_forks()
         jobs: list[Job] = [self] if self._has_failed() else []
@@ -182,7 +214,7 @@ class Job:
             with job._retrying:
                 if job._has_failed():
                     job._await_writers()
-                    job._go_on(job._suspension())
+                    job._go_on(job._suspension(), mix_libraries)
                     job._on_retry(job)
         if jobs and self._remote.detached:  # so that this process is free to exit
             self._connection.ask(AskSaved, self._remote.graph)
@@ -229,15 +261,14 @@ class Job:
             raise found if isinstance(found, CannotRetry) else why
         return found
 
-    def _go_on(self, failed: GraphFailed) -> None:
+    def _go_on(self, failed: GraphFailed, mix_libraries: bool) -> None:
         old, own = self._remote, [] if self._plan.claims is None else [self._plan.claims]
         amendment = pack_amendment(reads.unfinished(besides=own))
-        lacked_library = is_want_of_library(self._failure())
 
         async def send(session: Session) -> None:
             remote = RemoteGraph.attached(session, old.graph) if old.detached else old
             remote.session.send(Preamble(old.graph, amendment, retried=failed.suspension))
-            remote.retry(failed.suspension, lacked_library=lacked_library)
+            remote.retry(failed.suspension, mix_libraries=mix_libraries)
             if self._done is old.settled:
                 self._done = remote.settled
             if remote.failure is None:
@@ -296,7 +327,7 @@ class Job:
         except KeyboardInterrupt:
             if not remote.detached:
                 self._connection.post(remote.cancel)
-                finishing.await_unwinding(self._connection, remote)
+                finishing.after_cancelling(self._connection, remote)
             raise
         if not ended:
             seen = f"; when last asked, {self._latest()}" if remote.view else ""
@@ -345,7 +376,8 @@ class Job:
                 if ended or left <= 0:
                     return ended
                 if remote.failing and remote.ticks_failing > _QUIET_TICKS and not has_said_why:
-                    finishing.say_why(f"Job {self.id} is failing: {self._explain(remote.failing)}")
+                    finishing.say(f"Job {self.id} is failing: {self._explain(remote.failing)}")
+                    finishing.say(_AWAITS_TASKS)
                     has_said_why = True
                 if bar_due and waited >= _BAR_DELAY:
                     bar, bar_due = open_bar(self._client.progress), False
@@ -360,7 +392,7 @@ class Job:
         total = self._plan.tasks
         view = self._remote.view or GraphView(0, "", "arriving", total)
         if not self.done():
-            outlook = view.fraction, view.seconds_left
+            outlook = view.fraction, view.seconds_left, view.unmeasured
             state = "waiting for the scheduler" if self._connection.waiting else view.state
             return Progress(view.done, total, state, view.assigned, view.recomputed, *outlook)
         if self._remote.failure is None:
@@ -374,7 +406,6 @@ class Job:
             return failure
         with self._lock:
             if self._error is None:
-                self._remote.session.note_failure()
                 self._error = together(list(map(self._explain, [failure, *failure.others])))
             return self._error
 
@@ -403,7 +434,9 @@ class Job:
         blob = self._remote.blobs.get(failed.assignment)
         exception = None if blob is None else bytes(blob)
         once = failed.task in self._plan.at_most_once
-        return explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
+        error = explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
+        error = with_hot_key(error, failed, list(self._remote.hot_keys.values()))
+        return with_files(error, failed, self._remote.session.files_left(failed))
 
     def _source(self, graph: int) -> "Job | None":
         """This job, or one that it reads from at any remove."""
@@ -478,12 +511,15 @@ class PersistedOutputs:
         self._copying: Job | None = None  # see ``kept_classes``
         self._copied_tasks: list[int] = []
         self._copies: dict[int, Any] = {}
+        self._carried: dict[tuple[tuple[int, int], ...], list[Any]] = {}
+        self._scattered: dict[tuple[tuple[int, int], ...], Any] = {}
         self._patience = _COPY_SECONDS
         self._hold = _Hold()
         job._keep_while_writing(self._hold)
         # At exit the client closes, which frees everything at once.
-        weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
-        weakref.finalize(job, job._connection.post, job._remote.let_go).atexit = False
+        drop = functools.partial(finishing.drop, job._connection, job._remote)
+        weakref.finalize(self._hold, drop, job._remote.retire).atexit = False
+        weakref.finalize(job, drop, job._remote.let_go).atexit = False
 
     @property
     def cluster(self) -> tuple[str, int]:
@@ -506,6 +542,32 @@ class PersistedOutputs:
 
     def fetch(self, handle: Persisted) -> Any:
         return self.job._client.get({"fetch": handle}, "fetch")
+
+    def values_of(self, tasks: tuple[tuple[int, int], ...]) -> list[Any]:
+        """Copies of these outputs, each a graph and a task, for tasks to carry: see ``carried``."""
+        if tasks not in self._carried:
+            self.job.wait()
+            if (failure := self.failure()) is not None:
+                raise failure
+            views = [self.job._connection.ask(AskProgress, x).result for x in dict(tasks)]
+            sizes = [x.held_bytes if isinstance(x, GraphView) else math.inf for x in views]
+            if sum(sizes) > _MOST_CARRIED:
+                raise GraphError(_TOO_LARGE)
+            values = []
+            for start in range(0, len(tasks), _FETCHED_AT_ONCE):
+                some = tasks[start : start + _FETCHED_AT_ONCE]
+                fetching = {("fetch", n): Persisted(*x, self) for n, x in enumerate(some)}
+                values += self.job._client._start_unnoticed(fetching, [*fetching], True).result()
+            self._carried[tasks] = values
+        return self._carried[tasks]
+
+    def future_of(self, tasks: tuple[tuple[int, int], ...]) -> Any:
+        """The same, scattered."""
+        known = self._scattered.get(tasks)
+        if known is None or known.key.call.status == "error":
+            (known,) = self.job._client.scatter([self.values_of(tasks)])
+            self._scattered[tasks] = known
+        return known
 
     def begin_to_copy(self, most_bytes: int) -> None:
         """Fetch the outputs, unless they are larger. That needs a slot, so it does not wait."""

@@ -105,7 +105,7 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
 
 def _namesakes_within(room: int) -> list[bytes]:
     """Each follows its bare name, so that data which holds one that does not arrive is refused."""
-    found = []
+    found = [bytes(encode(namesakes.Namesake([namesakes.UNNAMED], "")))] * namesakes.has_unnamed
     for path, ids in classes.standing_in().items():
         found.append(bytes(encode(namesakes.Namesake(ids, path))))
         named: set[type] = set()

@@ -2,39 +2,40 @@
 
 import contextlib
 import os
-import shutil
-import socket
-import subprocess
 import sys
-import threading
 import time
-import weakref
 from collections.abc import Mapping
-from multiprocessing.connection import Pipe
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Final, Self
+from typing import Any, Final
 
-from dask.utils import parse_bytes
+from dask.utils import parse_bytes, parse_timedelta
 
 from tidegraph import unsupported
-from tidegraph.client import finishing, notices
+from tidegraph.client import notices
+from tidegraph.client.cluster import Cluster, JobSize
 from tidegraph.client.connection import Connection
+from tidegraph.client.fleet import Fleet, Jobs, Queued
+from tidegraph.client.supervisor import Supervisor
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.net import shape
-from tidegraph.net.sockets import join_address
-from tidegraph.net.spawn import python_command
+from tidegraph.protocol.demand import Demand
 from tidegraph.protocol.resources import checked_resources
+from tidegraph.protocol.wire import StatusReport
 
+# Shorter than for batch jobs, since a worker starts in a moment.
+_TARGET_SECONDS: Final = 5.0
+_IDLE_SECONDS: Final = 10.0
+_POLL_SECONDS: Final = 0.5
 _START_SECONDS: Final = 120.0
 # Of Dask's ``LocalCluster``. Here they would change nothing that a script could rely on.
 _HARMLESS_KEYWORDS: Final = frozenset({"name", "processes", "scheduler_port", "silence_logs"})
 
 
-class LocalCluster:
+class LocalCluster(Cluster):
     """A scheduler and workers, each in a process of its own, talking over loopback.
 
     It returns once every worker has joined. Closing it, or the end of this process by any means,
-    ends them all and removes their files. A worker that dies is not replaced.
+    ends them all and removes their files. A worker that dies is replaced only after ``adapt``.
 
     Args:
         workers: how many; by default, enough for a slot on each core.
@@ -77,6 +78,8 @@ class LocalCluster:
         share_libraries: bool = False,
         **ignored: Any,
     ) -> None:
+        if why := unsupported.off_linux():
+            raise ClusterError(why)
         if ignored.pop("asynchronous", False):
             raise TypeError("there is no asyncio cluster: use asyncio.to_thread")
         if names := sorted(ignored.keys() - _HARMLESS_KEYWORDS):
@@ -90,27 +93,23 @@ class LocalCluster:
             raise ValueError("workers, slots, memory_limit and lease must be positive")
         workers, slots = shape.local_cluster(workers, slots, bool(limit or resources))
         self._share_libraries = share_libraries
-        self._supervisor = _Supervisor()
-        self._close = weakref.finalize(self, self._supervisor.stop)
+        super().__init__()
+        self._fleet: Fleet | None = None
+        self._most_jobs = max(workers, shape.usable_cores() // slots, 1)
         try:
+            self._supervisor.start()
             logs = None if log_dir is None else Path(log_dir).expanduser().absolute()
             packs = None if checkpoint_dir is None else Path(checkpoint_dir).expanduser().absolute()
             settings = workers, slots, limit, lease, logs, share_memory, packs, keep_state
-            paths = self._supervisor.ask("set_up", *settings)
-            self._supervisor.folder = paths[0].parent
-            self.cluster_file: Path = paths[0]
-            self.log_dir: Path = paths[1]
+            self.cluster_file, folder, limit = self._supervisor.ask("set_up", *settings)
+            self._supervisor.cluster_file = self.cluster_file
+            self.log_dir: Path = folder
+            self._size = JobSize(1, slots, limit)
             self.restart_scheduler()
             self.add_workers(workers)
         except BaseException:
             self.close()
             raise
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
 
     def __repr__(self) -> str:
         return f"<LocalCluster of {len(self.worker_pids)} workers at {self.cluster_file}>"
@@ -120,22 +119,14 @@ class LocalCluster:
         """The worker processes that have not exited, oldest first."""
         return list(self._supervisor.ask("workers")) if self._close.alive else []
 
-    @property
-    def dashboard_link(self) -> str:
-        """See ``Client.dashboard_link``."""
+    def wait_for_workers(self, n_workers: int, timeout: float | str | None = None) -> None:
+        """Return once so many have joined, or raise ``TimeoutError``."""
+        began, seconds = time.monotonic(), parse_timedelta(timeout)
         with contextlib.closing(Connection(self.cluster_file)) as connection:
-            return connection.dashboard_link()
-
-    if not TYPE_CHECKING:
-
-        def __getattr__(self, name: str) -> Any:
-            raise unsupported.missing(self, name)
-
-    def scale(self, count: int) -> None:
-        """Add workers until there are this many."""
-        if (more := count - len(self.worker_pids)) < 0:
-            raise ValueError("scale only adds workers: `tidegraph drain` removes them")
-        self.add_workers(more)
+            while (joined := len(connection.status().cluster.workers)) < n_workers:
+                if seconds is not None and time.monotonic() - began > seconds:
+                    raise TimeoutError(f"{joined} of {n_workers} workers joined in {seconds:g} s")
+                time.sleep(0.1)
 
     def add_workers(
         self, count: int = 1, *, wait: bool = True, resources: Mapping[str, float] | None = None
@@ -153,15 +144,27 @@ class LocalCluster:
 
     def restart_scheduler(self) -> None:
         """Kill the scheduler if it is alive, and start another. Workers rejoin by themselves."""
-        http = _free_address(self._dashboard_address)
-        self.scheduler_pid: int = self._supervisor.ask("start_scheduler", http)
+        self.scheduler_pid: int = self._supervisor.start_scheduler(self._dashboard_address)
 
-    def close(self) -> None:
-        try:
-            if self._close.alive and self._supervisor.folder is not None:
-                finishing.before_closing_cluster(self.cluster_file)
-        finally:
-            self._close()
+    def _scale(self, jobs: int) -> None:
+        """It returns once the new workers have joined, or the newest have gone."""
+        self._supervisor.end_workers()
+        self._fleet = None
+        staying: list[int] = self._supervisor.ask("staying", None)
+        if jobs > len(staying):
+            self.add_workers(jobs - len(staying))
+        for pid in staying[jobs:]:
+            self._supervisor.ask("drain", pid)
+        while not set(staying[jobs:]).isdisjoint(self.worker_pids):
+            time.sleep(0.02)
+
+    def _fleet_to_adapt(self) -> Fleet:
+        if self._fleet is None:
+            demand = Demand(self._size.cores, self._size.memory, _TARGET_SECONDS, _IDLE_SECONDS)
+            workers = _Workers(self._supervisor, self._resources)
+            self._fleet = Fleet(self.cluster_file, workers, demand, _POLL_SECONDS)
+            self._supervisor.end_workers = self._fleet.stop
+        return self._fleet
 
     def _await_joining(self, pids: list[int]) -> None:
         deadline, waiting = time.monotonic() + _START_SECONDS, set(pids)
@@ -187,55 +190,27 @@ def _either(ours: int | None, dasks: int | None, names: str) -> int | None:
     return dasks if ours is None else ours
 
 
-def _free_address(wanted: str | int | None) -> str | None:
-    if wanted is None:
-        return None
-    host, _, port = str(wanted).rpartition(":")
-    host = host.strip("[]") or "127.0.0.1"
-    try:
-        socket.create_server((host, int(port))).close()
-    except OSError:
-        port = "0"
-    return join_address(host, int(port))
+class _Workers(Jobs):
+    """The workers that ``adapt`` looks after, each as a job whose id is its pid."""
 
+    def __init__(self, supervisor: Supervisor, resources: dict[str, float]) -> None:
+        self._supervisor, self._resources = supervisor, resources
 
-class _Supervisor:
-    """The process that forks the others and cleans up after them; see ``runtime.supervisor``."""
+    def queued(self) -> list[Queued]:
+        pids = self._supervisor.ask("staying", self._resources)
+        return [Queued(str(pid), running=True) for pid in pids]
 
-    def __init__(self) -> None:
-        self.folder: Path | None = None
-        self._pid = os.getpid()
-        self._lock = threading.Lock()
-        self._asked = 0
-        self._pipe, theirs = Pipe()
-        with theirs:
-            self._process = subprocess.Popen(
-                python_command("tidegraph.local_program", theirs.fileno(), self._pid),
-                pass_fds=[theirs.fileno()],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                start_new_session=True,  # out of reach of the terminal's Ctrl-C
-            )
+    def submit(self) -> str:
+        return str(*self._supervisor.ask("add_workers", 1, self._resources, set()))
 
-    def ask(self, method: str, *arguments: Any) -> Any:
-        with self._lock:
-            self._asked += 1
-            try:
-                self._pipe.send((self._asked, method, arguments))
-                number = 0
-                while number != self._asked:  # Ctrl-C may have left an earlier reply unread
-                    number, result = self._pipe.recv()
-            except (EOFError, OSError):
-                raise ClusterError("the local cluster is not running") from None
-        if isinstance(result, Exception):
-            raise ClusterError(f"the local cluster failed: {result}")
-        return result
+    def drain(self, job_id: str) -> None:
+        self._supervisor.ask("drain", int(job_id))
 
-    def stop(self) -> None:
-        if os.getpid() != self._pid:  # a forked child's exit is not ours
-            return
-        self._process.terminate()
-        self._process.wait()
-        self._pipe.close()
-        if self.folder is not None:  # in case the supervisor was killed
-            shutil.rmtree(self.folder, ignore_errors=True)
+    cancel = drain
+
+    def job_of(self, report: StatusReport, job_ids: list[str]) -> dict[int, str]:
+        pids = report.driver.worker_pids
+        return {worker: str(pid) for worker, pid in pids.items() if str(pid) in job_ids}
+
+    def last_words(self, job_id: str) -> str:
+        return "it says why on standard error"

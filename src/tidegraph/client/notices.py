@@ -36,7 +36,7 @@ class IgnoredOptionWarning(UserWarning):
 
 
 class UnmetResourcesWarning(UserWarning):
-    """Tasks need resources that no worker has. They wait for such a worker to join."""
+    """Tasks need resources or folders that no worker has. They wait for such a worker to join."""
 
 
 class UnsavedResultsWarning(UserWarning):
@@ -71,6 +71,11 @@ def unmet_need(graph: int, job: str, need: dict[str, float]) -> Printed:
     return Printed(graph, -1, "warning", text, f"{__name__}.{UnmetResourcesWarning.__name__}")
 
 
+def lacking_folder(graph: int, job: str, sentence: str) -> Printed:
+    text = f"tasks of job {job} wait for a worker, since {sentence}"
+    return Printed(graph, -1, "warning", text, f"{__name__}.{UnmetResourcesWarning.__name__}")
+
+
 def warn_ignored(message: str) -> None:
     warnings.warn(message, IgnoredOptionWarning, stacklevel=_user_level())
 
@@ -86,7 +91,13 @@ def check_keywords(keywords: Mapping[str, Any]) -> None:
 def show_printed(notices: deque[Printed]) -> None:
     for notice in _drain(notices):
         if notice.stream == "warning":
-            warnings.warn(notice.text, _category(notice.category), stacklevel=_user_level())
+            try:
+                warnings.warn(notice.text, _category(notice.category), stacklevel=_user_level())
+            except Warning as warning:
+                if notice.task < 0:
+                    raise
+                # The filters let it pass in its task, where they knew which module it came from.
+                warnings.showwarning(warning, type(warning), "a task", 0)
         elif notice.stream == "log":
             record = logging.makeLogRecord(json.loads(notice.category) | {"msg": notice.text})
             logging.getLogger(record.name).handle(record)

@@ -17,7 +17,8 @@ class Progress:
     running: int = 0  # tasks that are on workers, started or not
     recomputed: int = 0
     work_done: float | None = None  # the share of its slot time, once that can be estimated
-    seconds_left: float | None = None
+    seconds_left: float | None = None  # for the kinds of task that have been timed
+    untimed: int = 0  # the other kinds, each of which may take any time
 
     @property
     def fraction(self) -> float:
@@ -30,7 +31,7 @@ class Progress:
         state = "" if self.state == "running" else f", {self.state}"
         again = f", {self.recomputed:,} recomputed" if self.recomputed else ""
         left = timedelta(seconds=math.ceil(min(self.seconds_left or 0, 1e9)))
-        ending = f", about {left} left" if left else ""
+        ending = f", {'at least' if self.untimed else 'about'} {left} left" if left else ""
         return f"{self.done:,} of {self.total:,} tasks{again}{state}{ending}"
 
     def _repr_html_(self) -> str:

@@ -4,6 +4,7 @@ Methods run on the connection's loop. Other threads wait on the events and then 
 """
 
 import asyncio
+import logging
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from typing import Final, Self
 
 from tidegraph.client import forerunners
 from tidegraph.client.gather import Announcement, Blob
-from tidegraph.client.notices import unmet_need, unsaved
+from tidegraph.client.notices import lacking_folder, unmet_need, unsaved
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
@@ -20,6 +21,7 @@ from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.jobs import (
     Admitted,
     Attach,
+    Behind,
     CallFailed,
     Close,
     Ending,
@@ -36,7 +38,15 @@ from tidegraph.protocol.jobs import (
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import Answer, AskProgress, AskSaved, Description, Printed, Uploaded
+from tidegraph.values import hot_keys
 
+logger = logging.getLogger(__name__)
+
+_BEHIND: Final = (
+    "Job %s waits for the cancelled tasks of job %s, which may be writing. "
+    "`tidegraph cancel --force` kills those."
+)
+_QUIET_TICKS: Final = 3
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 2.0
 _WATCH_SECONDS: Final = 1.0
 _CONFIRM_SECONDS: Final = 0.1
@@ -68,13 +78,15 @@ class RemoteGraph:
         self.lost: dict[int, GraphFailed] = {}  # or only some of its outputs may, by task
         self.is_kept = False  # it has failed, and the scheduler keeps it for a retry
         self.failing: GraphFailed | None = None  # what it will fail with, once its runs have ended
-        self.ticks_failing = 0
+        self.ticks_failing = self._ticks_behind = 0
         self._retried = 0  # the last suspension that this has ended
         self._is_disowned = self._publishes = False
         self.refusal: ClusterError | None = None  # to keep a detached one, even if it has settled
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
+        self.hot_keys: dict[int, tuple[str, int]] = {}  # by split, each with its rows
         self.view: GraphView | None = None
+        self.name = ""  # if this process submitted it
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
         self.work = forerunners.Work()
         self.is_dropped = False  # unfinished, so its runs may go on
@@ -120,7 +132,11 @@ class RemoteGraph:
     @property
     def is_wanted(self) -> bool:
         """And unfinished."""
-        return not (self.is_dropped or self.settled.is_set())
+        return self.has_tasks_left and not self.is_dropped
+
+    @property
+    def has_tasks_left(self) -> bool:
+        return not self.settled.is_set()
 
     def open(self, *opening: Submit | Description | Attach) -> None:
         session = self.session
@@ -135,13 +151,15 @@ class RemoteGraph:
             session.send(*opening, *self.upload.first_frame(), self._question())
         except ValueError as error:
             self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
-        self.upload.pump()
-        if self.work.words and (alike := forerunners.admit(self)):
+        self.upload.begin(self.graph)
+        if earlier := forerunners.of(self):
             self._is_held = True
-            session.spawn(self._start_after(alike))
+            session.spawn(self._start_after(earlier))
+        if self.work.persists and self.failure is None:
+            session.persisting[self.graph] = self
         if self.detached:
             session.spawn(self._watch())
-        if isinstance(opening[0], Submit) and opening[0].needs:
+        if isinstance(opening[0], Submit) and (opening[0].needs or session.has_shared):
             session.spawn(self._watch_needs())
 
     def withdraw(self) -> bool:
@@ -150,8 +168,8 @@ class RemoteGraph:
             self._withdrawn = not self.accepted.is_set()
         return self._withdrawn
 
-    async def _start_after(self, alike: list[forerunners.Graph]) -> None:
-        await forerunners.outlast(self, alike)
+    async def _start_after(self, earlier: list[forerunners.Graph]) -> None:
+        await forerunners.outlast(self, earlier)
         while not self.accepted.is_set():
             await asyncio.sleep(_FIRST_PAUSE)
         self._is_held = False
@@ -206,6 +224,7 @@ class RemoteGraph:
         | Outputs
         | GraphFailed
         | Failing
+        | Behind
         | CallFailed
         | Made
         | Uploaded
@@ -215,6 +234,9 @@ class RemoteGraph:
             self.blobs.update(zip(message.assignments, message.values, strict=True))
         elif isinstance(message, Outputs):
             self._announced(message)
+        elif isinstance(message, Printed) and message.stream == hot_keys.STREAM:
+            if message.category.isdecimal():
+                self.hot_keys[message.task] = message.text, int(message.category[:18])
         elif isinstance(message, Printed):
             self.notices.append(message)
         elif isinstance(message, Admitted):
@@ -226,7 +248,12 @@ class RemoteGraph:
                 self.lost.pop(task, None)
         elif isinstance(message, Failing):
             self.failing, self.ticks_failing = message.failure, self.ticks_failing + 1
-            self.session.note_failure()
+        elif isinstance(message, Behind):
+            self._ticks_behind += 1
+            if self._ticks_behind == _QUIET_TICKS:
+                logger.warning(
+                    _BEHIND, self.id, format_job_id(self.session.origin, message.earlier)
+                )
         elif message.ending is Ending.UNKNOWN:
             self._displaced = True  # or else it has expired, which ``_watch`` will see
         elif not message.suspension or (self.detached and message.suspension > self._retried):
@@ -237,21 +264,20 @@ class RemoteGraph:
     def _keep(self, failure: GraphFailed) -> None:
         """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""
         self.failure, self.is_kept = failure, True
-        self.session.note_failure()
         listings.forget()
         self.accepted.set()
         self.settled.set()
         if self._is_disowned:
             self.cancel()
 
-    def retry(self, suspension: int, *, lacked_library: bool) -> None:
+    def retry(self, suspension: int, *, mix_libraries: bool) -> None:
         """A detached one has ended with its failure, so this is another that has just attached."""
         self._retried, self.ticks_failing = suspension, 0
         if self.is_kept:
             self.settled.clear()
             self.failure, self.is_kept = None, False
         if self.failure is None:
-            self.session.send(Retry(self.graph, suspension, lacked_library))
+            self.session.send(Retry(self.graph, suspension, mix_libraries))
 
     def disown(self) -> None:
         """Nobody is left who could retry it."""
@@ -281,6 +307,7 @@ class RemoteGraph:
 
     def cancel(self, why: Exception | None = None) -> None:
         """Stop the graph and free whatever the cluster holds for it."""
+        self.note_stop()
         if self.detached:  # only the latest client to attach can close it, and that may not be us
             self.session.send(Attach(self.graph), Close(self.graph, self._publishes))
         self.fail(why or JobCancelled(f"job {self.id} was cancelled"))
@@ -301,11 +328,11 @@ class RemoteGraph:
         if (self.failure is None or self.is_kept) and self.graph:
             self.session.send(Retire(self.graph))
             if not self.settled.is_set():
-                self.session.let_go.append(self.graph)
+                self.note_stop()
                 self.is_dropped = True
 
     def let_go(self) -> None:
-        """Free a persisted graph. Unlike a cancellation, this leaves its started runs to finish."""
+        """Free a persisted graph."""
         self.retire()
         if self._is_held and forerunners.is_needed(self):  # closing it now would fail its readers
             self._once_started = self.cancel
@@ -317,7 +344,13 @@ class RemoteGraph:
         if self.detached:
             self.fail(ClusterError(f"the client was closed; another can collect job {self.id}"))
         else:
+            self.note_stop()
             self.fail(JobCancelled(f"job {self.id} ended when its client was closed"))
+
+    def note_stop(self) -> None:
+        """See ``finishing``. Only a graph that may begin, and has not ended, can have runs."""
+        if self.has_tasks_left and (self._is_held or not self.tentative):
+            self.session.note_unconfirmed(self.graph, self.work)
 
     def _question(self) -> AskProgress:
         self._asking = True
@@ -334,6 +367,8 @@ class RemoteGraph:
 
     def _announced(self, chunk: Outputs) -> None:
         if self.persisted:
+            self.session.persisting.pop(self.graph, None)
+            self.session.unconfirmed.pop(self.graph, None)
             listings.forget()
             self.accepted.set()
             self.settled.set()
@@ -407,9 +442,9 @@ class RemoteGraph:
                 self.session.send(Attach(self.graph))
 
     async def _watch_needs(self) -> None:
-        """Warn whenever tasks begin to wait for resources that no worker has."""
+        """Warn whenever tasks begin to wait for resources or folders that no worker has."""
         told: list[dict[str, float]] = []
-        view = None
+        view, has_lacked = None, False
         while self.session.graphs.get(self.graph) is self:
             idle = getattr(view, "state", "") == "done"  # persisted, so a loss may wake it
             await asyncio.sleep(_WATCH_SECONDS * (30 if idle else 1))
@@ -417,9 +452,14 @@ class RemoteGraph:
             unmet = view.unmet_needs if isinstance(view, GraphView) else []
             self.notices.extend(unmet_need(self.graph, self.id, x) for x in unmet if x not in told)
             told = unmet
+            lacking = view.lacking if isinstance(view, GraphView) else []
+            if not has_lacked:
+                self.notices.extend(lacking_folder(self.graph, self.id, x) for x in lacking)
+            has_lacked = bool(lacking)
 
     def _finish(self) -> None:
         known = self.session.graphs.pop(self.graph, None) is not None
+        self.session.persisting.pop(self.graph, None)
         self.upload.stop()
         if self._gathering is not None:
             self._gathering.cancel()

@@ -1,4 +1,4 @@
-"""Write a job's page as one HTML file, which needs no server and loads nothing else."""
+"""Write jobs' pages as one HTML file, which needs no server and loads nothing else."""
 
 import base64
 import hashlib
@@ -28,31 +28,43 @@ class Report:
 
 def write_report(report: JobReport, path: str | os.PathLike[str] | None = None) -> Report:
     target = Path(f"report-{report.summary.job}.html" if path is None else path)
-    target.write_text(_page(report), encoding="utf-8")
+    title = f"{report.summary.name} {report.summary.job}"
+    page = _page(title, report.verdict, report, "drawJob(data, false);")
+    target.write_text(page, encoding="utf-8")
     return Report(target, report.summary.limit, report.verdict)
 
 
-def _page(report: JobReport) -> str:
+def write_block(
+    reports: list[JobReport], jobs: int, seconds: float, path: str | os.PathLike[str]
+) -> None:
+    data = {"reports": reports, "seconds": seconds, "unrecorded": jobs - len(reports)}
+    drawing = "(window.onhashchange = () => drawBlock(data))();"
+    page = _page("Performance report", f"{jobs} jobs in {seconds:.1f} s", data, drawing)
+    Path(path).write_text(page, encoding="utf-8")
+
+
+def _page(title: str, description: str, content: object, drawing: str) -> str:
     """The dashboard's own style and scripts, joined into one module."""
     static = resources.files("tidegraph") / "dashboard" / "static"
     style, *modules = [
         (static / name).read_text(encoding="utf-8")
-        for name in ("style.css", "elements.js", "charts.js", "job.js")
+        for name in ("style.css", "elements.js", "charts.js", "job.js", "block.js")
     ]
     script = re.sub(r"(?m)^import [^;]*;", "", "".join(modules))
-    script += 'drawJob(JSON.parse(byId("report").textContent), false);'
+    script += f'const data = JSON.parse(byId("report").textContent); {drawing}'
     digest = base64.b64encode(hashlib.sha256(script.encode()).digest()).decode()
     policy = f"default-src 'none'; style-src 'unsafe-inline'; script-src 'sha256-{digest}'"
-    data = msgspec.json.encode(report).decode().replace("<", "\\u003c")
+    data = msgspec.json.encode(content).decode().replace("<", "\\u003c")
     return f"""<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <meta http-equiv="Content-Security-Policy" content="{policy}">
-<meta name="description" content="{html.escape(report.verdict)}">
-<title>{html.escape(report.summary.name)} {report.summary.job}</title>
+<meta name="description" content="{html.escape(description)}">
+<title>{html.escape(title)}</title>
 <style>{style}</style>
 <header><h1>Tidegraph</h1></header>
+<div id="block"></div>
 <div id="job"></div>
 <script type="application/json" id="report">{data}</script>
 <script type="module">{script}</script>

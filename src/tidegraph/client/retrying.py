@@ -42,14 +42,14 @@ def waiting(job: Job, finish: Callable[[], _T]) -> _T:
         raise
 
 
-def go_on(error: BaseException) -> Any:
+def go_on(error: BaseException, mix_libraries: bool) -> Any:
     """Gives what the call that raised this would have, but nothing for a writer."""
     attempt = attempt_of(error)
     job, finish = attempt.job, attempt.finish
     rest = callers.rest_of_call(attempt.method, error, writes=isinstance(job, WritingJob))
     if attempt.redo is not None:
         return attempt.redo()
-    job.retry()
+    job.retry(mix_libraries=mix_libraries)
     return waiting(job, lambda: rest(finish()))
 
 

@@ -48,7 +48,7 @@ def yet_to_write(connection: Connection, graph: int, tasks: int) -> Iterator[str
     unfinished, texts = [view.task for view in views if view.state not in _FINISHED], None
     for x in itertools.chain.from_iterable(_answers(connection, AskRecipe, graph, unfinished)):
         texts = texts or Texts(Interpreter(unpack_preamble(x.preamble)[0], pull, int).encoded)
-        given = texts.of(x.recipe, []) if x.flags & WRITES else ()
+        given = texts.of(x.recipe) if x.flags & WRITES else ()
         yield from (
             os.path.realpath(text) for text in given if text[:1] == "/" and "\0" not in text
         )

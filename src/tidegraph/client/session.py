@@ -9,6 +9,7 @@ Everything here runs on the connection's event loop.
 import asyncio
 import contextlib
 import itertools
+import math
 import weakref
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
@@ -19,7 +20,8 @@ from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
-from tidegraph.protocol.jobs import CallFailed, Close, LossSeen
+from tidegraph.protocol.begun import FilesLeft
+from tidegraph.protocol.jobs import CallFailed, Close, GraphFailed, LossSeen
 from tidegraph.protocol.names import MOST_CALLS
 from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, SchedulerToClient
 
@@ -33,8 +35,8 @@ class Listener(Protocol):
     def abandon(self) -> None: ...
 
 
-_MOST_LET_GO: Final = 1000
-_MOST_PERSISTS: Final = 256
+_MOST_UNCONFIRMED: Final = 1000
+_MOST_FILES_LEFT: Final = 1000
 _SETTLING_SECONDS: Final = 0.005
 
 
@@ -46,16 +48,21 @@ class Session:
         self.client = welcome.id
         self.user = welcome.user
         self.lease = welcome.lease
+        self.compares_mounts = welcome.compares_mounts
+        self.has_shared = bool(welcome.shared) or self.compares_mounts
         self.has_disk = bool(welcome.state_dir or welcome.checkpoint_dir)
         self.address = dialer.cluster.address
         self.gatherer = Gatherer(dialer.cluster, welcome.origin, self.send)
         self.graphs: dict[int, Listener] = {}
         # Closed ones whose tasks may yet run again, and raise, for those that read them.
         self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
-        self.let_go: deque[int] = deque(maxlen=_MOST_LET_GO)  # unfinished, so runs may go on
-        self.persists: deque[Any] = deque(maxlen=_MOST_PERSISTS)  # see ``forerunners``
+        # The ``Work`` of those that were given up unfinished, until their runs are seen to end.
+        self.unconfirmed: dict[int, Any] = {}
+        self.silent_since = math.inf  # when a wait for those asked, if nothing is answered since
+        self.persisting: dict[int, Any] = {}  # unfinished graphs: see ``forerunners``
+        self._files_left: deque[FilesLeft] = deque(maxlen=_MOST_FILES_LEFT)
         self.jobs = itertools.count(1)
-        self.beside_failure = 0  # graphs up to this one were open when a task's error was last met
+        self.storing = asyncio.Lock()  # so that graphs do not send one blob side by side
         self.is_closing = False  # so its graphs are to stay paused
         self.worker_versions: deque[dict[str, str]] = deque()  # not yet compared with ours
         self.ended: ClusterError | None = None
@@ -80,9 +87,11 @@ class Session:
                 elif isinstance(message, wire.Replayed):
                     self._unsynced.append(message)
 
-    def note_failure(self) -> None:
-        """For any thread. See ``finishing``."""
-        self.beside_failure = max([self.beside_failure, *self.graphs, *self.let_go])
+    def note_unconfirmed(self, graph: int, work: Any) -> None:
+        """See ``finishing``."""
+        self.unconfirmed[graph] = work
+        if len(self.unconfirmed) > _MOST_UNCONFIRMED:
+            del self.unconfirmed[next(iter(self.unconfirmed))]
 
     def note_heard(self, read: Iterable[tuple[int, list[int]]]) -> None:
         """The user has been given the error of a read of these graphs' outputs."""
@@ -163,6 +172,7 @@ class Session:
 
     def received(self, message: SchedulerToClient) -> None:
         if isinstance(message, Answer):
+            self.silent_since = math.inf
             self._unanswered.pop(message.request, None)
             self._asked.pop(message.request)(message)
         elif isinstance(message, wire.Synced):
@@ -172,6 +182,8 @@ class Session:
             self.gatherer.relay.answered(message)
         elif isinstance(message, wire.WorkerVersions):
             self.worker_versions.append(message.versions)
+        elif isinstance(message, FilesLeft):
+            self._files_left.append(message)
         elif isinstance(message, wire.CacheWrites):
             cached_copies.hear(message, trusting=True)
         elif isinstance(message, BlobPiece):
@@ -182,6 +194,12 @@ class Session:
             and (remote := self.spent.get(message.graph))
         ):
             remote.received(message)
+
+    def files_left(self, failed: GraphFailed) -> list[bytes]:
+        latest = reversed(list(self._files_left))
+        return next(
+            (x.paths for x in latest if (x.graph, x.task) == (failed.graph, failed.task)), []
+        )
 
     def end(self, reason: str) -> None:
         self.ended = SchedulerUnavailable(f"nothing was submitted: {reason}")

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import socket
 import threading
 import time
@@ -13,6 +14,7 @@ from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
 from tidegraph.graph.recipes.fencing import refuse_if_silent
+from tidegraph.graph.writes import addresses
 from tidegraph.graph.writes.claims import LOST
 from tidegraph.net import processes
 from tidegraph.protocol.targets import Targets
@@ -20,16 +22,19 @@ from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
 from tidegraph.protocol.wire import (
     Answer,
     AskRelease,
+    AskTops,
     AskTurn,
     AskTurnHeld,
     EndTurn,
     Query,
+    Tops,
     TurnView,
 )
 
 logger = logging.getLogger(__name__)
 
 _QUIET_SECONDS: Final = 10.0
+_JOINING_SECONDS: Final = 5.0
 _SURE: Final = 0.6  # of a lease: how long an answer is relied on
 
 _returned: Final[set[Writer]] = set()  # calls of this process whose end may not have been heard of
@@ -67,6 +72,18 @@ class SessionTurns:
         if not view.is_held:
             refuse_if_silent(view.caution)
         return view.cluster, view.caution
+
+    def tops(self, folders: list[str]) -> list[str]:
+        """A worker tells of its own just after it has joined."""
+        deadline, names = _now() + _JOINING_SECONDS, list(map(os.fsencode, folders))
+        while (view := self._answer(AskTops, names, patience=Patience()).result) is not None:
+            assert isinstance(view, Tops)
+            if view.tops is not None:
+                return list(map(os.fsdecode, view.tops))
+            if not view.workers or _now() > deadline:
+                break
+            time.sleep(TICK / 10)
+        return _likely_tops(folders)
 
     def venture(self, name: str, risk: Risk) -> None:
         """Return once the scheduler has saved it, however long it is away."""
@@ -137,6 +154,12 @@ class SessionTurns:
             asyncio.get_running_loop().call_later(min(1.0, self.lease / 5), self._tick)
 
     def _ask(self, kind: type[Query], *question: Any, patience: Patience | None = None) -> TurnView:
+        answer = self._answer(kind, *question, patience=patience)
+        if not isinstance(answer.result, TurnView):
+            raise ClusterError(f"nothing was submitted: {answer.error}")
+        return answer.result
+
+    def _answer(self, kind: type[Query], *question: Any, patience: Patience | None) -> Answer:
         """Without ``patience``, wait for as long as the session lasts."""
         session, answered, answers = self.session, threading.Event(), list[Answer]()
 
@@ -157,9 +180,16 @@ class SessionTurns:
             elif not quiet.wait(answered):
                 logger.warning("Waiting for an earlier graph that writes the same target.")
                 quiet = None
-        if not isinstance(view := answers[0].result, TurnView):
-            raise ClusterError(f"nothing was submitted: {answers[0].error}")
-        return view
+        return answers[0]
+
+
+def _likely_tops(folders: list[str]) -> list[str]:
+    """For workers yet to come. By default they have their working folder, and not ``~``."""
+    home, tops = os.path.realpath(os.path.expanduser("~")), []
+    with contextlib.suppress(OSError):
+        tops.append(os.getcwd())
+    inner = (x for folder in folders for x in (folder, *addresses.above(folder)))
+    return tops + [x for x in inner if os.path.dirname(x) == home]
 
 
 def _caller(turn: str) -> Writer:

@@ -9,9 +9,10 @@ import asyncio
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Final, NamedTuple
 
+from tidegraph.client import storing
 from tidegraph.client.session import Session
 from tidegraph.errors import GraphError
 from tidegraph.graph.compile.compiler import CompiledGraph, RecipeChunk
@@ -35,7 +36,9 @@ def structure_parcels(graph: int, compiled: CompiledGraph) -> Iterator[Parcel]:
         yield Parcel(part, 2 * len(part.input_counts) + len(part.inputs))
 
 
-def preamble_parcel(graph: int, environment: Environment, first: RecipeChunk) -> Parcel:
+def preamble_parcel(
+    graph: int, environment: Environment, first: RecipeChunk, may_be_known: bool = False
+) -> Parcel:
     assert first.preamble is not None
     data = pack_preamble(first.preamble, environment)
     if len(data) > wire.ITEM_BYTES:  # for which the scheduler would end the session
@@ -44,7 +47,7 @@ def preamble_parcel(graph: int, environment: Environment, first: RecipeChunk) ->
             "many: pass large values as arguments, and not in Dask's configuration"
         )
     prefix = environment.own.prefix if environment.own else ""
-    return Parcel(wire.Preamble(graph, data, prefix=prefix), len(data))
+    return Parcel(wire.Preamble(graph, data, prefix=prefix, is_known=may_be_known), len(data))
 
 
 def blob_parcels(graph: int, blob: int, data: bytes) -> Iterator[Parcel]:
@@ -68,12 +71,14 @@ class Upload:
 
     def __init__(self, session: Session, *, admitted: bool) -> None:
         self.moved = threading.Event()  # something was sent, or nothing more will be
+        self.begun = threading.Event()  # its stored blobs and its first frame have arrived
         self._session = session
         self._queue: deque[Parcel] = deque()
         self._added = 0
         self._sent = 0
         self._admitted = admitted
         self._stopped = False
+        self._stored: Mapping[bytes, bytes] = {}  # which must be there before any parcel goes
         self._pumping = False
 
     # For the caller's thread.
@@ -84,6 +89,10 @@ class Upload:
         self._added += parcel.size
         self._queue.append(parcel)
         return before // _FRAME_BYTES != self._added // _FRAME_BYTES
+
+    def rest_on(self, stored: Mapping[bytes, bytes]) -> None:
+        """Before it is opened. These are read later, so they must not change."""
+        self._stored = stored
 
     def give_way(self) -> None:
         """Leave the GIL to the loop until it has sent what is queued, but only for a moment.
@@ -107,20 +116,37 @@ class Upload:
 
     def first_frame(self) -> list[Record]:
         """What may go along with the ``Submit``, whether or not the stream has room."""
-        return self._take() if self._admitted else []
+        return self._take() if self._admitted and not self._stored else []
+
+    def begin(self, graph: int) -> None:
+        """Once the ``Submit`` has gone."""
+        if self._stored:
+            self._session.spawn(self._store(graph))
+        self.pump()
+
+    async def _store(self, graph: int) -> None:
+        await storing.store(self._session, graph, self._stored, lambda: not self._stopped)
+        self._stored = {}
+        if not self._stopped and (first := self.first_frame()):
+            self._session.send(*first)
+            self.moved.set()
+        self.pump()
+        await self._session.ask(wire.AskProgress, graph)
+        self.begun.set()
 
     def admit(self) -> None:
         self._admitted = True
         self.pump()
 
     def pump(self) -> None:
-        if self._admitted and self.pending and not self._pumping:
+        if self._admitted and self.pending and not (self._pumping or self._stored):
             self._pumping = True
             self._session.spawn(self._send_all())
 
     def stop(self) -> None:
         self._stopped = True
         self._queue.clear()
+        self.begun.set()
         self.moved.set()
 
     async def _send_all(self) -> None:

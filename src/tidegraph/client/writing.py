@@ -2,25 +2,21 @@
 
 import contextlib
 import copy
-import functools
-import os
-import shutil
 import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any, Final
+from typing import Any
 
 from tidegraph.client.connection import TICK
 from tidegraph.client.job import Job
 from tidegraph.client.sent import yet_to_write
 from tidegraph.client.turns import SessionTurns
 from tidegraph.errors import CannotRetry, ClusterError, GraphLost, JobCancelled
+from tidegraph.graph.recipes import witnesses
 from tidegraph.graph.writes import interrupts, marks
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.jobs import Attach, Ending, GraphFailed, Marks
-
-_TIDYING_SECONDS: Final = 2.0
 
 
 class WritingJob(Job):
@@ -59,13 +55,12 @@ class WritingJob(Job):
         return again()
 
     @interrupts.guarded
-    def _go_on(self, failed: GraphFailed) -> None:
+    def _go_on(self, failed: GraphFailed, mix_libraries: bool) -> None:
         with self._turn_again(failed.marks) as files, files.beginning():
-            files.claims.conceal(list(files.claims.concealed))
             self._holds += filter(None, [hold() for hold in self._former_holds])
             interrupts.on_failure(self._done.set)
             self._done.clear()
-            super()._go_on(failed)
+            super()._go_on(failed, mix_libraries)
         if self._remote.detached:
             files.detach()
         else:
@@ -98,13 +93,15 @@ class WritingJob(Job):
         except FileNotFoundError:
             look()  # the marks show that too
             raise
+        if files.claims.fences != self._plan.claims.fences:
+            raise CannotRetry(f"{refusal}: its folders' rights have changed. Submit it again")
         self._suspension()  # which another's turn would have ended
         yield files
 
-    def cancel(self) -> bool:
+    def cancel(self, force: bool = False) -> bool:
         self._files.stopping.set()
         try:
-            super().cancel()
+            super().cancel(force)
         finally:
             self.join()
         return self.cancelled()
@@ -147,7 +144,6 @@ class WritingJob(Job):
                 # A detached graph runs on when this client loses sight of it.
                 if not (remote.detached and isinstance(remote.failure, ClusterError)):
                     self._end()
-                    self._have_leftovers_removed()
         except Exception as error:
             self._error = self._error or error
         finally:
@@ -157,11 +153,16 @@ class WritingJob(Job):
 
     def _end(self) -> None:
         remote, claims, failed = self._remote, self._plan.claims, self._remote.failure
+        # Zarr's other arrays may have begun only after their store was emptied.
+        is_asked = failed is not None or self._files.claims.has_zarr
+        gone = is_asked and witnesses.missing((claims or self._files.claims).by_folder)
+        if gone and failed is None:
+            self._error = self._error or witnesses.Emptied(gone)
         if claims is None or not (isinstance(failed, GraphFailed) and failed.suspension):
             self._files.end(succeeded=failed is None and self._error is None)
             return
-        uses = marks.last_uses(claims) if remote.detached else {}
-        ousted = self._files.ousted()
+        uses = marks.last_uses(claims) if remote.detached and not gone else {}
+        ousted = gone or self._files.ousted()
         self._files.end(succeeded=False)
         if not remote.detached:
             self._marks = {} if ousted else marks.of_now(claims)
@@ -169,14 +170,6 @@ class WritingJob(Job):
             own = marks.backdated(marks.of_now(claims), uses)
             left = Marks(remote.graph, failed.suspension, own)
             self._connection.post(remote.session.send, Attach(remote.graph), left)
-
-    def _have_leftovers_removed(self) -> None:
-        """A worker makes a concealed folder, and if it is another user, only it may empty that."""
-        discarded = (f"{folder}-discarded" for folder in self._files.claims.concealed)
-        left = [functools.partial(shutil.rmtree, x) for x in discarded if os.path.lexists(x)]
-        if tasks := {("tidy", number): (remove,) for number, remove in enumerate(left)}:
-            with contextlib.suppress(Exception):
-                self._client._start_unnoticed(tasks, list(tasks)).wait(_TIDYING_SECONDS)
 
     def _explain_cancellation(self) -> None:
         """The scheduler cancels a graph whose client loses its turn before it has sent it all."""

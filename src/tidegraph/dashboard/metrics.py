@@ -12,6 +12,8 @@ from typing import Final
 from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
+from tidegraph.protocol.demand import Wanted
+from tidegraph.protocol.resources import SLOTS, cores_in, fit_to_show, format_resources
 from tidegraph.protocol.wire import StatusReport
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
@@ -28,21 +30,31 @@ _WORKER_STATES: Final = (
     "draining",
     "silent",
 )
-_GRAPH_STATES: Final = ("queued", "arriving", "running", "rolling back", "failing", "done")
+_GRAPH_STATES: Final = (
+    "queued",
+    "arriving",
+    "running",
+    "rolling back",
+    "failing",
+    "stopping",
+    "done",
+)
 
 
-def render(report: StatusReport, dashboard_seconds: float) -> bytes:
-    return generate_latest(_Collector(report, dashboard_seconds))
+def render(report: StatusReport, wanted: Wanted, dashboard_seconds: float) -> bytes:
+    return generate_latest(_Collector(report, wanted, dashboard_seconds))
 
 
 @dataclass
 class _Collector:
     report: StatusReport
+    wanted: Wanted
     dashboard_seconds: float
 
     def collect(self) -> Iterator[Metric]:
         yield from self._workers()
         yield from self._work()
+        yield from self._demand()
         yield from self._scheduler()
 
     def _workers(self) -> Iterator[Metric]:
@@ -77,6 +89,18 @@ class _Collector:
         )
         used = {user.user: user.busy_seconds for user in users}
         yield _counter("user_slot_seconds", "Time that each user's tasks have run.", used, "user")
+
+    def _demand(self) -> Iterator[Metric]:
+        tasks, memory, machines = self.wanted
+        slots = {"none": 0.0}
+        for need, count in tasks.items():
+            (shown,) = fit_to_show([{name: amount for name, amount in need if name != SLOTS}])
+            label = format_resources(shown) or "none"
+            slots[label] = slots.get(label, 0.0) + count * cores_in(dict(need))
+        text = "That would finish the known work in a minute, within users' caps."
+        yield _gauge("wanted_slots", text, slots, "resources")
+        yield _gauge("wanted_memory_bytes", "Workers' memory to hold the stored values.", memory)
+        yield _gauge("wanted_machines", "2 while workers hold what cannot be remade.", machines)
 
     def _scheduler(self) -> Iterator[Metric]:
         driver = self.report.driver

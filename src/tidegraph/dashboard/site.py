@@ -18,6 +18,7 @@ from tidegraph.dashboard.history import History
 from tidegraph.dashboard.overview import Overview
 from tidegraph.dashboard.rate_limit import RateLimit
 from tidegraph.net.auth.credentials import Principal, bearer_of
+from tidegraph.protocol.demand import Gauge
 from tidegraph.runtime.scheduler.driver import Driver
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
 
@@ -48,6 +49,7 @@ class Site:
         self.rate_limit = RateLimit()
         self._driver = driver
         self._overview = Overview(driver, history)
+        self._gauge = Gauge()
         folder = resources.files(__package__) / "static"
         self._public = {
             path: Reply(HTTPStatus.OK, (folder / name).read_bytes(), kind)
@@ -73,7 +75,9 @@ class Site:
             if path == "/api/overview":
                 return Reply(HTTPStatus.OK, self._overview.seen_by(principal), _JSON)
             if path == "/metrics":
-                text = metrics.render(self._driver.status(), self.rate_limit.spent)
+                report = self._driver.status()
+                wanted = self._gauge.read(report.cluster.now, report.cluster)
+                text = metrics.render(report, wanted, self.rate_limit.spent)
                 return Reply(HTTPStatus.OK, text, metrics.CONTENT_TYPE)
             return self._public.get(path) or Reply(HTTPStatus.NOT_FOUND, b"No such page.\n")
 

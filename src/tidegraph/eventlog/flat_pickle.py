@@ -16,6 +16,7 @@ import importlib
 import pickle
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable, Mapping
 from types import BuiltinFunctionType, FunctionType
 from typing import TYPE_CHECKING, Any, BinaryIO, Final
 
@@ -24,6 +25,8 @@ if TYPE_CHECKING:
 
 _PURE_PACKAGES: Final = ("tidegraph.core.", "tidegraph.protocol.")
 _SHARED: Final = (type, FunctionType, enum.Enum)  # what loading can reach, and did not make
+
+Fill = Callable[[tuple[object, dict[str, Any]]], None]
 
 
 def dump(root: object, file: "SupportsWrite[bytes]") -> None:
@@ -44,6 +47,29 @@ def load(file: BinaryIO, *, trusted: bool = False) -> Any:
 def load_inert(file: BinaryIO) -> Any:
     """For another release's core. It needs none of the classes, which each become ``Inert``."""
     return _load_rounds(_InertUnpickler(file))
+
+
+def load_changed(file: BinaryIO, classes: Mapping[str, object], fill: Fill) -> Any:
+    """For an earlier release's core. ``classes`` stand in for those with these names.
+
+    Its plain objects are left empty: ``fill`` is given each, with its attributes.
+    """
+
+    class Filler:
+        def __init__(self, shell: object) -> None:
+            self._shell = shell
+
+        def __setstate__(self, state: Any) -> None:
+            own, slots = state if type(state) is tuple else (state, None)
+            fill((self._shell, (own or {}) | (slots or {})))
+
+    class Unpickler(_Unpickler):
+        def find_class(self, module: str, name: str) -> Any:
+            if module.startswith(_PURE_PACKAGES) and name in classes:
+                return classes[name]
+            return Filler if (found := super().find_class(module, name)) is _same else found
+
+    return _load_rounds(Unpickler(file))
 
 
 class Inert:

@@ -8,6 +8,7 @@ Any number of processes may share one log folder::
         000001.events
         000001.names        key names of the graphs that arrived during the segment
         lock                held for as long as the writer lives
+    files-<epoch>/          the scheduler's second core, once a task has written a file
     worker-<origin>-<incarnation>/
         ...
 
@@ -25,8 +26,11 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
+from tidegraph.protocol.begun import FileSettings
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.protocol.worker_io import WorkerSettings
+
+CoreSettings = SchedulerSettings | WorkerSettings | FileSettings
 
 FORMAT: Final = 1
 
@@ -37,8 +41,9 @@ LOCK: Final = "lock"
 
 SCHEDULER: Final = "scheduler"
 WORKER: Final = "worker"
-DEFAULT_LIMITS: Final = {SCHEDULER: 4 << 30, WORKER: 256 << 20}
-DEFAULT_BUFFERS: Final = {SCHEDULER: 256 << 20, WORKER: 32 << 20}
+FILES: Final = "files"
+DEFAULT_LIMITS: Final = {SCHEDULER: 4 << 30, WORKER: 256 << 20, FILES: 256 << 20}
+DEFAULT_BUFFERS: Final = {SCHEDULER: 256 << 20, WORKER: 32 << 20, FILES: 32 << 20}
 
 RAISED: Final = 0
 """Stands for the digest of a step in which the core raised."""
@@ -75,7 +80,7 @@ class Header(msgspec.Struct):
     protocol: int
     version: str
     epoch: int
-    settings: SchedulerSettings | WorkerSettings
+    settings: CoreSettings
     first_step: int
     unlogged: int  # steps just before this segment that a failing disk did not take
     wall_offset: float  # add it to a step's time to get Unix time
@@ -84,14 +89,14 @@ class Header(msgspec.Struct):
     origin: int = 0  # if the core was resumed, the epoch in which it began
 
 
-def kind_of(settings: SchedulerSettings | WorkerSettings) -> str:
-    return WORKER if isinstance(settings, WorkerSettings) else SCHEDULER
+def kind_of(settings: CoreSettings) -> str:
+    return {WorkerSettings: WORKER, FileSettings: FILES}.get(type(settings), SCHEDULER)
 
 
-def log_name(epoch: int, settings: SchedulerSettings | WorkerSettings) -> str:
+def log_name(epoch: int, settings: CoreSettings) -> str:
     if isinstance(settings, WorkerSettings):
         return f"{WORKER}-{epoch}-{settings.worker}"
-    return f"{SCHEDULER}-{epoch}"
+    return f"{kind_of(settings)}-{epoch}"
 
 
 def segment_file(log: Path, number: int, suffix: str) -> Path:

@@ -14,6 +14,7 @@ from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.frames import FrameReader, LogError
 from tidegraph.eventlog.layout import (
     EVENTS,
+    FILES,
     FORMAT,
     NAMES,
     SCHEDULER,
@@ -23,15 +24,18 @@ from tidegraph.eventlog.layout import (
     segment_file,
     segment_numbers,
 )
+from tidegraph.protocol.begun import FileStimulus
 from tidegraph.protocol.names import PROTOCOL_VERSION
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.worker_io import WorkerStimulus
 
-_LOG_NAME: Final = re.compile(rf"{SCHEDULER}-(\d+)|{WORKER}-(\d+)-(\d+)")
+_LOG_NAME: Final = re.compile(rf"{SCHEDULER}-(\d+)|{WORKER}-(\d+)-(\d+)|{FILES}-(\d+)")
+_OF_FILES: Final = 1 << 62  # in place of a worker
 
 _DECODERS: Final[dict[str, msgspec.msgpack.Decoder[Any]]] = {
     SCHEDULER: msgspec.msgpack.Decoder(list[SchedulerStimulus]),
     WORKER: msgspec.msgpack.Decoder(list[WorkerStimulus]),
+    FILES: msgspec.msgpack.Decoder(list[FileStimulus]),
 }
 
 
@@ -88,7 +92,7 @@ class Log:
 
     @property
     def kind(self) -> str:
-        return WORKER if self.worker else SCHEDULER
+        return {0: SCHEDULER, _OF_FILES: FILES}.get(self.worker, WORKER)
 
     @functools.cached_property
     def origin(self) -> int:
@@ -127,15 +131,16 @@ class Log:
         return None
 
 
-def find_logs(*folders: Path) -> list[Log]:
+def find_logs(*folders: Path, of_files_too: bool = False) -> list[Log]:
     """The logs at or below these folders. Of a log and its shipped copy, the longer counts."""
     found: dict[tuple[int, int], Log] = {}
     for folder in folders:
         if not folder.is_dir():
             raise LogError(f"{folder} is not a folder")
         for path in {events.parent for events in folder.absolute().rglob(f"*{EVENTS}")}:
-            if match := _LOG_NAME.fullmatch(path.name):
-                log = Log(int(match[1] or match[2]), int(match[3] or 0), path)
+            if (match := _LOG_NAME.fullmatch(path.name)) and (of_files_too or not match[4]):
+                worker = _OF_FILES if match[4] else int(match[3] or 0)
+                log = Log(int(match[1] or match[2] or match[4]), worker, path)
                 rival = found.get((log.epoch, log.worker))
                 if rival is None or _reach(log) > _reach(rival):
                     found[log.epoch, log.worker] = log

@@ -9,12 +9,14 @@ from functools import partial
 from multiprocessing import get_context
 from typing import Any, NamedTuple
 
+from tidegraph.core.files import FilesCore
 from tidegraph.core.worker import WorkerCore
 from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.frames import LogError
 from tidegraph.eventlog.layout import RAISED
 from tidegraph.eventlog.reader import Log, Segment, Step
 from tidegraph.eventlog.writer import digest
+from tidegraph.protocol.begun import FileSettings
 from tidegraph.protocol.worker_io import WorkerSettings
 from tidegraph.version import VERSION
 
@@ -175,6 +177,8 @@ def _initial_core(segment: Segment) -> Any:
     settings = segment.header.settings
     if isinstance(settings, WorkerSettings):
         return WorkerCore(settings)
+    if isinstance(settings, FileSettings):
+        return FilesCore(settings)
     from tidegraph.core.scheduler import SchedulerCore  # most logs can do without its numpy
 
     return SchedulerCore(settings)

@@ -24,8 +24,6 @@ from tidegraph.eventlog.appending import Appender
 from tidegraph.eventlog.layout import EVENTS, NAMES, SNAPSHOT, LogSettings, segment_file
 from tidegraph.eventlog.shipping import Shipper
 from tidegraph.protocol.names import PROTOCOL_VERSION
-from tidegraph.protocol.scheduler_io import SchedulerSettings
-from tidegraph.protocol.worker_io import WorkerSettings
 from tidegraph.version import VERSION
 
 logger = logging.getLogger(__name__)
@@ -50,7 +48,7 @@ class Segments:
         folder: Path,
         settings: LogSettings,
         epoch: int,
-        core_settings: SchedulerSettings | WorkerSettings,
+        core_settings: layout.CoreSettings,
         resumed: layout.Resumed | None = None,
     ) -> None:
         self.path = Path(folder).absolute() / layout.log_name(epoch, core_settings)

@@ -9,7 +9,7 @@ import gc
 import os
 import signal
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -76,6 +76,11 @@ def load(path: Path, *, trusted: bool = False) -> Any:
 def load_inert(path: Path) -> Any:
     """See ``flat_pickle.load_inert``."""
     return _load(path, flat_pickle.load_inert)
+
+
+def load_changed(path: Path, classes: Mapping[str, object], fill: flat_pickle.Fill) -> Any:
+    """See ``flat_pickle.load_changed``."""
+    return _load(path, lambda file: flat_pickle.load_changed(file, classes, fill))
 
 
 def _load(path: Path, unpickle: Callable[[BinaryIO], Any]) -> Any:

@@ -9,6 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 from tidegraph.eventlog.layout import RAISED, LogSettings, Resumed
 from tidegraph.eventlog.segments import Segments
+from tidegraph.protocol.begun import FileSettings
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.protocol.worker_io import WorkerSettings
 
@@ -16,7 +17,7 @@ _encode: Final = msgspec.msgpack.Encoder().encode
 
 _Stimuli = TypeVar("_Stimuli", contravariant=True)
 _Instructions = TypeVar("_Instructions", covariant=True)
-_Settings = TypeVar("_Settings", SchedulerSettings, WorkerSettings)
+_Settings = TypeVar("_Settings", SchedulerSettings, WorkerSettings, FileSettings)
 
 
 class Core(Protocol[_Stimuli, _Instructions]):

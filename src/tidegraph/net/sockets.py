@@ -38,6 +38,22 @@ def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def address_of(interface: str) -> str:
+    """This machine's address on a network interface such as ``ib0``. Raises ``ValueError``."""
+    import psutil
+
+    addresses = {
+        name: x.address
+        for name, own in psutil.net_if_addrs().items()
+        for x in reversed(own)
+        if x.family == socket.AF_INET
+    }
+    if interface not in addresses:
+        others = ", ".join(sorted(addresses))
+        raise ValueError(f"no interface named {interface} has an IPv4 address here; {others} do")
+    return addresses[interface]
+
+
 def is_loopback(host: str) -> bool:
     """Whether only this machine can reach a socket that is bound to ``host``."""
     try:

@@ -152,11 +152,14 @@ class Release(Record):
     assignments: list[int]
 
 
+EVERY_TASK: Final = -1
+
+
 class Manner(enum.IntEnum):
     """What becomes of a cancelled run that is executing."""
 
     KILL = 0
-    UNWIND = 1  # it is interrupted first, as is any that its graph had left to finish
+    STOP = 1  # killed unless it has had leave to act, as is any that its graph had left to finish
     FINISH = 2
 
 
@@ -167,6 +170,7 @@ class Cancel(Record):
     ticket: int
     assignments: list[int]
     manner: Manner = Manner.KILL
+    forced: list[int] = []  # tasks whose cancelled runs are killed all the same, or ``EVERY_TASK``
 
 
 class Halt(Record):
@@ -281,7 +285,6 @@ class Unseen(enum.IntEnum):
     BY_A_READER = 2  # of a library's
     ONLY_HERE = 3  # another worker has seen the path, so this one is at fault
     ONLY_HERE_MIDWAY = 4  # likewise, but a rerun might take what this run has left for a result
-    BEFOREHAND = 5  # likewise, and the task has not started
 
 
 class Failed(TaskReport):
@@ -333,8 +336,9 @@ class Retracted(Record):
 class Stopped(Record):
     graph: int
     ticket: int
-    # With any, it is an interim answer to ``Manner.FINISH``: only these tasks' runs may go on.
+    # With any, it is an interim answer, unless to ``KILL``: only these tasks' runs may go on.
     but: list[int] = []
+    slots: int = 0  # that those hold
 
 
 class Status(enum.IntEnum):

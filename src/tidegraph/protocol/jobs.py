@@ -123,7 +123,7 @@ class Close(Record):
 
 
 class Pause(Record):
-    """Start no more of its runs while this client stays. It is about to close."""
+    """Start no more of its runs until its client rejoins. They are about to be cancelled."""
 
     graph: int
 
@@ -133,7 +133,7 @@ class Retry(Record):
 
     graph: int
     suspension: int
-    lacked_library: bool = False  # so it may go on with workers that have more of them
+    mix_libraries: bool = False  # it may go on with workers that have gained some
 
 
 class Marks(Record):
@@ -220,6 +220,13 @@ class Failing(Record):
 
     graph: int
     failure: GraphFailed
+
+
+class Behind(Record):
+    """At each tick, while a graph is held back until an earlier one's cancelled runs have ended."""
+
+    graph: int
+    earlier: int
 
 
 class CallFailed(Record):
@@ -315,4 +322,6 @@ ClientMessage = (
     | Retry
     | Marks
 )
-JobMessage = Admitted | Outputs | GraphFailed | Failing | Made | CallFailed | Found | MakeRoom
+JobMessage = (
+    Admitted | Outputs | GraphFailed | Failing | Behind | Made | CallFailed | Found | MakeRoom
+)

@@ -29,7 +29,7 @@ from typing import Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 7
+PROTOCOL_VERSION: Final = 8
 
 REMAINS: Final = 1 << 62
 """The pack that stands for what a worker's process has left of its former incarnations."""
@@ -104,6 +104,19 @@ def client_of(graph: int) -> int:
     The scheduler refuses a graph whose id names another client, so a worker can rely on this.
     """
     return graph >> _JOB_BITS
+
+
+FIRST_STORED: Final = 1 << 61
+"""Above every graph. From here on, numbers are those of stored blobs."""
+
+
+def stored_id(client: int, message: int) -> int:
+    """Name the blob that begins with a client's ``message``-th, as any successor would too."""
+    return FIRST_STORED + graph_id(client, message)
+
+
+def uploader_of(stored: int) -> int:
+    return client_of(stored - FIRST_STORED)
 
 
 def fencing_token(origin: int, assignment: int) -> int:

@@ -88,7 +88,7 @@ class JobReport(msgspec.Struct, tag=True):
     causes: dict[str, float] = {}  # how its time divides
     fraction: float = 0.0  # of its slot time, and not of its tasks
     seconds_left: float | None = None
-    unmeasured: int = 0  # operations whose length had to be guessed for those two
+    unmeasured: int = 0  # operations that are not timed yet, and so not in ``seconds_left``
     operations: list[OperationView] = []
     stream: list[WorkerStream] = []  # for some of its workers
     memory: MemoryChart = msgspec.field(default_factory=MemoryChart)

@@ -23,6 +23,7 @@ class SchedulerSettings(Record):
     shelves: bool = False  # whether the driver has a disk for detached jobs' results
     storage_away: bool = False  # whether storage was asked for, and could not be used
     overtaking: bool = False  # whether the driver is to be given each ``SyncScope``
+    refuge: int = 0  # bytes of packs that the driver's own disk takes, where there is no storage
 
 
 # Stimuli.
@@ -138,6 +139,13 @@ class CancelRequested(Record):
     forget: bool = False  # nobody will ever ask how it ended
 
 
+class KillRequested(Record):
+    """These tasks' cancelled runs, or with none all the graph's, are not to be left to finish."""
+
+    graph: int
+    tasks: list[int] = []
+
+
 class DrainOrdered(Record):
     worker: int
     grace: float
@@ -179,6 +187,7 @@ SchedulerStimulus = (
     | Shelved
     | ShelfDamaged
     | CancelRequested
+    | KillRequested
     | DrainOrdered
     | UserChanged
     | Restarted

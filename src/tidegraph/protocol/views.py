@@ -1,14 +1,22 @@
 """Answers to read-only questions about a cluster. Building one never scans the tasks."""
 
+from collections.abc import Iterable
+from typing import Final
+
 import msgspec
 
 from tidegraph.protocol.control import Peer, Slice
+from tidegraph.protocol.job_ids import format_job_id
+
+_MOST_NAMED: Final = 5
 
 
 class GraphView(msgspec.Struct, tag=True):
     graph: int
     user: str
-    state: str  # queued, arriving, running, rolling back, done, cancelled or failed
+    state: (
+        str  # queued, arriving, running, rolling back, failing, stopping, done, cancelled or failed
+    )
     tasks: int
     done: int = 0  # tasks that have a result, or had one and need not run again
     assigned: int = 0
@@ -30,12 +38,40 @@ class GraphView(msgspec.Struct, tag=True):
     failed_tasks: int = 0
     retry_seconds: float = 0.0  # for which it can still be retried, if it has failed
     holds_irreplaceable: bool = False  # on workers: see ``safety.keeping``
-    has_effects_under_way: bool = False  # since a ``Pause``
-    calls_under_way: list[int] | None = None  # likewise, the assigned ones of separate calls
+    calls_under_way: list[int] | None = None  # since a ``Pause``: the assigned ones of those
+    needy: list[tuple[dict[str, float], int]] = []  # of the ready and assigned, by their resources
     # The scheduler's driver fills these in.
     name: str = ""
     fraction: float | None = None  # of its slot time, once that can be estimated
     seconds_left: float | None = None
+    lacking: list[str] = []  # as in ``DriverView``, if its tasks may have no other workers
+    unmeasured: int = 0  # as in ``JobReport``
+
+
+class StopView(msgspec.Struct):
+    """A graph's cancelled runs on one worker, which may be going on."""
+
+    graph: int
+    worker: int = 0  # until it is known where they are
+    address: str = ""
+    tasks: list[int] = []  # if those are known
+    operations: list[str] = []  # of the first few, which the scheduler's driver fills in
+
+
+class Stops(msgspec.Struct, tag=True):
+    going_on: list[StopView]
+    wanted: list[int]  # of the graphs that were asked about, those that still have work to do
+    unheard: list[int]  # of the workers, those that were given up without being seen to end
+
+
+def describe_stops(origin: int, stops: Iterable[StopView]) -> str:
+    parts = []
+    for stop in stops:
+        names = ", ".join(dict.fromkeys(stop.operations)) or "a task"
+        place = f" on {stop.address}" if stop.address else ""
+        parts.append(f"{names} of job {format_job_id(origin, stop.graph)}{place}")
+    more = f", and {len(parts) - _MOST_NAMED} more" if len(parts) > _MOST_NAMED else ""
+    return "; ".join(parts[:_MOST_NAMED]) + more
 
 
 class WorkerView(msgspec.Struct):
@@ -49,6 +85,7 @@ class WorkerView(msgspec.Struct):
     memory: int
     memory_limit: int
     spilled: int
+    resources: dict[str, float] = {}
 
 
 class DeathView(msgspec.Struct):

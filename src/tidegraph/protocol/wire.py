@@ -5,20 +5,29 @@ data. Whatever can be large travels in pieces, so that nothing waits long behind
 
 A client submits a graph as ``Submit``, ``Description``, ``Preamble``, ``Structure`` chunks and
 ``RecipeChunk``s. It sends every piece of a blob before the first recipe that needs the blob.
+That includes those of the stored blobs in its ``Description`` which ``AskStored`` finds lacking.
 """
 
 from typing import Annotated, Final, NamedTuple
 
 import msgspec
 
-from tidegraph.protocol.begun import FileNews, FileNewsHeard, Heirs, SetAside
+from tidegraph.protocol.begun import (
+    Aside,
+    FileNews,
+    FileNewsHeard,
+    FilesLeft,
+    Heirs,
+    SetAside,
+    Unwatched,
+)
 from tidegraph.protocol.control import Failed, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, TaskView
+from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, Stops, TaskView
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
@@ -32,11 +41,11 @@ DATASET_BLOB: Final = 3
 FINGERPRINTS_BLOB: Final = 4
 """The blob that the scheduler makes itself, of the fingerprints that it has for a graph."""
 
+MOST_STORED: Final = 4096
+"""Stored blobs that one graph may name."""
+
 LONGEST_PREFIX: Final = 1000
 """Characters in the path of an analyst's own environment."""
-
-REMOTE: Final = ""
-"""Stands in ``Mounts`` for any storage that machines can share."""
 
 MISSING: Final = -1
 """The size given for a blob or a value that its supposed holder cannot supply."""
@@ -92,6 +101,9 @@ class Welcome(Record):
     storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
     former_storage: list[str] = []  # others that have jobs' results, and copies of the state
     client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
+    shared: list[str] = []  # folders without which a worker takes no task
+    compares_mounts: bool = False  # nobody has said which those are: see ``graph.views``
+    checkpoint_bucket: str = ""  # a URL, in place of ``checkpoint_dir``
 
 
 class Synced(Record):
@@ -128,18 +140,20 @@ class Writable(Record):
     account: int
     data: tuple[str, ...] | None  # None if they are not confined
     closed: tuple[str, ...] = ()
+    tops: tuple[str, ...] = ()  # out of which they cannot rename a file: see ``allowance.tops``
 
 
 class Mounts(Record):
-    """A worker's have changed. Local storage is named by its kernel, a space, and more."""
+    """A worker's have changed."""
 
-    table: dict[str, str]  # the storage, by mount point
+    table: dict[str, str]  # as in ``graph.views``
+    lacking: dict[str, str] = {}  # shared folders, each with why
 
 
-class Doubts(Record):
-    """Where a worker may lack a mount. It precedes ``Assign``. See ``executor.foresight``."""
+class OthersMounts(Record):
+    """A worker that lacks any of these takes no task. It precedes the first ``Assign``."""
 
-    points: list[str]
+    views: list[dict[str, str]]
 
 
 class WorkerVersions(Record):
@@ -189,6 +203,8 @@ class Preamble(Record):
     retried: int = 0  # times. It is sent again after each, and executors then open it afresh
     prefix: str = ""  # of the analyst's own environment, if its tasks run in one
     is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
+    stored: dict[bytes, int] = {}  # for a worker: by digest, the "graph" whose blob 0 each is
+    is_known: bool = False  # as in ``known_code``. It is sent again once a recipe shows otherwise
 
 
 class RecipeChunk(Record):
@@ -224,6 +240,18 @@ class BlobPiece(Record):
     key_names: bool = False
 
 
+class StoredPiece(Record):
+    """Part of a blob that is kept once for all of a user's graphs, in order.
+
+    It is dropped unless one of those names it. Its digest is that of ``xxh3_128``.
+    """
+
+    digest: bytes
+    offset: int
+    size: int
+    data: bytes
+
+
 class PullBlob(Record):
     """Ask for up to ``PIECE_BYTES``. Pulls may be pipelined, and are answered in order."""
 
@@ -246,10 +274,6 @@ class Draw(Record):
         return self == first or self.task == first.task < 0
 
 
-UNDER_WAY: Final = 2**31 - 1
-"""In ``Look.before``, for any task that has started, and so need not be able to move."""
-
-
 class Look(Record):
     """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
 
@@ -259,8 +283,7 @@ class Look(Record):
     witnesses: int = 0  # how many have been asked
     seen: bool | None = None  # in an answer
     witness: int = 0  # whose that is
-    before: tuple[int, int] | None = None  # a graph's task that has not started: list this folder
-    names: bytes = b""  # then in an answer, joined by slashes
+    names: bytes = b""  # what its executor said
 
 
 class CacheWrites(Record):
@@ -297,7 +320,7 @@ class Printed(Record):
 
     graph: int
     task: int
-    stream: str  # "stdout", "stderr", "warning" or "log"; or "worker" for news for its page
+    stream: str  # "stdout", "stderr", "warning", "log" or "hot key"; or "worker" for its page
     text: str
     category: str = ""  # a warning's class, or the fields of a log record as JSON
 
@@ -315,6 +338,7 @@ class Description(Record):
     compile_seconds: float
     turn: str = ""  # if it writes: see ``AskTurn``
     targets: Targets | None = None  # of that turn, if a retry could have it again
+    stored: list[bytes] = []  # the digests of the stored blobs that its tasks may pull
 
 
 class SampledRun(NamedTuple):
@@ -396,6 +420,22 @@ class RelayRefused(Record):
     ticket: int
 
 
+class KeepPack(Record):
+    """A worker has no storage for a ``Save``. The scheduler pulls these values, and answers."""
+
+    graph: int
+    pack: int
+    assignments: list[int]
+    sizes: list[int]
+
+
+class PackKept(Record):
+    """These are on the scheduler's disk. A worker pulls them from the pack's negation."""
+
+    pack: int
+    assignments: list[int]
+
+
 # Queries. Each gets one ``Answer``, which reflects everything that the client sent before it.
 
 
@@ -403,10 +443,11 @@ class Query(Record):
     request: int
 
 
-class AskUnwinding(Query):
-    """Answered with whether some cancelled run of this graph has yet to unwind."""
+class AskStopping(Query):
+    """Answered with ``Stops``, for these graphs or else for all of this client's."""
 
-    graph: int
+    graphs: list[int]
+    workers: list[int] = []  # that had such runs when it last asked
 
 
 class AskProgress(Query):
@@ -425,6 +466,12 @@ class AskSaved(Query):
     graph: int
 
 
+class AskStored(Query):
+    """Answered at once with what is ``Lacking`` of the asker's own graph's stored blobs."""
+
+    graph: int
+
+
 class AskStatus(Query):
     """Answered with a ``StatusReport``, which lists only their own graphs to an analyst."""
 
@@ -433,6 +480,16 @@ class AskDatasets(Query):
     """Answered with ``Datasets``, or refused if one of these is no user's name."""
 
     users: list[str]
+
+
+class AskAside(Query):
+    """Answered with all that has been set aside of the asker's own, once it has forgotten these."""
+
+    forget: list[int] = []
+
+
+class AsideList(msgspec.Struct, tag=True):
+    entries: list[Aside]
 
 
 class AskWhy(Query):
@@ -478,6 +535,13 @@ class AskCancel(Query):
     graph: int
 
 
+class AskKill(Query):
+    """As in ``KillRequested``."""
+
+    graph: int
+    tasks: list[int] = []
+
+
 class AskDrain(Query):
     """Only an administrator may ask."""
 
@@ -519,6 +583,17 @@ class AskWriters(Query):
     folders: Annotated[list[str], msgspec.Meta(max_length=2)]
 
 
+class AskTops(Query):
+    """Out of which of these, or of those above, can some worker's tasks not rename a file?"""
+
+    folders: list[bytes]
+
+
+class Tops(msgspec.Struct, tag=True):
+    workers: int
+    tops: list[bytes] | None  # None if no worker has ever said
+
+
 class WritersView(msgspec.Struct, tag=True):
     """With no workers, all but the first field are of those that there last were."""
 
@@ -555,6 +630,10 @@ class KeyBlobs(msgspec.Struct, tag=True):
     blobs: list[int]
 
 
+class Lacking(msgspec.Struct, tag=True):
+    digests: list[bytes]
+
+
 class Datasets(msgspec.Struct, tag=True):
     """Those that the asker may open."""
 
@@ -586,9 +665,12 @@ class DriverView(msgspec.Struct):
     stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
     multiplexer_pid: int = 0  # if one is running
     unconfined: dict[str, list[int]] = {}  # workers, by what their tasks can do: see ``Unconfined``
+    unwatched: dict[str, list[int]] = {}  # workers, by the reason: see ``Unwatched``
+    lacking: list[str] = []  # a sentence on each shared folder for want of which workers are paused
     origin: int = 0  # the epoch in which its state began
     state_dir: str = ""
     state_error: str = ""  # why the state is not being kept as it should be
+    stored: int = 0  # bytes of the blobs that are kept by their digests
 
 
 class StatusReport(msgspec.Struct, tag=True):
@@ -603,14 +685,17 @@ class Answer(Record):
         | GraphView
         | TaskView
         | KeyBlobs
+        | Lacking
         | Datasets
         | Recipe
         | TurnView
         | WritersView
+        | Tops
+        | AsideList
+        | Stops
         | JobReport
         | History
         | Explanation
-        | bool
         | None
     ) = None
     error: str = ""  # one line, if the query was refused
@@ -631,6 +716,8 @@ WorkerToScheduler = (
     | IfKilled
     | Profiled
     | FileNews
+    | Unwatched
+    | KeepPack
     | SetAside
     | Look
     | Draw
@@ -645,7 +732,7 @@ SchedulerToWorker = (
     SchedulerMessage
     | Synced
     | Roster
-    | Doubts
+    | OthersMounts
     | ClientEnded
     | ActivityWanted
     | ProfileWanted
@@ -653,6 +740,7 @@ SchedulerToWorker = (
     | Recipes
     | Heirs
     | FileNewsHeard
+    | PackKept
     | SetAside
     | Look
     | Draw
@@ -663,7 +751,7 @@ SchedulerToWorker = (
     | RelayRefused
 )
 
-Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece
+Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece | StoredPiece
 """What a client sends that takes effect exactly once, even across a restart."""
 
 ClientToScheduler = (
@@ -673,8 +761,9 @@ ClientToScheduler = (
     | PullBlob
     | RelayPull
     | AskProgress
-    | AskUnwinding
+    | AskStopping
     | AskSaved
+    | AskStored
     | AskStatus
     | AskDatasets
     | AskWhy
@@ -684,16 +773,20 @@ ClientToScheduler = (
     | AskHistory
     | AskStory
     | AskCancel
+    | AskKill
     | AskDrain
     | AskTurn
     | EndTurn
     | AskRelease
     | AskWriters
+    | AskTops
+    | AskAside
     | AskTurnHeld
 )
 
 SchedulerToClient = (
     JobMessage
+    | FilesLeft
     | Synced
     | WorkerVersions
     | Uploaded

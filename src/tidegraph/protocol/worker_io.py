@@ -10,9 +10,6 @@ from tidegraph.protocol.control import Flow, Peer, SchedulerMessage, Slice, Work
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import WakeAt
 
-UNWIND_SECONDS: Final = 5.0
-"""For an interrupted run to clean up after itself, before it is killed."""
-
 UNIT_SECONDS: Final = 1.0
 """A unit that has lasted this long is divided. That is all that an executor's death can cost."""
 
@@ -68,6 +65,18 @@ class ExecutorDied(Record):
     culprit: int
     status: int
     undone: list[int] = []
+
+
+class WantsLeave(Record):
+    """The run in progress is about to act outside its process, and is held until ``GiveLeave``.
+
+    To act is to change a path, start a process or make a connection. So is to start a run in an
+    executor that has such things open, or whose calls cannot be watched. Leave lasts for the batch.
+    """
+
+    slot: int
+    generation: int
+    assignment: int
 
 
 class Overran(Record):
@@ -143,7 +152,7 @@ class MemorySampled(Record):
     overhead: int
     executors: list[int]
     generations: list[int]
-    stalled: bool = False  # new executors hang as they start
+    stalled: bool = False  # new executors hang as they start, or a shared folder is lacking
     disk: int = -1  # bytes that are free for spilling, or -1 if that is not known
     spares: int = 0  # of the overhead: freed segments, which new values will take
 
@@ -167,6 +176,7 @@ WorkerStimulus = (
     | Executed
     | ExecutorDied
     | Overran
+    | WantsLeave
     | Fetched
     | FetchFailed
     | Knocked
@@ -229,8 +239,8 @@ class KillExecutor(Record):
     generation: int
 
 
-class InterruptExecutor(Record):
-    """Raise an exception in its run. It dies once that has unwound, with no result from it."""
+class GiveLeave(Record):
+    """To the batch that ``WantsLeave``."""
 
     slot: int
     generation: int
@@ -331,7 +341,7 @@ WorkerInstruction = (
     Execute
     | AddSlot
     | KillExecutor
-    | InterruptExecutor
+    | GiveLeave
     | ExtendLease
     | Fetch
     | Knock

@@ -1,10 +1,9 @@
-"""Look at a lost run's unfinished file, and take it out of sight. See ``core.begun``."""
+"""Look at what a run has left on a disk. See ``core.files.begun``."""
 
 import contextlib
 import functools
 import itertools
 import os
-import shutil
 import socket
 import stat
 import time
@@ -12,21 +11,54 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
-from tidegraph.protocol.begun import BegunFile, Place, Sight, Start
+from tidegraph.protocol.begun import BegunFile, Place, SetAside, Sight, Start
+from tidegraph.runtime import change_lists
 
 _LOCAL_DISKS: Final = frozenset(b"btrfs ext2 ext3 ext4 f2fs overlay ramfs tmpfs xfs zfs".split())
 _SLACK_SECONDS: Final = 3.0  # for clocks
+_MOST_WITHIN: Final = 256  # unfinished files of a folder, beyond which all of it counts as one
 _MOST_PARTS: Final = 1000  # of a folder, that are looked at
 
 
-def settle(file: BegunFile) -> BegunFile | None:
-    """Set it aside if that is safe. Gives it as it remains, if it may be half written."""
-    if file.is_remote or not is_in_sight(file):
+def visit(order: SetAside) -> SetAside:
+    """An errand's part. Each file is given as it remains, if it may be half written."""
+    files, within = [], []
+    for index, file in enumerate(order.files):
+        if file and file.listing and is_in_sight(file.path, file.place):
+            unfinished = list(_unfinished_in(file))
+            file = file._replace(listing=b"")
+            if len(unfinished) > _MOST_WITHIN:
+                file = file._replace(start=Start.EMPTIED)
+            else:
+                within += [(index, file._replace(path=x, start=Start.PARTIAL)) for x in unfinished]
+        files.append(file and _settle(file))
+    return SetAside(order.ticket, files, within=within)
+
+
+def _settle(file: BegunFile) -> BegunFile | None:
+    if file.is_remote or not is_in_sight(file.path, file.place):
         return file
-    if not is_left(file) or set_aside(file):
+    if not is_left(file) or (file.start is Start.NEW and set_aside(file)):
         return None
     start = Start.PARTIAL if file.start is Start.NEW else file.start
     return file._replace(start=start, may_return=False, left_as=file.left_as or sight_of(file.path))
+
+
+def _unfinished_in(folder: BegunFile) -> Iterator[bytes]:
+    """What its list lacks is somebody else's, unless the end of that may be missing."""
+    try:
+        listed, is_whole = change_lists.read(folder.listing), not folder.may_grow
+    except OSError:
+        listed, is_whole = [], False
+    is_finished = {change.path: bool(change.after or change.source) for change in listed}
+    for path in within(folder.path):
+        if not is_finished.get(path, is_whole) and os.path.isfile(path):
+            yield path
+
+
+def within(folder: bytes) -> Iterator[bytes]:
+    for place, folders, files in os.walk(folder):
+        yield from (place + b"/" + name for name in folders + files)
 
 
 def is_left(file: BegunFile) -> bool:
@@ -57,7 +89,28 @@ def is_left(file: BegunFile) -> bool:
     return min((part.st_ctime_ns for part in _parts(file.path)), default=0) <= then.changed
 
 
+def as_sight(found: os.stat_result) -> Sight:
+    return Sight(found.st_ino, found.st_mtime_ns, found.st_size, found.st_ctime_ns)
+
+
+def sight_at(path: bytes) -> Sight | None:
+    with contextlib.suppress(OSError):
+        return as_sight(os.lstat(path))
+    return None
+
+
+def is_as(path: bytes, sight: Sight | None) -> bool:
+    """Apart from the time that a link to it changes."""
+    now = sight_at(path)
+    return (now and now[:3]) == (sight and sight[:3])
+
+
+def link(path: bytes, name: bytes) -> None:
+    os.link(path, name, follow_symlinks=False)
+
+
 def sight_of(path: bytes | str) -> Sight | None:
+    """A folder's has the latest times of its files."""
     with contextlib.suppress(OSError):
         parts = os.lstat(path), *_parts(path)
         modified, changed = max(x.st_mtime_ns for x in parts), max(x.st_ctime_ns for x in parts)
@@ -75,27 +128,23 @@ def _parts(path: bytes | str) -> Iterator[os.stat_result]:
 
 
 def set_aside(file: BegunFile) -> bool:
-    """Whether its path is now free. What was written after its run was lost is somebody else's."""
-    if file.start is not Start.NEW or not is_in_sight(file):
-        return False
-    path = os.fsdecode(file.path)
+    """As ``.NAME.incomplete``, and says whether its path is now free.
+
+    What was written after its run was lost is somebody else's.
+    """
+    folder, name = os.path.split(path := os.fsdecode(file.path))
+    names = (f"{folder}/.{name}.incomplete{f'-{n}' * (n > 1)}" for n in itertools.count(1))
     with contextlib.suppress(OSError):
         found = os.lstat(path)
         if found.st_mtime <= file.time + _SLACK_SECONDS and file.inode in (0, found.st_ino):
-            discard_aside(path)
-            os.rename(path, _aside(path))
+            os.rename(path, next(itertools.filterfalse(os.path.lexists, names)))
     return not os.path.lexists(path)
 
 
-def discard_aside(path: str) -> None:
-    with contextlib.suppress(OSError):
-        shutil.rmtree(aside) if os.path.isdir(aside := _aside(path)) else os.unlink(aside)
-
-
-def is_in_sight(file: BegunFile) -> bool:
+def is_in_sight(path: bytes, there: Place) -> bool:
     """Not if it is on another machine's own disk, and so is the same path here."""
-    here, there = place_of(os.fsdecode(file.path)), file.place
-    return Place() in (here, there) or here.host == there.host or here.disk == there.disk
+    here = there.disk and place_of(os.fsdecode(path))
+    return not (here and here.disk) or here.host == there.host or here.disk == there.disk
 
 
 def describe(path: str, start: Start) -> BegunFile:
@@ -119,8 +168,3 @@ def _place_of_device(device: int) -> Place:
             boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
             return Place(socket.gethostname(), f"{boot} {number}")
     return Place()
-
-
-def _aside(path: str) -> str:
-    folder, name = os.path.split(path)
-    return os.path.join(folder, f".{name}.incomplete")

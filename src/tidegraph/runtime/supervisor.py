@@ -1,9 +1,8 @@
-"""The parent of a ``LocalCluster``'s processes, which outlives its owner just to clean up.
+"""The parent of a cluster object's processes, which outlives its owner just to clean up.
 
 It imports the worker once and forks it, so that hundreds start in seconds. The owner calls the
-methods of :class:`Supervisor` by name over a pipe. On SIGTERM, or when the owner is gone, running
-tasks get a moment to unwind. Then every descendant is killed, which works on a frozen one too, and
-the cluster's folder is removed.
+methods of :class:`Supervisor` by name over a pipe. On SIGTERM, or when the owner is gone, every
+descendant is killed, which works on a frozen one too, and the cluster's folder is removed.
 """
 
 import asyncio
@@ -13,6 +12,7 @@ import logging
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -24,17 +24,17 @@ from typing import Any, Final
 import psutil
 
 from tidegraph.eventlog import LogSettings
+from tidegraph.net.auth.clusterfile import private_folder
+from tidegraph.protocol.begun import SetAside, Start
 from tidegraph.protocol.scheduler_io import SchedulerSettings
-from tidegraph.protocol.worker_io import UNWIND_SECONDS
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import libraries
+from tidegraph.runtime.executor import holding, libraries
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 from tidegraph.runtime.scheduler.driver import Driver
 from tidegraph.runtime.worker import launcher
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.executors import PRELOAD_FROM
-from tidegraph.runtime.worker.process import UNWIND_SIGNAL
 
 _STOP_SIGNALS: Final = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _POLL_SECONDS: Final = 0.03
@@ -53,7 +53,9 @@ class Supervisor:
         self._folder = folder
         self._cluster_file = folder / "cluster.json"
         self._scheduler = 0
-        self._workers: dict[int, None] = {}  # living, oldest first
+        self._workers: dict[int, dict[str, float]] = {}  # the living, oldest first: resources
+        self._draining: set[int] = set()
+        self._farewell: tuple[str, dict[str, str]] | None = None
         self._failed: set[int] = set()
 
     def set_up(
@@ -66,8 +68,8 @@ class Supervisor:
         share_memory: bool,
         checkpoint_dir: Path | None,
         keep_state: bool,
-    ) -> tuple[Path, Path]:
-        """Returns the cluster file and the log folder."""
+    ) -> tuple[Path, Path, int]:
+        """Returns the cluster file, the log folder and each worker's memory limit."""
         log = LogSettings(log_dir or self._folder / "logs")
         assert log.folder is not None
         if checkpoint_dir is not None:  # the scheduler will be killed, and cannot clean up
@@ -91,7 +93,22 @@ class Supervisor:
             log=log,
         )
         self._worker_config = launcher.share_of_machine(config, workers)
-        return self._cluster_file, log.folder
+        return self._cluster_file, log.folder, self._worker_config.memory_limit
+
+    def set_up_for_jobs(self, checkpoint_dir: Path | None, settings: dict[str, Any]) -> Path:
+        """For workers on other machines. The state is kept, so that the last can drain into it."""
+        self.set_up(0, 1, 0, SchedulerSettings().lease, None, True, checkpoint_dir, True)
+        self._scheduler_config = dataclasses.replace(
+            self._scheduler_config,
+            spool_dir=None,
+            state_dir=private_folder(self._cluster_file) / "state",
+            **settings,
+        )
+        return self._cluster_file
+
+    def run_at_the_end(self, line: str, environment: dict[str, str]) -> None:
+        """Keep a line for ``sh``, since the owner may be killed before it can run that."""
+        self._farewell = line, environment
 
     def start_scheduler(self, http: str | None) -> int:
         """Returns its pid once it has written the cluster file. ``http`` is for its dashboard."""
@@ -118,11 +135,27 @@ class Supervisor:
             pids = launcher.start_sharing(config, count, shared)
         else:
             pids = launcher.fork_workers(config, count)
-        self._workers.update(dict.fromkeys(pids))
+        self._workers.update(dict.fromkeys(pids, resources))
         return pids
 
     def workers(self) -> list[int]:
         return list(self._workers)
+
+    def staying(self, resources: dict[str, float] | None) -> list[int]:
+        """Those that we have not drained, and that have these resources if any are named."""
+        alike = (pid for pid, own in self._workers.items() if resources in (None, own))
+        return [pid for pid in alike if pid not in self._draining]
+
+    def drain(self, pid: int) -> None:
+        if pid in self._workers:
+            self._draining.add(pid)
+            os.kill(pid, signal.SIGTERM)
+
+    def say_farewell(self) -> None:
+        if self._farewell is not None:
+            line, environment = self._farewell
+            with contextlib.suppress(OSError, subprocess.TimeoutExpired):
+                subprocess.run(["sh", "-c", line], env=environment, timeout=_KILL_SECONDS)
 
     def failed(self, pids: list[int]) -> bool:
         """Whether any of these workers gave up, as opposed to being killed."""
@@ -134,6 +167,7 @@ class Supervisor:
                 self._scheduler = 0
             elif pid in self._workers:
                 del self._workers[pid]
+                self._draining.discard(pid)
                 if status > 0:
                     self._failed.add(pid)
 
@@ -141,20 +175,11 @@ class Supervisor:
         """Kill the workers, and let the scheduler set aside the files that they had begun."""
         if scheduler := self._scheduler:
             os.kill(scheduler, signal.SIGSTOP)
-            self._let_runs_unwind()
             _kill_descendants(sparing=scheduler)
             with contextlib.suppress(OSError, psutil.Error):
                 os.kill(scheduler, signal.SIGUSR1)
                 os.kill(scheduler, signal.SIGCONT)
                 psutil.Process(scheduler).wait(_SETTING_ASIDE_SECONDS)
-
-    def _let_runs_unwind(self) -> None:
-        for worker in self._workers:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(worker, UNWIND_SIGNAL)
-        deadline = time.monotonic() + UNWIND_SECONDS
-        while any(map(_is_awake, self._workers)) and time.monotonic() < deadline:
-            time.sleep(0.002)
 
     def _file_content(self) -> bytes:
         return self._cluster_file.read_bytes() if self._cluster_file.exists() else b""
@@ -168,15 +193,17 @@ def main(dashboard: Dashboard) -> None:
     adopt_orphans()
     os.register_at_fork(after_in_child=pipe.close)
     logging.basicConfig(level=logging.ERROR, format="tidegraph[%(process)d]: %(message)s")
-    supervisor = Supervisor(Path(tempfile.mkdtemp(prefix="tidegraph-")), dashboard)
+    folder = tempfile.mkdtemp(prefix="tidegraph-", dir=sys.argv[3] or None)
+    supervisor = Supervisor(Path(folder), dashboard)
     try:
         with contextlib.suppress(EOFError, ConnectionError):
             _serve(supervisor, pipe, owner)
     finally:
+        supervisor.say_farewell()
         supervisor.end_runs()
         _kill_descendants()
-        for folder in supervisor.own_folders:
-            shutil.rmtree(folder, ignore_errors=True)
+        for own in supervisor.own_folders:
+            shutil.rmtree(own, ignore_errors=True)
 
 
 def _serve(supervisor: Supervisor, pipe: Connection, owner: int) -> None:
@@ -191,12 +218,6 @@ def _serve(supervisor: Supervisor, pipe: Connection, owner: int) -> None:
             except OSError as error:
                 result = error
             pipe.send((number, result))
-
-
-def _is_awake(pid: int) -> bool:
-    with contextlib.suppress(psutil.Error):
-        return psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
-    return False
 
 
 def _told_to_stop() -> bool:
@@ -218,9 +239,13 @@ async def _setting_aside_at_the_end(driver: Driver) -> AsyncIterator[None]:
     """A local cluster's tasks have all its scheduler's rights, so no executor is needed."""
 
     def end() -> None:
-        for file in filter(None, map(half_files.settle, driver.files.left_by_all())):
+        report = half_files.visit(SetAside(0, [*driver.files.left_by_all()]))
+        for file in filter(None, [*report.files, *(file for _, file in report.within)]):
             path = os.fsdecode(file.path)
+            if file.start is Start.MADE and half_files.set_aside(file):
+                path += ", which is now hidden beside it as .NAME.incomplete,"
             logging.getLogger(__name__).error("a stopped task may have left %s half written", path)
+        holding.discard(driver.files.kept_by_all())
         os._exit(0)
 
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, end)

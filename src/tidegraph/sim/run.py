@@ -64,6 +64,9 @@ def run_seed(seed: int, observer: Observer | None = None) -> Results:
         await_calm(world, nemesis.last_fault)
         world.narrate("a slow graph tries what the faults have left")
         workload.submit_slow_graph(world)
+        if workload.theme == "caps":
+            await_jobs(world, nemesis.last_fault)
+            workload.cancel_slow_writers(world)
         settle(world, nemesis.last_fault)
     except Violation as violation:
         failures.append(Failure(seed, world.now, str(violation), ""))

@@ -124,7 +124,9 @@ def _as_written(kind: type, sent: dict[str, Any]) -> dict[str, Any]:
     """Cloudpickle sorts a class's attributes, and leaves out those that a base has too."""
     own = vars(kind).copy()
     kept = {name: value for name, value in own.items() if name in sent or _is_needed(kind, name)}
-    return {"".join(name): value for name, value in (kept | sent).items()}
+    # Python 3.13 drops this one whenever ``__module__`` is set, so a second arrival would move it.
+    names = sorted(kept := kept | sent, key="__firstlineno__".__eq__)
+    return {"".join(name): kept[name] for name in names}
 
 
 def _is_needed(kind: type, name: str) -> bool:

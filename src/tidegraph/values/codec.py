@@ -24,6 +24,7 @@ import enum
 import functools
 import io
 import marshal
+import os
 import pickle
 import struct
 import sys
@@ -119,6 +120,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.skips_pandas = False  # in a pass that only looks for other arrays
 
     def reducer_override(self, obj: Any) -> Any:
+        if obj is os.environ or obj is os.environb:  # a copy would hold all of the user's keys
+            return getattr, (os, "environ" if obj is os.environ else "environb")
         if self.stops_at_classes and classes.may_need_definition(obj):
             raise _MetAClass  # before any ``__getstate__`` of its own, which may only work once
         ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)  # it may be half imported

@@ -9,6 +9,7 @@ import re
 import sys
 import weakref
 from collections.abc import Iterator
+from types import FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.values import authors, digests, unsent
@@ -46,9 +47,22 @@ def check(obj: Any, callers: tuple[Any, ...] = ()) -> dict[str, Any]:
 
 def _named_by(function: Any) -> Iterator[tuple[str, Any]]:
     code, named = function.__code__, function.__globals__
-    yield from ((name, named[name]) for name in unsent.names_in(code).used if name in named)
+    found = [(name, named[name]) for name in unsent.names_in(code).used if name in named]
+    attributes = dict.fromkeys(x for each in unsent.codes_in(code) for x in each.co_names)
+    for name, value in found:  # which grows, as by ``config.GAIN``
+        if type(value) is ModuleType and authors.are_analysts(vars(value)) and name.count(".") < 4:
+            found += [(f"{name}.{x}", vars(value)[x]) for x in attributes if x in vars(value)]
+        elif _is_analysts_function(value) and name.count(".") < 4:  # as by ``register_jitable``
+            own = value.__globals__
+            used = unsent.names_in(value.__code__).used
+            found += [(f"{name}.{x}", own[x]) for x in used if x in own and own[x] is not value]
+    yield from found
     for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
         yield from ((name, value) for value in gc.get_referents(cell))
+
+
+def _is_analysts_function(value: Any) -> bool:
+    return type(value) is FunctionType and authors.are_analysts(value.__globals__)
 
 
 def _is_frozen(value: Any) -> bool:
@@ -74,7 +88,10 @@ def _mark(value: Any, callers: tuple[Any, ...]) -> Any:
 
 
 def _changed_since_compiled(dispatcher: Any, now: dict[str, Any], callers: Any) -> Iterator[str]:
-    """Numba keeps the objects that it read, so only its code shows an array's old contents."""
+    """Numba keeps the objects that it read, so only its code shows an array's old contents.
+
+    Likewise for what it read from a module.
+    """
     from numba.core import ir
 
     for result in list(dispatcher.overloads.values()):
@@ -87,6 +104,7 @@ def _changed_since_compiled(dispatcher: Any, now: dict[str, Any], callers: Any) 
         read = {} if result.objectmode else {k: x for k, x in read.items() if k in now}
         yield from (name for name, x in read.items() if _mark(x, callers) != now[name])
         arrays = [name for name, value in read.items() if _has_array(value)]
+        arrays += [name for name in now if "." in name and not result.objectmode]
         if arrays and _literals(result) != _literals(_compiled_again(dispatcher, result)):
             yield " or ".join(arrays)
 

@@ -4,7 +4,7 @@ from typing import Any, Final
 
 AMBIGUOUS: Final = (
     "client.compute gives a tuple of results, where Dask distributed gives futures: "
-    "pass its result(), or get futures from client.submit(function) or client.map"
+    "pass its result(), or get futures from client.compute(..., wait=False)"
 )
 
 

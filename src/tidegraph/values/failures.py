@@ -127,8 +127,8 @@ def decode_failure(
         error.add_note(f"Dask had fused it into task {key!r}, the name to give `tidegraph why`")
     if _PERSISTED_IN_A_TASK in failure.summary:
         error.add_note(
-            "A task cannot compute a persisted collection: only the client can reach its chunks. "
-            "Pass the collection to the task as an argument, which then receives its value."
+            "This persisted collection came without its chunks, as it does in a module's global or "
+            "after dask.optimize. Pass it to the task as an argument, as persist() returned it."
         )
     if cause is None or cause.__traceback__ is None:  # nothing else will show where it happened
         error.add_note(f"On the worker:\n{failure.traceback}")

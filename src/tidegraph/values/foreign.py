@@ -13,6 +13,7 @@ import types
 from collections.abc import Callable
 from typing import Any, Final, NoReturn
 
+from tidegraph import kernel
 from tidegraph.errors import GraphError
 from tidegraph.values import memory_stores, units, zip_stores
 
@@ -110,7 +111,7 @@ def _path_of(file: Any) -> str:
     descriptor = file.id.get_vfd_handle()
     names = [os.fsdecode(file.filename)]
     with contextlib.suppress(OSError):
-        names.append(os.readlink(f"/proc/self/fd/{descriptor}"))
+        names.append(kernel.path_of(descriptor))
     for name in names:
         with contextlib.suppress(OSError):
             if os.path.samestat(os.stat(name), os.fstat(descriptor)):

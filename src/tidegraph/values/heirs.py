@@ -8,7 +8,7 @@ import gc
 import importlib
 import sys
 import weakref
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Container, Iterable
 from typing import Any, Final
 
 from cloudpickle import cloudpickle
@@ -22,8 +22,10 @@ of_copies: Final["weakref.WeakKeyDictionary[type, tuple[str, ...]]"] = weakref.W
 of_imported: Imported = ()
 """The running graph's."""
 
-is_importing: Callable[[], bool] = bool
-"""Set by an executor. Whether this thread is repeating one of the script's imports."""
+image: object = None
+"""Set by an executor. Stands for the running graph's own modules."""
+
+_of_images: Final[dict[int, tuple[Any, object]]] = {}  # by id: a weak reference, and its ``image``
 
 _subclasses: Final[Any] = type.__subclasses__
 
@@ -58,6 +60,12 @@ def _with_module(kind: type) -> str:
     return f"{kind.__module__}:{kind.__qualname__}"
 
 
+def note_of_image(kind: type) -> None:
+    """A library's class has the subclasses of every image that this process has loaded."""
+    identity = id(kind)
+    _of_images[identity] = weakref.ref(kind, lambda _: _of_images.pop(identity, None)), image
+
+
 def watch() -> None:
     """In an executor. An attribute on each class would show in ``vars``, and alter a protocol."""
     (attributes,) = gc.get_referents(vars(type))
@@ -76,14 +84,12 @@ def _checked(kind: Any) -> list[Any]:
     listed = (own for *name, own in of_imported if name == [kind.__module__, kind.__qualname__])
     places = {name: at for at, name in enumerate(of_copies.get(kind) or next(listed, ()))}
     if modules := [name.partition(":")[0] for name in places if ":" in name]:
-        if is_importing():  # which saw only those that there were by then
-            places = {name: at for name, at in places.items() if ":" not in name}
-        else:
-            for module in modules:
-                importlib.import_module(module)
-            found = _subclasses(kind)
+        for module in modules:
+            importlib.import_module(module)
+        found = _subclasses(kind)
     ours = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.values()  # and not another graph's copies
     strays = {*map(id, of_copies)} - {*map(id, ours)}
+    strays.update(k for k, (_, of) in _of_images.copy().items() if of is not image)
     found = [x for x in found if id(x) not in strays]
     if missing := {x for x in places if ":" not in x} - {x.__qualname__ for x in found}:
         raise RuntimeError(

@@ -17,6 +17,12 @@ names: Final[dict[str, str]] = {}
 of_graph: dict[str, Any] = {}
 """In an executor, by the same ids: what the running graph's client has, or only its name."""
 
+has_unnamed = False
+"""A script with sentinels has opened data of 0.2.0, which may hold them without their names."""
+
+UNNAMED: Final = "unnamed"
+"""The id by which an executor is told that."""
+
 
 class Namesake(NamedTuple):
     """Tells an executor what stands for these ids. A name alone says that it could not be sent."""
@@ -42,6 +48,16 @@ def find(identity: str) -> Any:
             "too large to be sent in its place, or cannot be. Make the data again"
         )
     return found
+
+
+def refuse_unnamed(token: str) -> None:
+    """For a sentinel's, if it is of an earlier release and nothing stands for it."""
+    if (has_unnamed or UNNAMED in of_graph) and token not in names:
+        raise GraphError(
+            "this data holds a sentinel that Tidegraph 0.2.0 stored without its name, so there is "
+            "no telling whether it is one of this script's. Make the data again, or open it in a "
+            "script that has no sentinels"
+        )
 
 
 def in_script(path: str) -> Any:

@@ -15,6 +15,7 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tidegraph.values import scratch
 from tidegraph.values.headers import BUNDLE_HEADER, NOT_PIECES, PIECES, PIECES_HEADER, refusal
 
 Ints = NDArray[np.int64]
@@ -184,7 +185,7 @@ class Bundles:
     """What a merge is given in place of its barrier's value."""
 
     def __init__(self, blobs: Sequence[bytes | bytearray | memoryview]) -> None:
-        self._blobs = blobs
+        self._blobs, self.size = blobs, sum(map(len, blobs))
         self.spent = False  # their last part has been taken
 
     def take(self, part: int) -> Gathered:
@@ -195,7 +196,7 @@ class Bundles:
         order = places.argsort()
         lengths = sizes[order]
         ends = lengths.cumsum()
-        data = np.empty(lengths.sum(), np.uint8)
+        data = scratch.empty(lengths.sum(), np.uint8)
         targets = np.empty_like(ends)
         targets[order] = ends - lengths
         for blob, stop, count in zip(self._blobs, np.cumsum(counts).tolist(), counts, strict=True):
@@ -225,7 +226,7 @@ def _copy(
         positions = _ranges(starts, sizes)
         data[positions + (targets - starts).repeat(sizes)] = np.frombuffer(blob, "u1")[positions]
         return
-    if len(sizes) > _MANY_PIECES and sizes.min() == (size := sizes.max()) < _SMALL_PIECE:
+    if len(sizes) > _MANY_PIECES and sizes.min() == (size := int(sizes.max())) < _SMALL_PIECE:
         _windows(data, size)[targets] = _windows(blob, size)[starts]
         return
     source, room = memoryview(blob), data.data

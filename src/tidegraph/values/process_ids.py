@@ -47,14 +47,20 @@ def _reduce_lock(lock: Any) -> Any:
 def _reduce_file_manager(manager: Any) -> Any:
     """Its id keeps it from using a handle that was opened before the file changed. So does ours."""
     make, arguments, state, *rest = manager.__reduce_ex__(5)
-    if manager._mode != "r" or type(state) is not tuple or state[-1] is not manager._manager_id:
+    if manager._mode != "r" or type(state) is not tuple:
         return NotImplemented
     try:
-        status = os.stat(os.fspath(manager._args[0]))
+        state = with_version(manager, state, os.fspath(manager._args[0]))
     except (IndexError, OSError, TypeError, ValueError):  # it is no local file
         return NotImplemented
+    return make, arguments, state, *rest
+
+
+def with_version(manager: Any, state: tuple[Any, ...], path: str) -> tuple[Any, ...]:
+    """The state of one of xarray's file managers, with that file's version for its id."""
+    status = os.stat(path)
     version = f"{status.st_ino}-{status.st_size}-{status.st_mtime_ns}"
-    return make, arguments, (*state[:-1], version), *rest
+    return tuple(version if part is manager._manager_id else part for part in state)
 
 
 def _reduce_tree(tree: Any) -> Any:
@@ -74,9 +80,12 @@ def _reduce_spline(spline: Any) -> Any:
     """FITPACK's work arrays are mostly never written. It reads back only what is kept here."""
     make, arguments, state, *rest = spline.__reduce_ex__(5)
     data: Any = state.get("_data", ()) if type(state) is dict else ()
-    if len(data) != _SPLINE_FIELDS or data[11] is None or data[12] is None:
+    if len(data) != _SPLINE_FIELDS:
         return NotImplemented
     degree, smoothing, knots = data[5:8]
+    if data[11] is None or data[12] is None:  # newer releases keep none, but leave this unwritten
+        (coefficients := data[9].copy())[knots:] = 0
+        return make, arguments, state | {"_data": (*data[:9], coefficients, *data[10:])}, *rest
     sums, counts = data[11].copy(), data[12].copy()
     sums[: knots - 2] = sums[knots:] = counts[knots:] = 0
     counts[knots - 2 * degree - 1 if smoothing else 0 : knots - 1 if smoothing else knots] = 0

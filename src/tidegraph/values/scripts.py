@@ -38,8 +38,14 @@ _NO_HELPERS: Final = frozenset({"tidegraph", "cloudpickle", "tblib", "dask", "nu
 of_script = b""
 """The running graph's ``roll_call``."""
 
-counterpart: Callable[[int], Any] = dict[int, Any]().get
-"""Set by an executor. Gives its own for an object within a module's global, by the script's id."""
+in_image: Callable[[str, int], Any] = lambda *_: None  # noqa: E731
+"""Set by an executor. Gives an object within a module's global, by its part and its index."""
+
+vet_module: Callable[[str], None] = lambda _: None  # noqa: E731
+"""Set by an executor. Raises if no task may use the own module of this name."""
+
+code_for_tasks: Callable[[types.CodeType], types.CodeType] = lambda code: code  # noqa: E731
+"""Set by a client: see ``client.set_orders``."""
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 _Maker = Callable[[], Any] | None
@@ -230,15 +236,24 @@ def attach(
     unsent.add_the_rest(function, sent, is_original=is_scripts or not is_value)
     if is_scripts:
         script, number = _SCRIPT, _number_of(function)
+        arguments = code_for_tasks(arguments[0]), *arguments[1:]
     elif _SENT in named and departure.is_as_sent(function):
         script, _, known = named[_SENT]
         is_same = function in _copies and departure.is_unchanged([function])
         number = _copies[function][0] if is_same else 0
         stamps = {name: known[name] for name in sent if name in known}
+    elif not is_value and named.get("__spec__") and authors.are_analysts(named):
+        return _make_inner, (named["__name__"], make, arguments), *reduced[2:]
     else:
         return reduced
     filling = script, number, is_value, stamps, set_state, state
     return _make, (script, number, is_value, make, arguments), filling, None, None, _fill
+
+
+def _make_inner(module: str, make: Any, arguments: tuple[Any, ...]) -> Any:
+    """A module's lambda or inner function comes by value, and so does not import it."""
+    vet_module(module)
+    return make(*arguments)
 
 
 def _note(sent: dict[str, Any]) -> dict[str, bytes]:
@@ -301,13 +316,17 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
 
 def roll_call(in_modules: Callable[[Any], str] = lambda _: "") -> bytes:
     """The script's globals: each a constant that ``is`` can tell, a place in a module, or blank."""
-    constants = (bool, type(None))
     named = {
-        name: x if type(x) in constants else _imported_as(x, in_modules)
+        name: x if _is_constant(x) else _imported_as(x, in_modules)
         for name, x in list(authors.script_globals().items())
         if type(name) is str and name[:2] != "__" and name.isidentifier()
     }
     return _SCRIPT.encode() + msgspec.msgpack.encode(named)
+
+
+def _is_constant(value: Any) -> bool:
+    """Every process has just one object with this value."""
+    return value is None or type(value) is bool or (type(value) is int and -5 <= value <= 256)
 
 
 def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
@@ -317,7 +336,7 @@ def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
     with contextlib.suppress(Exception):
         if not (alias or type(value) in _ATOMS) and _found_at(place := _place_of(value)) is value:
             return place
-    return alias if alias or type(value) in _ATOMS else in_modules(value)
+    return alias or in_modules(value)
 
 
 def _place_of(value: Any) -> str:
@@ -335,13 +354,21 @@ def _place_of(value: Any) -> str:
 
 def _found_at(place: str) -> Any:
     """None unless its module has been imported."""
-    if place.isdigit():
-        return counterpart(int(place))
     module, _, path = place.partition(":")
+    if module.startswith("@"):
+        index, *within = map(int, path.split(":"))
+        held = in_image(module[1:], index)
+        return _number_in(held, *within) if within else held
     found: Any = None if module in authors.SCRIPT and path else sys.modules.get(module)
     for name in filter(None, path.split(".")):
         found = getattr(found, name, None)
     return found
+
+
+def _number_in(holder: Any, at: int, hashed: int) -> Any:
+    """None if a task has moved it."""
+    items = list(holder.values() if type(holder) is dict else holder or ())[at : at + 1]
+    return next((x for x in items if type(x) in (float, int) and hash(x) == hashed), None)
 
 
 def _aliases() -> dict[str, Any]:

@@ -78,7 +78,6 @@ _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64)
 _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
-_libc.fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
 
 
 class _Mapping(ctypes.Array[ctypes.c_ubyte]):
@@ -127,6 +126,12 @@ def _map(fd: int, size: int, flags: int, owner: object = None) -> memoryview:
     mapping.extent = (address, length)
     mapping.owner = owner
     return memoryview(mapping).cast("B")[_HEADER : _HEADER + size]
+
+
+def map_new_file(fd: int, size: int) -> memoryview:
+    """Its space is taken now, since a write to a mapping that finds none kills the process."""
+    os.posix_fallocate(fd, 0, _extent(size))
+    return _map(fd, size, mmap.MAP_SHARED, owner=fd)
 
 
 def is_private_mapping(thing: object) -> bool:
@@ -193,12 +198,12 @@ def _has_huge_pages() -> bool:
 
 def punch_hole(fd: int, start: int, length: int) -> None:
     """Give back a part of a file's space, where the file system can."""
-    _libc.fallocate(fd, _PUNCH_HOLE, start, length)
+    _libc.fallocate(fd, _PUNCH_HOLE, ctypes.c_int64(start), ctypes.c_int64(length))
 
 
 def reserve(fd: int, start: int, length: int) -> None:
     """Get a file's blocks at once, where the file system can. Writing them is then cheaper."""
-    _libc.fallocate(fd, 0, start, length)
+    _libc.fallocate(fd, 0, ctypes.c_int64(start), ctypes.c_int64(length))
 
 
 def is_backed(fd: int, start: int, end: int) -> bool:
@@ -218,8 +223,9 @@ def _make_room(fd: int, size: int) -> None:
 
 def machine_id() -> str:
     """Equal for processes that can expect to open each other's segments."""
-    with open("/proc/sys/kernel/random/boot_id") as boot:
+    with contextlib.suppress(FileNotFoundError), open("/proc/sys/kernel/random/boot_id") as boot:
         return f"{boot.read().strip()}/{os.stat('/proc/self/ns/pid').st_ino}/{os.geteuid()}"
+    return os.urandom(16).hex()  # as for a client on macOS, which can open none
 
 
 def _open(pid: int, fd: int, inode: int | None, access: int) -> int | None:

@@ -7,6 +7,7 @@ named after that task.
 
 import functools
 import importlib
+import re
 import secrets
 import sys
 import threading
@@ -21,6 +22,7 @@ _by_name: Final[dict[Name, object]] = {}  # those that no module here has
 _names: Final[dict[int, Name]] = {}  # of the same, by id
 _specs: Final[list[Any]] = []  # of the modules that were last searched
 _lock: Final = threading.RLock()
+_EARLIER_TOKEN: Final = re.compile("[0-9a-f]{16}")  # until 0.4.0
 _FEW: Final = 1024
 _sweep_at = _FEW
 
@@ -31,7 +33,7 @@ def reduce_sentinel(sentinel: object, among: "Globals", invent: bool) -> Any:
     if name is None:
         name = among.name_of(sentinel)
     if name is None and invent:
-        _register(name := ("", secrets.token_hex(8)), sentinel)
+        _register(name := ("", secrets.token_hex(9)), sentinel)
     if name is None and (made := makers.name_of(sentinel)):
         name = "", made
     return NotImplemented if name is None else (revive, name)
@@ -56,6 +58,8 @@ def revive(module: str, name: str) -> object:
         found = _look_up(importlib.import_module(module), name) if module else namesakes.find(name)
     except ImportError:
         found = None
+    if found is None and not module and _EARLIER_TOKEN.fullmatch(name):
+        namesakes.refuse_unnamed(name)
     return found if type(found) is object else _register((module, name), object())
 
 

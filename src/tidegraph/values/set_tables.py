@@ -22,7 +22,7 @@ _ENTRY: Final = 2 * _WORD  # a pointer to the member, and its hash
 _SMALL: Final = 8  # entries in the table that is part of the object
 _REMOVED_HASH: Final = -1  # which no object has
 _RUN: Final = 10  # neighbouring slots, that a search tries before it jumps
-_MOST_ARRANGED: Final = 250  # members, whose table takes 4 MiB
+MOST_ARRANGED: Final = 250  # members, whose table takes 4 MiB
 
 # Calls of this type keep the interpreter's lock.
 _POINTER, _SIZE = ctypes.c_void_p, ctypes.c_size_t
@@ -108,7 +108,7 @@ def arranged(members: tuple[Any, ...]) -> Table | None:
     A search goes on past removed members. So each is put on its own search's path, just after the
     one before it, and the slots that lead there count as removed. That takes quadratic room.
     """
-    return _arranged(tuple(map(hash, members))) if len(members) <= _MOST_ARRANGED else None
+    return _arranged(tuple(map(hash, members))) if len(members) <= MOST_ARRANGED else None
 
 
 @functools.lru_cache(64)

@@ -159,25 +159,28 @@ class StandingIn:
         if type(obj) not in KINDS or not _needs_stand_in(obj):
             return None
         if id(obj) not in self._stand_ins:
-            self._stand_ins[id(obj)] = StandIn(obj)
+            self._stand_ins[id(obj)] = self.stand_in_for(obj)
         return self._stand_ins[id(obj)]
+
+    def stand_in_for(self, members: Any) -> "StandIn":
+        return StandIn(members)
 
 
 class StandIn:
     """Pickled in place of a set, which a pickler would never ask how to reduce."""
 
     def __init__(self, members: Any) -> None:
-        self._set = members
+        self.original = members
         self._members: Members = tuple(members)
         self._asked = 0
 
     def __reduce__(self) -> Any:
         self._asked += 1
-        is_frozen = isinstance(self._set, frozenset)
+        is_frozen = isinstance(self.original, frozenset)
         if self._asked > 1 and not is_frozen:
             # It is still being pickled, so a member leads back to it. It is filled afterwards.
             return OrderedSet, ()
-        table = _table_of(self._set)
+        table = _table_of(self.original)
         base = frozenset if is_frozen else set
         return _rebuild, (base, self._members, table and tuple(table), _IfInCycle(self))
 
@@ -190,7 +193,7 @@ class _IfInCycle:
 
     def __reduce__(self) -> Any:
         stand_in = self._stand_in
-        in_cycle = stand_in._asked > 1 and isinstance(stand_in._set, set)
+        in_cycle = stand_in._asked > 1 and isinstance(stand_in.original, set)
         return operator.getitem, ((stand_in if in_cycle else None,), 0)
 
 

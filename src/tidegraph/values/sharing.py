@@ -254,6 +254,16 @@ def _view(place: tuple[Any, ...], own: Any, writeable: bool) -> Any:
     return view if writeable else _read_only(view)
 
 
+def reduce_view_of(whole: Any, array: Any) -> Any:
+    """For a view of a contiguous array that the reader has already."""
+    place = array.shape, array.dtype, address(array) - address(whole), array.strides
+    return _view_of, (whole, place, arrays.is_writeable(array))
+
+
+def _view_of(whole: Any, place: tuple[Any, ...], writeable: bool) -> Any:
+    return _view((*place[:2], _flat(whole), *place[2:]), None, writeable)
+
+
 def _flat(array: Any) -> Any:
     return array.ravel("K").view("u1")
 
@@ -261,3 +271,6 @@ def _flat(array: Any) -> Any:
 def _read_only(array: Any) -> Any:
     array.flags.writeable = False
     return array
+
+
+read_only: Final = _read_only  # which stored results name

@@ -11,10 +11,11 @@ second claim allows either such draws in many processes, or numbers that are use
 import contextlib
 import copy
 import functools
+import importlib
 import pickle
 import random
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any, Final
 
 from tidegraph.values import randomness
@@ -151,6 +152,24 @@ _Random: Final[Any] = type(
         "__reduce__": lambda self: (random.Random, (), self.getstate()),
     },
 )
+
+
+def shared_states(libraries: Collection[str]) -> list[tuple[str, Any]]:
+    """For ``seed``: of the streams behind ``random`` and ``numpy.random``, if they are seeded."""
+    found: list[tuple[str, Any]] = [("random", random.getstate())] * ("random" in libraries)
+    numpys = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
+    if "numpy" in libraries and numpys is not None and was_seeded(numpys._bit_generator):
+        found.append(("numpy", numpys.get_state(legacy=False)))
+    return found
+
+
+def seed(library: str, state: Any) -> None:
+    """In an executor, as the script's import of a module did."""
+    if library == "random":
+        random.setstate(state)
+    else:
+        (numpys := importlib.import_module("numpy.random")).seed(0)  # so that ``was_seeded``
+        numpys.set_state(state)
 
 
 def is_bare(obj: Any) -> bool:

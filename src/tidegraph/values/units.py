@@ -16,6 +16,8 @@ _OPTIONS: Final = (
     *("autoconvert_offset_to_baseunit", "auto_reduce_dimensions", "autoconvert_to_preferred"),
     "default_system",
 )
+CARRIED: Final = frozenset({"define", "load_definitions", *_OPTIONS})
+"""A registry's methods and attributes whose effects travel."""
 
 
 def read(pint: Any) -> Values:

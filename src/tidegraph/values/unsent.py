@@ -19,6 +19,7 @@ from typing import Any, Final, NoReturn
 
 from cloudpickle import cloudpickle
 
+from tidegraph.errors import GraphError
 from tidegraph.values import authors, makers
 
 _KEY: Final = "globals"
@@ -38,6 +39,24 @@ _last_to_fork: Final[list[object]] = []  # a run
 
 aliases: Callable[[], dict[str, Any]] = dict
 """Set by an executor. Gives the running script's other names for those."""
+
+
+refusals: Final[list[str]] = []
+"""Of the run under way, which fails even if it has caught them."""
+
+
+def refuse_run(reason: str) -> NoReturn:
+    """A handler of the task's would go on with a default, which the serial run never takes."""
+    refusals[:] = refusals or [reason]
+    raise GraphError(reason)
+
+
+def behind(error: BaseException) -> BaseException:
+    """The run's refusal, if it has one. C code such as SQLite raises its own error in its place."""
+    if not refusals or isinstance(error, GraphError) or not isinstance(error, Exception):
+        return error
+    (refusal := GraphError(refusals[0])).__cause__ = error
+    return refusal.with_traceback(error.__traceback__)
 
 
 class Refusing:

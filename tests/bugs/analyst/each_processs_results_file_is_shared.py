@@ -1,6 +1,6 @@
 """Tasks fail on a lock, though each process is to add to an HDF5 file of its own.
 
-The script merges ``results_PID.h5`` afterwards. The control calls them ``rows_PID.h5``.
+All have the script's name for it, so they must take turns. The script merges ``results_PID.h5`` afterwards. The control calls them ``rows_PID.h5``.
 """
 
 from kit import CONTROL, main

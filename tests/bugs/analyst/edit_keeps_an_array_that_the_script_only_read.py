@@ -1,8 +1,8 @@
 """After an edit, tasks keep an old array of 60 kB that the script had only read.
 
 The script reads a module's object, which fills a cache in it, and then the module is edited. A task
-should see all of the edit, but mixes the new code with the old object. The control leaves the read
-out.
+should see none of the edit before a reload and all of it afterwards, but mixes the new code with the
+old object. The control leaves the read out.
 """
 
 from kit import CONTROL, main
@@ -20,8 +20,8 @@ if TRIGGER:
     helper.get()
 source = pathlib.Path("helper.py")
 source.write_text(source.read_text().replace("100", "2000"))
-if "TIDEGRAPH_CLUSTER" not in os.environ:
-    importlib.reload(helper)
+print(dask.delayed(helper.get)().compute())
+importlib.reload(helper)
 print(dask.delayed(helper.get)().compute())
 """
 

@@ -1,7 +1,8 @@
 """Tasks skip a set-up that the script has done, since they are given its flag.
 
 The flag is in a cached getter's dictionary, and log lines are lost. With --status it is in an
-object whose method keeps the status that a C library returns. The control's script does no work.
+object whose method keeps the status that a C library returns. That library cannot be sent, so tasks
+must be refused, unless with --hook the module makes it again. The control's script does no work.
 """
 
 import sys
@@ -51,14 +52,23 @@ print(dask.delayed(helper.work)("task").compute())
 """
 
 
+HOOK = """
+def __tidegraph_setup__():
+    MODEL.__init__()
+"""
+
+
 def story(project):
-    project.write("helper.py", STATUS if "--status" in sys.argv else CACHED)
+    source = STATUS + HOOK * ("--hook" in sys.argv) if "--status" in sys.argv else CACHED
+    project.write("helper.py", source)
     return project.run(SCRIPT, CONTROL)
 
 
 def check():
     with Lab() as lab:
-        return lab.compare(story)
+        difference = lab.compare(story)
+        is_refused = "MODEL holds a CDLL" in str(difference) and "--hook" not in sys.argv
+        return not is_refused and difference
 
 
 main(check)

@@ -2,6 +2,8 @@
 
 A shuffled column of text has no validity bitmap unless it has a null, and serially it has one. So
 ``memory_usage`` is smaller, and Dask cuts by that. The control's frame has no text.
+
+The sample should be the serial one, or be refused.
 """
 
 import dask
@@ -10,7 +12,7 @@ import kit
 import numpy as np
 import pandas as pd
 
-from tidegraph import Client
+from tidegraph import Client, GraphError
 
 
 def shuffled(label):
@@ -33,7 +35,12 @@ def check():
         serial = sample("a", max(sizes) - 1)
     with Client(workers=1, dashboard_address=None, progress=False):
         ours = shuffled("b").memory_usage_per_partition(deep=True).compute().tolist()
-        got = sample("b", max(sizes) - 1)
+        try:
+            got = sample("b", max(sizes) - 1)
+        except GraphError as error:
+            if kit.CONTROL or "npartitions=" not in str(error):
+                raise
+            return kit.say("the draw was refused")
     kit.say(f"the partitions take {ours} bytes, and serially {sizes}")
     return got != serial and f"{len(got - serial)} of {len(got)} rows are not the serial sample's"
 

@@ -16,7 +16,7 @@ def check():
     with tempfile.TemporaryDirectory() as folder:
         began = Path(folder, "began")
         with LocalCluster(1, dashboard_address=None) as cluster:
-            future = Client(cluster).submit(lambda: (began.touch(), time.sleep(600)))
+            future = Client(cluster).submit(lambda: (began.touch(), time.sleep(4)))
             until(began.exists, 90, "the call")
             if CONTROL:
                 future.cancel()

@@ -1,4 +1,4 @@
-"""A cancelled run that is asleep is sometimes killed without unwinding, if there are other threads.
+"""A cancelled run that is asleep is sometimes killed before it has cleaned up, if there are other threads.
 
 Zarr, Arrow and fsspec all leave idle threads in an executor. This is a race, which a busy machine
 makes likelier, so the worker shares one core with a busy process. The control starts no threads.
@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import dask
-from kit import CONTROL, main, until, wait_until
+from kit import CONTROL, main, until
 from kit.core import Cluster
 
 from tidegraph import Client
@@ -22,7 +22,7 @@ def hold(folder, threads):
         threading.Thread(target=time.sleep, args=(100,), daemon=True).start()
     try:
         folder.mkdir()
-        time.sleep(60)
+        time.sleep(0.6)
     finally:
         folder.rmdir()
 
@@ -38,7 +38,7 @@ def check():
                 job = client.submit(dask.delayed(hold)(folder, 0 if CONTROL else 4))
                 until(folder.exists)
                 job.cancel()
-                if not wait_until(lambda: not folder.exists(), 10):
+                if folder.exists():
                     return f"cancelled run {number} never ran its finally block"
     return None
 

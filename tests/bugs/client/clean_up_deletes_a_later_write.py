@@ -1,6 +1,6 @@
 """A cancelled run's clean-up deletes what its user writes after the cancellation has returned.
 
-The task removes its output folder if it is interrupted, which takes it three seconds. Its user
+The task removes its output folder as it ends, which takes it three seconds. Its user
 cancels it, and writes that folder with ``to_zarr`` instead, or with ``--script`` from the script.
 The write returns, and is then deleted. The control waits for the clean-up before it writes.
 """
@@ -21,11 +21,10 @@ from tidegraph import Client
 def convert(out):
     try:
         out.mkdir()
-        time.sleep(60)
-    except BaseException:
+        time.sleep(2)
+    finally:
         time.sleep(3)
         shutil.rmtree(out)
-        raise
 
 
 def check():

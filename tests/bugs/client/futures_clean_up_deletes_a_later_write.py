@@ -1,6 +1,6 @@
 """A cancelled call's clean-up deletes what the script writes after ``cancel`` has returned.
 
-The call removes its output folder if it is interrupted. The control writes after that.
+The call removes its output folder as it ends. The control writes after that.
 """
 
 import shutil
@@ -16,11 +16,10 @@ from tidegraph import Client
 def convert(out):
     try:
         out.mkdir()
-        time.sleep(60)
-    except BaseException:
+        time.sleep(2)
+    finally:
         time.sleep(2)
         shutil.rmtree(out)
-        raise
 
 
 def check():

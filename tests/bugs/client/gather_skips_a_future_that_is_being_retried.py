@@ -11,7 +11,7 @@ from pathlib import Path
 from kit import CONTROL, Background, main, until
 from kit.core import Cluster
 
-from tidegraph import Client, wait
+from tidegraph import Client, wait, keep_files
 
 
 def gated(gate, value):
@@ -24,6 +24,7 @@ def flaky(folder):
     if not (folder / "tried").exists():
         gated(folder / "fail", None)
         os.mkdir(folder / "tried")
+        keep_files()
         raise OSError("a passing error")
     os.makedirs(folder / "again", exist_ok=True)
     return gated(folder / "finish", 1)

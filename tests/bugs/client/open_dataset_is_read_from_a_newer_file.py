@@ -40,18 +40,23 @@ def raster_saved_over_its_source(folder):
     return float((before * 2).mean())
 
 
-def downloads_through_one_name(folder):
+def downloads_through_one_name(folder, **options):
     parts = []
     for year in (1, 2, 3):
         ones(year).to_netcdf(f"{folder}/part.nc")
         os.replace(f"{folder}/part.nc", path := f"{folder}/latest{year * CONTROL}.nc")
-        parts.append(xr.open_dataset(path, chunks={}))
+        parts.append(xr.open_dataset(path, chunks={}, **options))
     return xr.concat(parts, "year").a.mean(["band", "y", "x"]).values.tolist()
+
+
+def unshared_downloads(folder):
+    """Newer releases of xarray give a name that is still open the same handle, unless unlocked."""
+    return downloads_through_one_name(folder, lock=False)
 
 
 def answers():
     found = {}
-    for case in netcdf_updated_by_rename, raster_saved_over_its_source, downloads_through_one_name:
+    for case in netcdf_updated_by_rename, raster_saved_over_its_source, downloads_through_one_name, unshared_downloads:
         with tempfile.TemporaryDirectory() as folder:
             try:
                 found[case.__name__] = case(folder)
@@ -63,7 +68,7 @@ def answers():
 def check():
     with dask.config.set(scheduler="sync"):
         serial = answers()
-    assert list(serial.values()) == [2.0, 2.0, [1.0, 2.0, 3.0]], serial
+    assert list(serial.values()) in ([2.0, 2.0, x, [1.0, 2.0, 3.0]] for x in ([1.0, 2.0, 3.0], [1.0] * 3)), serial
     with Client(n_workers=2, dashboard_address=None):
         got = answers()
     return [

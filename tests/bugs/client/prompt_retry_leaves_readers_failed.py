@@ -10,7 +10,7 @@ from pathlib import Path
 from kit import CONTROL, main
 from kit.core import Cluster
 
-from tidegraph import Client, wait
+from tidegraph import Client, wait, keep_files
 
 READERS = 10_000
 
@@ -20,6 +20,7 @@ def flaky(folder):
         time.sleep(0.02)
     if not (folder / "tried").exists():
         (folder / "tried").mkdir()
+        keep_files()
         raise OSError("a passing error")
     return 1
 

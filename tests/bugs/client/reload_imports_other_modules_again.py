@@ -1,7 +1,7 @@
 """A reload of one unedited module makes the tasks of another module fail.
 
-``settings`` fills a cache as it is imported. ``units`` registers an Arrow extension type, which a
-process may do once. After ``reload(settings)`` executors import ``units`` again, which raises.
+``settings`` fills a cache as it is imported. ``units`` registers an Arrow extension type, and can
+be imported only once. After ``reload(settings)`` executors import ``units`` again, which raises.
 With ``--slow``, ``units`` takes 2 s to import instead, and does so again after every reload.
 No fault is needed. ``--control`` does not reload.
 """
@@ -27,7 +27,7 @@ def limit():
 LIMIT = limit()
 """
 REGISTERS = """
-import pyarrow as pa
+import contextlib, pyarrow as pa
 
 class Metres(pa.ExtensionType):
     def __init__(self):
@@ -40,7 +40,14 @@ class Metres(pa.ExtensionType):
     def __arrow_ext_deserialize__(cls, storage, serialized):
         return cls()
 
-pa.register_extension_type(Metres())
+def __tidegraph_setup__():
+    with contextlib.suppress(KeyError):
+        pa.unregister_extension_type("lab.metres")
+    pa.register_extension_type(Metres())
+
+__tidegraph_setup__()
+with open(__file__ + ".imported", "x"):  # which fails a second time
+    pass
 """
 LOADS = "import time\ntime.sleep(2)\n"
 DOUBLE = "\ndef double(x):\n    return 2 * x\n"

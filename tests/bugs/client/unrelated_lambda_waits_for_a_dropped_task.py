@@ -11,13 +11,19 @@ from kit import CONTROL, main, until, within
 from kit.core import Cluster
 
 from tidegraph import Client
+from tidegraph.runtime.executor.recording import unrecorded
+
+
+def note(path):
+    with unrecorded():  # or dropping it would wait
+        path.touch()
 
 
 def check():
     with Cluster() as cluster:
         cluster.add_workers(1, "--slots", "2")
         began, client = Path(cluster.shared, "began"), Client(cluster.file)
-        slow = dask.delayed(lambda: (began.touch(), time.sleep(600)))()
+        slow = dask.delayed(lambda: (note(began), time.sleep(600)))()
         held = [client.persist(slow, wait=False)]
         until(began.exists, 90, "the slow task")
         if not CONTROL:

@@ -15,12 +15,13 @@ from kit import CONTROL, main
 from kit.core import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def work(seconds, path):
     began = time.time()
     time.sleep(seconds)
-    with open(path, "a") as file:
+    with unrecorded(), open(path, "a") as file:
         file.write(f"{began} {time.time()}\n")
     return 1
 

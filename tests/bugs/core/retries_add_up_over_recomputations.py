@@ -14,10 +14,11 @@ from kit import CONTROL, kill, main
 from kit.core import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def download(path):
-    with open(path, "a") as tries:
+    with unrecorded(), open(path, "a") as tries:
         tries.write("x")
     if os.path.getsize(path) % 2:
         raise ConnectionError("the server was asleep: try again")

@@ -17,13 +17,14 @@ from kit import CONTROL, main
 from kit.core import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 SECONDS = 3 if "--longer" in sys.argv else 0.3
 
 
 def work(seconds, path):
     time.sleep(seconds)
-    with open(path, "a") as file:
+    with unrecorded(), open(path, "a") as file:
         file.write(f"{time.time()}\n")
     return 1
 

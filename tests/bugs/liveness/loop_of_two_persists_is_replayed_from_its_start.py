@@ -13,6 +13,7 @@ import time
 import dask.array as da
 from kit import CONTROL, main, say
 from kit.liveness import Cluster
+from tidegraph.runtime.executor.recording import unrecorded
 
 STEPS = 100
 
@@ -20,7 +21,7 @@ STEPS = 100
 def scenario():
     def step(a, b, k, log):
         time.sleep(0.03)
-        with open(log, "a") as file:
+        with unrecorded(), open(log, "a") as file:
             file.write(f"{k}\n")
         return (a + b) / 2 + 1
 

@@ -13,6 +13,7 @@ import time
 import dask.array as da
 from kit import CONTROL, Background, main, say, until
 from kit.liveness import Cluster
+from tidegraph.runtime.executor.recording import unrecorded
 
 STEPS, KILL_AT = 60, 30
 
@@ -20,7 +21,7 @@ STEPS, KILL_AT = 60, 30
 def scenario():
     def step(a, k, log):
         time.sleep(0.03)
-        with open(log, "a") as file:
+        with unrecorded(), open(log, "a") as file:
             file.write(f"{k}\n")
         return a + 1
 

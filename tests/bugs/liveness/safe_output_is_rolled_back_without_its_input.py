@@ -19,6 +19,7 @@ from kit import CONTROL, main, say, until
 from kit.liveness import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 ROWS, N, SIZE = 8, 4, 10_000
 
@@ -28,7 +29,7 @@ def scenario():
         return np.random.default_rng().random(a.shape)
 
     def add(a, noise, folder, block_id=None):
-        with open(f"{folder}/steps", "a") as file:
+        with unrecorded(), open(f"{folder}/steps", "a") as file:
             file.write(f"{os.getppid()} {block_id[0]}\n")
         time.sleep(0.5)
         return a + noise

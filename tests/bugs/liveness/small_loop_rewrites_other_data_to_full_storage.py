@@ -18,6 +18,7 @@ if "--inside" not in sys.argv:
 import dask.array as da
 from kit import CONTROL, main, say
 from kit.liveness import Cluster
+from tidegraph.runtime.executor.recording import unrecorded
 
 STEPS = 60
 
@@ -25,7 +26,7 @@ STEPS = 60
 def scenario(folder):
     def step(a, k, log):
         time.sleep(0.1)
-        with open(log, "a") as file:
+        with unrecorded(), open(log, "a") as file:
             file.write(f"{k}\n")
         return a + 1
 

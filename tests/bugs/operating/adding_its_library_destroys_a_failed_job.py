@@ -44,7 +44,7 @@ def check():
             old.terminate()
             old.wait(60)
             time.sleep(13 if GPU else 3)
-            found = within(PROMISE, lambda: job.retry().result())
+            found = within(PROMISE, lambda: job.retry(mix_libraries=not GPU).result())
         if found != 600_000:
             return f"the retry gave {found!r}"
 

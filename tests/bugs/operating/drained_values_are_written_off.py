@@ -28,7 +28,7 @@ def gate(value, path):
 
 
 def shows_bug():
-    with Cluster() as cluster:
+    with Cluster("--no-compare-mounts") as cluster:
         storage, away = cluster.folder / "storage", cluster.folder / "away"
         cluster.options = ["--checkpoint-dir", storage]
         cluster.start_scheduler()

@@ -15,10 +15,11 @@ from kit import CONTROL, PROMISE, HarnessError, main, say, within
 from kit.operating import Cluster
 
 from tidegraph import Client, GraphLost
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def measure(ledger):
-    with open(ledger, "a") as file:
+    with unrecorded(), open(ledger, "a") as file:
         file.write("measured\n")
     return os.urandom(200_000)
 

@@ -26,7 +26,7 @@ def step(number):
 
 
 def shows_bug():
-    with Cluster() as cluster:
+    with Cluster("--no-compare-mounts") as cluster:
         (home := cluster.folder / "home").mkdir()
         cluster.start_scheduler()
         cluster.cli("user", "add", "ada", "-o", home / "ada.json")

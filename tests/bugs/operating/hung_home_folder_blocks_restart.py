@@ -24,7 +24,7 @@ import tidegraph
 
 
 def shows_bug():
-    with Cluster() as cluster:
+    with Cluster("--no-compare-mounts") as cluster:
         home = cluster.folder / "home"
         home.mkdir()
         cluster.start_scheduler()

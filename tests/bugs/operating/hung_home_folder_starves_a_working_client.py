@@ -21,7 +21,7 @@ import tidegraph
 
 
 def shows_bug():
-    with Cluster() as cluster:
+    with Cluster("--no-compare-mounts") as cluster:
         (home := cluster.folder / "home").mkdir()
         cluster.start_scheduler()
         cluster.cli("user", "add", "ada", "-o", home / "ada.json")

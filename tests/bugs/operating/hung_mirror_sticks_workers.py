@@ -33,7 +33,7 @@ def submit(cluster, count):
 
 
 def shows_bug():
-    with Cluster() as cluster:
+    with Cluster("--no-compare-mounts") as cluster:
         (point := cluster.folder / "mnt").mkdir()
         cluster.start_scheduler("--state-mirror", point / "mirror")
         (worker,) = cluster.start_workers(1, prefix=["unshare", "-m"] * ONE)

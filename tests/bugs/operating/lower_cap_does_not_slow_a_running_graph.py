@@ -11,6 +11,7 @@ from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
 from kit.operating import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 SECONDS = float(next((x[10:] for x in sys.argv if x.startswith("--seconds=")), 0.05))
 
@@ -18,7 +19,7 @@ SECONDS = float(next((x[10:] for x in sys.argv if x.startswith("--seconds=")), 0
 def work(journal, seconds):
     began = time.time()
     time.sleep(seconds)
-    with open(journal, "a") as file:
+    with unrecorded(), open(journal, "a") as file:
         file.write(f"{began} {time.time()}\n")
 
 

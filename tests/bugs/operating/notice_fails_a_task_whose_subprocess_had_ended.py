@@ -18,15 +18,16 @@ from kit import CONTROL, main, say, until
 from kit.operating import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def publish(log, control=CONTROL):
     if not control:
         subprocess.run(["true"], check=True)  # say, `git rev-parse HEAD`
-    with open(log, "a") as file:
+    with unrecorded(), open(log, "a") as file:
         file.write("started\n")
     time.sleep(3)
-    with open(log, "a") as file:
+    with unrecorded(), open(log, "a") as file:
         file.write("published\n")
     return "receipt 42"
 

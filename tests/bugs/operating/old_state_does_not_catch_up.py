@@ -16,10 +16,11 @@ from kit import CONTROL, main, say, until
 from kit.operating import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def step(folder, name, *before):
-    with open(f"{folder}/{name}.runs", "a") as file:
+    with unrecorded(), open(f"{folder}/{name}.runs", "a") as file:
         file.write("x")
     for _ in range(3000):
         if os.path.exists(f"{folder}/{name}.go"):

@@ -11,10 +11,11 @@ from kit import CONTROL, main, wait_until
 from kit.operating import Cluster
 
 from tidegraph import Client, at_most_once
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def pay(ledger):
-    with open(ledger, "a") as file:
+    with unrecorded(), open(ledger, "a") as file:
         file.write("paid\n")
 
 

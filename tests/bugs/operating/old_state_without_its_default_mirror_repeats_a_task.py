@@ -20,11 +20,12 @@ from kit import CONTROL, kill, main, say, wait_until, within
 from kit.operating import Cluster
 
 import tidegraph
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 @tidegraph.at_most_once
 def post(ledger):
-    with open(ledger, "a") as file:
+    with unrecorded(), open(ledger, "a") as file:
         file.write("posted\n")
 
 

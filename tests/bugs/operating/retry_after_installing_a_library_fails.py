@@ -35,7 +35,7 @@ def check():
             installs.start_worker(cluster, environment)
             old.terminate()
             old.wait(60)
-            found = within(60, lambda: (client.submit(graph) if CONTROL else job.retry()).result())
+            found = within(60, lambda: (client.submit(graph) if CONTROL else job.retry(mix_libraries=True)).result())
         if found != 283.0:
             return f"the retry gave {found!r:.400}"
 

@@ -39,7 +39,7 @@ def check():
             cluster.start_workers(1, env={"PYTHONPATH": str(site)})
             old.terminate()
             old.wait(60)
-            found = within(PROMISE, lambda: job.retry().result())
+            found = within(PROMISE, lambda: job.retry(mix_libraries=True).result())
         if found != 100_000:
             return f"the retry gave {found!r}"
 

@@ -19,7 +19,7 @@ def measure(path, sample):
 
 
 def check():
-    with Cluster() as cluster:
+    with Cluster("--no-compare-mounts") as cluster:
         storage, path = cluster.folder / "shared" / "checkpoints", cluster.folder / "mended"
         cluster.start_scheduler("--checkpoint-dir", storage, "--lease", "6")
         (old,) = cluster.start_workers(1, "--drain-grace", "8")

@@ -18,7 +18,7 @@ from tidegraph import Client
 
 
 def check():
-    with Cluster() as cluster:
+    with Cluster("--no-compare-mounts") as cluster:
         storage = cluster.folder / "shared" / "checkpoints"
         cluster.start_scheduler("--checkpoint-dir", storage, "--lease", "6")
         (old,) = cluster.start_workers(1, "--drain-grace", "8")

@@ -1,7 +1,7 @@
 """Cancelling a task destroys the local archive that its forked child was adding to.
 
 The child ends without closing the archive, though the task waits for it. The control's child is a
-new interpreter, which unwinds.
+new interpreter.
 """
 
 import multiprocessing
@@ -10,7 +10,7 @@ import sys
 import zipfile
 from pathlib import Path
 
-from kit import CONTROL, until, wait_until
+from kit import CONTROL, until
 from kit.writers import Cluster, main
 
 ADD = """
@@ -19,7 +19,7 @@ os.chdir({folder!r})
 with zipfile.ZipFile("days.zip", "a") as archive:
     archive.writestr("today", bytes(100_000))
     os.mkdir("midway")
-    for _ in range(6000):
+    for _ in range(60):
         time.sleep(0.1)
 """
 
@@ -44,7 +44,7 @@ def check(folder):
         future = client.submit(run, ADD.format(folder=folder), not CONTROL)
         until(Path(folder, "midway").exists)
         future.cancel()
-        return not wait_until(lambda: zipfile.is_zipfile(path), 15) and "the archive is unreadable"
+        return not zipfile.is_zipfile(path) and "the archive is unreadable"
 
 
 main(check)

@@ -10,7 +10,7 @@ import zipfile
 from pathlib import Path
 
 import zarr
-from kit import CONTROL, until, wait_until
+from kit import CONTROL, until
 from kit.writers import Cluster, main
 
 ADD = """
@@ -20,7 +20,7 @@ if {reads}:
 with zipfile.ZipFile("days.zip", "a") as archive:
     archive.writestr("today", os.urandom(100_000))
     os.mkdir("midway")
-    time.sleep(600)
+    time.sleep(6)
 """
 
 
@@ -40,7 +40,7 @@ def check(folder):
         future = client.submit(run, ADD.format(reads=not CONTROL), folder)
         until(Path(folder, "midway").exists)
         future.cancel()
-        return not wait_until(lambda: zipfile.is_zipfile(path), 10) and "the archive is unreadable"
+        return not zipfile.is_zipfile(path) and "the archive is unreadable"
 
 
 main(check)

@@ -8,7 +8,7 @@ import zipfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from kit import CONTROL, until, wait_until
+from kit import CONTROL, until
 from kit.writers import Cluster, main
 
 
@@ -17,7 +17,7 @@ def add(path, delay):
         archive.writestr("today", bytes(100_000))
         try:
             path.with_suffix("").mkdir()
-            time.sleep(600)
+            time.sleep(4)
         finally:
             time.sleep(delay)
 
@@ -36,8 +36,7 @@ def check(folder):
         future = client.submit(run, paths, [0 if CONTROL else 1, 0, 0, 0])
         until(lambda: all(path.with_suffix("").exists() for path in paths[:2]))
         future.cancel()
-        is_whole = wait_until(lambda: all(map(zipfile.is_zipfile, paths)), 6)
-        return not is_whole and "an archive is unreadable"
+        return not all(map(zipfile.is_zipfile, paths)) and "an archive is unreadable"
 
 
 main(check)

@@ -23,7 +23,7 @@ def check(folder):
         kept = [data] * CONTROL
         data = client.persist(dask.delayed(str)(data), wait=False)
         until(began.exists)
-        client.cancel([data, *kept])
+        client.cancel([data, *kept], force=True)
         del data
         gc.collect()
         return not wait_until(client.submit(abs, -1).done, 25) and "the cancelled work goes on"

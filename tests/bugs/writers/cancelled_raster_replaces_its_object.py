@@ -1,7 +1,7 @@
 """A cancelled task's half-written raster replaces the object that was on S3.
 
-GDAL uploads it as the interrupt closes it. With --fork, a forked child writes it. The control's
-worker is killed instead.
+GDAL uploads it as the interrupt closes it. With --fork, a forked child writes it. With --force
+it is killed, and the old object must stay. So it must in the control, whose worker is killed.
 """
 
 import multiprocessing
@@ -16,6 +16,7 @@ from kit import CONTROL, until
 from kit.writers import Cluster, main, s3_server
 
 URL = "s3://bucket/day.tif"
+STEPS = 6000 if CONTROL or "--force" in sys.argv else 40
 
 
 def export(options, folder, forks):
@@ -38,8 +39,9 @@ def export(options, folder, forks):
     with rasterio.open(URL, "w", driver="GTiff", width=4, height=4, count=2, dtype="uint8") as file:
         file.write(np.ones((4, 4), "u1"), 1)
         Path(folder, "midway").mkdir()
-        for _ in range(6000):
+        for _ in range(STEPS):
             time.sleep(0.1)
+        file.write(np.full((4, 4), 2, "u1"), 2)
 
 
 def run(*args):
@@ -50,6 +52,13 @@ def run(*args):
             child.join()
 
 
+def is_whole(data):
+    import rasterio
+
+    with rasterio.MemoryFile(data) as held, held.open() as raster:
+        return raster.read().sum() == 48
+
+
 def check(folder):
     with s3_server() as options, Cluster(folder, 1) as cluster, cluster.client() as client:
         (store := s3fs.S3FileSystem(**options)).pipe(URL, b"old")
@@ -58,8 +67,10 @@ def check(folder):
         if CONTROL:
             cluster.kill(cluster.workers[0])
         else:
-            future.cancel()
-        return store.cat(URL) != b"old" and "half a raster has replaced the object"
+            future.cancel(force="--force" in sys.argv)
+        is_killed = CONTROL or "--force" in sys.argv
+        is_right = store.cat(URL) == b"old" if is_killed else is_whole(store.cat(URL))
+        return not is_right and "half a raster has replaced the object"
 
 
 main(check)

@@ -30,7 +30,7 @@ def check(folder):
             write, options, midway := Path(folder, "midway"), 600 - 600 * CONTROL
         )
         until(midway.exists)
-        future.result() if CONTROL else future.cancel()
+        future.result() if CONTROL else future.cancel(force=True)
         for _ in range(3):
             if (error := within(60, replace)) is None:
                 held = zarr.open_array(URL, storage_options=options)[:].tolist()

@@ -46,7 +46,7 @@ def check(folder):
         s3fs.S3FileSystem(**options).pipe(URL, b"old")
         future = client.submit(export, options, midway := Path(folder, "midway"), CONTROL)
         until(midway.exists)
-        future.cancel()
+        future.cancel(force=True)
         try:
             found = client.submit(read, options).result()
         except TaskError as error:

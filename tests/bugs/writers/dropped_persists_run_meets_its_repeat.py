@@ -5,11 +5,12 @@ cancels the collection.
 """
 
 import gc
+import threading
 import time
 from pathlib import Path
 
 import dask
-from kit import CONTROL, until, wait_until
+from kit import CONTROL, Background, until, wait_until
 from kit.writers import Cluster, main
 
 
@@ -28,23 +29,31 @@ def load(folder, name):
     return path.read_text()
 
 
+def repeat(client, folder, held, dropping):
+    dropping.wait()
+    if CONTROL:
+        client.cancel(held)
+    held.clear()
+    gc.collect()
+    return client.submit(dask.delayed(load)(folder, "second")).result()
+
+
 def check(folder):
     with Cluster(folder, slots=2) as cluster, cluster.client() as client:
         data = client.persist(dask.delayed(load)(folder := Path(folder), "first"), wait=False)
         until((folder / "first began").exists)
-        if CONTROL:
-            client.cancel(data)
+        script = Background(repeat, client, folder, held := [data], dropping := threading.Event())
         del data
-        gc.collect()
-        job = client.submit(dask.delayed(load)(folder, "second"))
+        dropping.set()
         wait_until((folder / "second began").exists, 8)
         time.sleep(1)  # in which the first used to be stopped
         (folder / "first may look").touch()
         wait_until((folder / "table").exists, 3)
         (folder / "second may look").touch()
-        wait_until(job.done, 4)
+        script.wait(4)
         (folder / "go").touch()
-        return (text := job.result(60)) != "whole" and f"it read {text!r}, with no error"
+        script.wait(60)
+        return (held or script.value != "whole") and f"the repeat {script}"
 
 
 main(check)

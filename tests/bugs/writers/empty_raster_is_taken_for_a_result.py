@@ -13,6 +13,8 @@ import numpy as np
 import rasterio
 from kit.writers import Cluster, main
 
+from tidegraph import keep_files
+
 PROFILE = {"width": 3000, "height": 3000, "count": 2, "dtype": "float32", "compress": "deflate"}
 
 
@@ -22,6 +24,7 @@ def export(out, signs):
     with rasterio.open(out, "w", driver="GTiff", **PROFILE) as raster:
         raster.write(np.full((3000, 3000), 1, "float32"), 1)
         os.makedirs(signs, exist_ok=True)
+        keep_files(signs)
         while "go" not in os.listdir(signs):
             time.sleep(0.05)
         raster.write(np.full((3000, 3000), 2, "float32"), 2)

@@ -16,12 +16,15 @@ from pathlib import Path
 import kit
 from kit.writers import Cluster, main
 
+from tidegraph import keep_files
+
 IN_A_CHILD, BY_EXISTS = "--child" in sys.argv, kit.CONTROL
 
 
 def rows(signs):
     yield from range(5)
     os.makedirs(signs, exist_ok=True)
+    keep_files(signs)
     while "go" not in os.listdir(signs):
         time.sleep(0.05)
     yield from range(5, 10)

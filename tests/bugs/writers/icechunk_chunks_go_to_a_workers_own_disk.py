@@ -23,6 +23,7 @@ def check(folder):
     icechunk.set_logs_filter("error")
     os.mkdir(data := f"{folder}/data")
     values = np.arange(1.0, 6001)
+    os.environ["TIDEGRAPH_COMPARE_MOUNTS"] = "0"  # or no task would start
     with Cluster(folder, 0) as cluster:
         hide = "true" if kit.CONTROL else f"mount -t tmpfs none {data}"
         command = f'{hide} && exec "$0" -m tidegraph worker --slots 1 --cluster-file {cluster.file}'

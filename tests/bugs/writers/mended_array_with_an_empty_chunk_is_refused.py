@@ -28,7 +28,7 @@ def check(folder):
     with s3_server() as options, Cluster(folder, 1) as cluster, cluster.client() as client:
         future = client.submit(write, options, midway := Path(folder, "midway"))
         until(midway.exists)
-        future.cancel()
+        future.cancel(force=True)
         if "half written" not in str(answer := within(60, client.submit(read, options).result)):
             raise HarnessError(answer)
         time.sleep(1.5)  # S3's dates are in whole seconds

@@ -25,6 +25,7 @@ def lay_out_as_before():
     api.to_netcdf.__kwdefaults__ = new.__kwdefaults__
     del writers.to_netcdf
     xr.Dataset.to_netcdf = lambda *args, **named: api.to_netcdf(*args, **named)
+    xr.DataArray.to_netcdf = lambda own, *args, **named: api.to_netcdf(own.to_dataset(), *args, **named)
     xr.__version__ = "2025.4.0"
 
 

@@ -2,6 +2,7 @@
 
 The task moves a table to a backup and writes it again with one more row. A passing error cuts its
 first run short, or with ``--cancel`` its user does. The control has neither.
+With ``--force`` it is killed, and the next run must not move the half table over the backup.
 """
 
 import sys
@@ -12,12 +13,13 @@ import dask
 from kit import CONTROL, main, until
 from kit.core import Cluster
 
-from tidegraph import Client
+from tidegraph import Client, TaskError, keep_files
 
-CANCELS = "--cancel" in sys.argv
+FORCES = "--force" in sys.argv
+CANCELS = FORCES or "--cancel" in sys.argv
 
 
-def add_row(table, trouble):
+def add_row(table, trouble, seconds=0):
     backup = table.with_suffix(".bak")
     rows = table.rename(backup).read_text() if table.exists() else ""
     try:
@@ -25,7 +27,8 @@ def add_row(table, trouble):
             file.write(rows)
             if trouble.is_dir():
                 trouble.rmdir()
-                time.sleep(60 * CANCELS)
+                keep_files(trouble)
+                time.sleep(seconds)
                 raise OSError("a passing error")
             file.write("row\n")
     except BaseException:
@@ -43,10 +46,14 @@ def check():
             trouble.mkdir()
         with Client(cluster.file) as client:
             if CANCELS and not CONTROL:
-                job = client.submit(dask.delayed(add_row)(table, trouble))
+                job = client.submit(dask.delayed(add_row)(table, trouble, 60 if FORCES else 3))
                 until(lambda: not trouble.exists())
-                job.cancel()
-            client.compute(dask.delayed(add_row)(table, trouble), retries=1)
+                job.cancel(FORCES)
+            try:
+                client.compute(dask.delayed(add_row)(table, trouble), retries=1)
+            except TaskError as error:
+                if not (FORCES and "table may be half written" in str(error)):
+                    raise
         found = {x.name: x.read_text().count("\n") for x in table.parent.iterdir()}
         return max(found.values()) < 20 and f"the 20 old rows are in no file: {found}"
 

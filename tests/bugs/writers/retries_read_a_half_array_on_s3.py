@@ -30,7 +30,7 @@ def check(folder):
         for name, reader in {"own": client, "other": cluster.client(user="other")}.items():
             future = client.submit(write, url := f"s3://bucket/{name}", options, Path(folder, name))
             until(Path(folder, name).exists)
-            future.cancel()
+            future.cancel(force=True)
             answer = within(60, reader.submit(total, url, options, retries=1 - CONTROL).result)
             if isinstance(answer, int):
                 wrong[name] = answer

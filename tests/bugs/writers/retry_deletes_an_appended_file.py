@@ -12,13 +12,15 @@ from kit import CONTROL, main
 from kit.core import Cluster
 
 from tidegraph import Client
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def archive(folder):
     with h5py.File(folder / "archive.h5", "a") as file:
         for path in sorted(folder.glob("day*")):
             if path.name == "day4" and (folder / "trouble").is_dir():
-                (folder / "trouble").rmdir()
+                with unrecorded():
+                    (folder / "trouble").rmdir()
                 raise OSError("a passing error")
             file[path.name] = int(path.read_text())
             file.flush()

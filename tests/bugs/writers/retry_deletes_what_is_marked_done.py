@@ -12,6 +12,7 @@ from kit import CONTROL, main
 from kit.core import Cluster
 
 from tidegraph import Client
+from tidegraph.runtime.executor.recording import unrecorded
 
 
 def archive(folder):
@@ -20,7 +21,8 @@ def archive(folder):
             if path.with_suffix(".done").exists():
                 continue
             if path.name == "day4" and (folder / "trouble").is_dir():
-                (folder / "trouble").rmdir()
+                with unrecorded():
+                    (folder / "trouble").rmdir()
                 raise OSError("a passing error")
             file[path.name] = int(path.read_text())
             file.flush()

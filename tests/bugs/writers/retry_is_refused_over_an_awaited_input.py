@@ -10,7 +10,7 @@ import dask
 from kit import CONTROL, main, until
 from kit.core import Cluster
 
-from tidegraph import Client, TaskError
+from tidegraph import Client, TaskError, keep_files
 
 
 def read_when_there(path):
@@ -20,6 +20,7 @@ def read_when_there(path):
     text = path.read_text()
     if path.with_name("trouble").is_dir():
         path.with_name("trouble").rmdir()
+        keep_files(path.with_name("trouble"), path.with_name("waiting"))
         raise OSError("a passing error")
     return text
 

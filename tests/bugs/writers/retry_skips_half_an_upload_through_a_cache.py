@@ -10,6 +10,8 @@ import s3fs
 from kit import CONTROL, HarnessError, within
 from kit.writers import Cluster, main, s3_server
 
+from tidegraph import keep_files
+
 URL = "s3://bucket/day"
 
 
@@ -21,6 +23,7 @@ def export(options, failed, is_cached):
         file.write(b"half")
         if not failed.exists():
             failed.mkdir()
+            keep_files(failed)
             raise OSError("the input is away")
         file.write(b" and half")
 

@@ -27,7 +27,7 @@ def check(folder):
     with s3_server() as options, Cluster(folder, 1) as cluster, cluster.client() as client:
         future = client.submit(write, options, midway := Path(folder, "midway"))
         until(midway.exists)
-        future.cancel()
+        future.cancel(force=True)
         latest = da.from_zarr(URL, storage_options=options)[2 - CONTROL :]
         if isinstance(answer := within(60, lambda: latest.compute().tolist()), list):
             return f"its ones were read as {answer}, with no error"

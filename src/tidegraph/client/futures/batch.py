@@ -11,7 +11,7 @@ from typing import Any, Final
 from tidegraph.client import finishing
 from tidegraph.client.call_state import Call, Graph, Held, Lost, error_behind
 from tidegraph.client.connection import Connection
-from tidegraph.client.endings import explain
+from tidegraph.client.endings import explain, with_files
 from tidegraph.client.futures.cancelling import Series
 from tidegraph.client.gather import Blob
 from tidegraph.client.remote_graph import RemoteGraph
@@ -84,6 +84,10 @@ class Batch(RemoteGraph):
     def cluster(self) -> tuple[str, int]:
         return self.session.address, self.session.origin
 
+    @property
+    def has_tasks_left(self) -> bool:
+        return bool(self.pending)
+
     def rejoined(self) -> None:
         """The scheduler may have lost the runs of calls that have ended. It must repeat none."""
         self._unwanted = [x for x in self._tasks if not (x in self.pending or x in self._handles)]
@@ -138,19 +142,21 @@ class Batch(RemoteGraph):
         """For any thread, whose read of these has failed."""
         self._post(self.session.note_heard, [(self.graph, tasks)])
 
-    def await_unwinding(self, tasks: set[int]) -> None:
+    def await_stop(self, tasks: set[int], force: bool) -> None:
         """For any thread, which has cancelled these."""
-        series = Series.current.get(self.session)
-        if not (series and series.holds_back(self.graph, tasks)):
-            finishing.wait_for(self._connection, self.session, self._unwound)
+        series, session = Series.current.get(self.session), self.session
+        is_held_back = series and series.holds_back(self.graph, tasks)
+        if self._connection.can_wait() and session.ended is None and not is_held_back:
+            wait = finishing.Wait(self._connection, session, [self.graph], tasks=tasks, force=force)
+            wait.until_over(functools.partial(self._watch_stop, wait))
 
-    async def _unwound(self) -> None:
+    async def _watch_stop(self, wait: finishing.Wait) -> None:
         self._send_unwanted()
         graphs = self.session.graphs
         busy = (name for name, x in graphs.items() if isinstance(x, Batch) and x.pending)
         series = Series.current.get(self.session) or Series(self.session, {self.graph, *busy})
         with series.waiting(self.graph):
-            await finishing.unwound(self)
+            await wait.watch()
 
     def secure(
         self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]
@@ -196,7 +202,6 @@ class Batch(RemoteGraph):
 
     def _call_failed(self, failed: GraphFailed) -> None:
         listings.forget()
-        self.session.note_failure()
         blob = self.blobs.pop(failed.assignment, None)
         if blob is not None and failed.task in self._names:
             self._raised[failed.task] = blob
@@ -216,12 +221,12 @@ class Batch(RemoteGraph):
         return error()
 
     def _explain(self, failed: GraphFailed, key: Hashable, blob: Blob | None) -> Exception:
-        self.session.note_failure()  # more may have been submitted since it came
         if failed.ending is Ending.SOURCE_LOST:
             return error_behind(failed, self.sources) or GraphLost(f"task {key!r} lost an input")
         exception = None if blob is None else bytes(blob)
         once = failed.task in self._at_most_once
-        return explain(failed, self.id, key, (), exception, Fusion(), once)
+        error = explain(failed, self.id, key, (), exception, Fusion(), once)
+        return with_files(error, failed, self.session.files_left(failed))
 
     def _take(self, task: int) -> Call | None:
         self._unread.pop(task, None)
@@ -232,6 +237,8 @@ class Batch(RemoteGraph):
         return call
 
     def _forget(self, task: int) -> None:
+        if task in self.pending:
+            self.note_stop()
         if task in self.pending or task in self._handles:
             self._take(task)
             self._handles.discard(task)

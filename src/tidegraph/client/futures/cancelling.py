@@ -1,4 +1,4 @@
-"""A cancellation returns once its call has unwound, since a clean-up may undo what comes next.
+"""A cancellation returns once its call has ended, or that could undo what comes next.
 
 In a loop of them, each freed slot would start a call that is about to be cancelled too, and the
 loop would wait for them all. So while it lasts, the calls that were pending as it began are paused.
@@ -23,14 +23,14 @@ _GAP_SECONDS: Final = 0.2
 _cancelled: Final = ContextVar[dict[Graph, set[int]] | None]("cancelled", default=None)
 
 
-def cancel(call: Call) -> bool:
+def cancel(call: Call, force: bool = False) -> bool:
     """Gives whether it was pending."""
-    with together() as cancelled:
+    with together(force) as cancelled:
         return call.cancel(lambda graph, task: cancelled.setdefault(graph, set()).add(task))
 
 
 @contextlib.contextmanager
-def together() -> Iterator[dict[Graph, set[int]]]:
+def together(force: bool = False) -> Iterator[dict[Graph, set[int]]]:
     """The calls that this thread cancels in the block are waited for at its end."""
     if (cancelled := _cancelled.get()) is not None:
         yield cancelled
@@ -41,7 +41,7 @@ def together() -> Iterator[dict[Graph, set[int]]]:
     finally:
         _cancelled.reset(token)
         for graph, tasks in cancelled.items():
-            graph.await_unwinding(tasks)
+            graph.await_stop(tasks, force)
 
 
 class Series:

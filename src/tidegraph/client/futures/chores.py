@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
-from tidegraph.client import notices
+from tidegraph.client import finishing, notices
 from tidegraph.client.call_state import Call
 from tidegraph.client.connection import TICK
 from tidegraph.client.job import Job
@@ -25,7 +25,6 @@ logger = logging.getLogger(__name__)
 _WHILE_CLOSING: Final = (
     "closing the client cancels {} of its executor's calls: call the executor's shutdown() first"
 )
-_AT_EXIT: Final = "tidegraph-exit"
 _CALLBACK_SECONDS: Final = 60.0  # that closing waits for one, which may be waiting for the closer
 
 _Work = queue.SimpleQueue[Callable[[], object] | None]
@@ -82,7 +81,7 @@ def call_as_a_child_exits(close: Callable[[], object]) -> None:
 
     def begin(process: int) -> None:
         if process == os.getpid():
-            threading.Thread(target=last, name=_AT_EXIT, daemon=False).start()
+            threading.Thread(target=last, name=finishing.EXIT_THREAD, daemon=False).start()
 
     if multiprocessing.parent_process() is not None:
         try:
@@ -92,12 +91,7 @@ def call_as_a_child_exits(close: Callable[[], object]) -> None:
 
 
 def _delays_exit(thread: threading.Thread) -> bool:
-    return not thread.daemon and thread.name != _AT_EXIT and thread.is_alive()
-
-
-def _is_exiting() -> bool:
-    main, own = threading.main_thread(), threading.current_thread()
-    return own.name == _AT_EXIT or (own is main and not main.is_alive())
+    return not thread.daemon and thread.name != finishing.EXIT_THREAD and thread.is_alive()
 
 
 def _catch_up_at_exit(reference: "weakref.ref[Pool]", process: int) -> None:
@@ -146,7 +140,7 @@ class Chores:
         """
         for job in list(self._jobs):
             job._done.wait()
-        is_exiting = _is_exiting()
+        is_exiting = finishing.is_exiting()
         while is_exiting and (unfinished := list(self.of_executors)):
             concurrent.futures.wait(unfinished, TICK)
         if any(call.status != "pending" for call in list(self._promised.values())):

@@ -59,7 +59,6 @@ logger = logging.getLogger(__name__)
 # Graphs with work left cost the scheduler time at every step. So the more of them a client has,
 # the longer it lets calls gather.
 _PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
-_PAUSE_PER_BYTE: Final = 2e-8  # of the modules' values, which each graph uploads again
 _MOST_NOTICES: Final = 10_000
 _MOST_ERRORS: Final = 100  # of fired calls, that are kept to be told of
 _POLL_SECONDS: Final = 0.02  # for the end of a write
@@ -69,7 +68,7 @@ _SMALL_CALL: Final = 64 << 10  # bytes. Larger ones are kept for a retry only wi
 _MOST_KEPT: Final = 256 << 20
 _NOT_KEPT: Final = (
     "it is at_most_once and may have begun, or its value was lost after it had finished, or there "
-    "was no room to keep its arguments. Submit it again"
+    "was no room to keep its arguments, or it came from compute(wait=False). Submit it again"
 )
 
 # A key stands for its future in Dask's graphs, and in the names of whatever is made from it, which
@@ -142,6 +141,7 @@ class Dispatcher:
         self._silences = 0  # times that a batch has waited for the scheduler in vain
         self._large = weakref.WeakKeyDictionary[Again, int]()  # with their sizes
         self._reading = weakref.WeakKeyDictionary[Call, bool]()  # calls that have inputs
+        self._of_jobs = weakref.WeakKeyDictionary[Call, tuple[str, Call] | None]()  # with relays
         self._retrying = threading.RLock()
         self._room_made_at = 0.0
         self._families = weakref.WeakValueDictionary[str, repeats.Family]()
@@ -197,6 +197,10 @@ class Dispatcher:
             raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
         if any(key.owner is not self for item in unsent for key in item.frozen.inputs):
             raise GraphError("a future of another client cannot be an argument: pass its result()")
+        if self._of_jobs and function is not frozen.same:
+            for item in unsent:
+                inputs = tuple(self._relayed(key, options) for key in item.frozen.inputs)
+                item.frozen = item.frozen._replace(inputs=inputs)
         read: kept_classes.Kinds = frozenset().union(
             *{key.classes for item in unsent for key in item.frozen.inputs}
         )
@@ -233,6 +237,25 @@ class Dispatcher:
             for key in keys:
                 key.call.cancel()
         return futures
+
+    def new_key(self, prefix: str, client: object) -> Key:
+        """For a value that a job will bring to this process: see ``of_jobs``."""
+        key = Key(*self._name(prefix, 0), self, client)
+        self._of_jobs[key.call] = None
+        return key
+
+    def _relayed(self, key: Key, options: submission.Options) -> Key:
+        """A job's value may be large, so one call takes it to the cluster for all its readers."""
+        call = key.call
+        is_large = isinstance(call.outcome, bytes) and len(call.outcome) > _SMALL_CALL
+        if call not in self._of_jobs or not (is_large or call.status == "pending"):
+            return key
+        if (relay := self._of_jobs[call]) is None or relay[1].status == "error":
+            (made,) = self.start(key.client, frozen.same, [(Future(key),)], {}, "data", options, {})
+            relay = self._of_jobs[call] = str.__str__(made.key), made.key.call
+        copy = Key(*relay, self, key.client)
+        copy.classes = key.classes
+        return copy
 
     def _hold_repeats(
         self, name: str, items: list[Unsent], writers: frozenset[claims.Claims]
@@ -401,10 +424,6 @@ class Dispatcher:
             except Exception as error:
                 self._silences += isinstance(error, SchedulerUnavailable)
                 self._fail(items, error)
-        if ready and not self._news.empty():  # a loop of calls
-            carried = sum(len(x.apart) for x in ready[-1].terms.environment.states)
-            if carried >> 20:
-                time.sleep(_PAUSE_PER_BYTE * carried)
 
     def _fail(self, items: list[Unsent], error: Exception) -> None:
         cancelled = FutureCancelled("its client was closed")

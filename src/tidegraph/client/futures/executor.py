@@ -97,7 +97,7 @@ class ClientExecutor(concurrent.futures.Executor):
     def _pass_on(self, inner: Future, outer: concurrent.futures.Future[Any]) -> None:
         self._has_failed |= inner.status == "error"
         try:
-            _copy_outcome(inner, outer)
+            copy_outcome(inner, outer)
         finally:
             self.awaited.discard(outer)
             with self._lock:
@@ -105,7 +105,7 @@ class ClientExecutor(concurrent.futures.Executor):
                 self._lock.notify_all()
 
 
-def _copy_outcome(inner: Future, outer: concurrent.futures.Future[Any]) -> None:
+def copy_outcome(inner: Future, outer: concurrent.futures.Future[Any]) -> None:
     if inner.cancelled():
         outer.cancel()
     if outer.set_running_or_notify_cancel():

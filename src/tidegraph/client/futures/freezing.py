@@ -9,7 +9,7 @@ from typing import Any, Final, NamedTuple
 
 from tidegraph.client.futures.future import Future, Key
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import draws, entangled, frozen
+from tidegraph.graph.recipes import carried, draws, entangled, frozen
 from tidegraph.values import origins, randomness
 from tidegraph.values.codec import ATOMS, ValuePickler, encode
 
@@ -47,13 +47,14 @@ def freeze(
     allowance, is_always_whole = entangled.Allowance(), False
     given = _Generators(function, *keywords.values())
     for key, row in rows:
+        given.client = key.client
         try:
             if given.next_call(row):  # whose function and keywords must be other copies
                 head = b""
-            if function is frozen.same and (supplied := _supplied(*row)) is not None:
+            if function is frozen.same and (data := supplied(*row)) is not None:
                 if randomness.is_generator(*row):
                     key.generator = copy.deepcopy(row[0])
-                yield key, Frozen(frozen.SUPPLIED, b"", supplied, ())
+                yield key, Frozen(frozen.SUPPLIED, b"", data, ())
                 continue
             if named is None:
                 named = entangled.state_of(*keywords.values())
@@ -84,7 +85,7 @@ def freeze(
         yield key, Frozen(head, shared, arguments, tuple(inputs))
 
 
-def _supplied(value: object) -> bytes | None:
+def supplied(value: object) -> bytes | None:
     """Scattered data as a task would have left it, unless it holds futures."""
     inputs: dict[Key, int] = {}
     encoded = encode(value, origins.new_name, _DataPickler, (inputs, _Generators()))
@@ -95,6 +96,7 @@ class _Generators:
     """The random generators that the calls of a ``map`` are given, in each state: see ``draws``."""
 
     def __init__(self, *common: Any) -> None:
+        self.client: object = None  # whose calls they are
         self._calls = 0
         self._common = functools.cache(lambda: draws.to_choose_from(*common))
         self._row: tuple[Any, ...] = ()
@@ -141,11 +143,18 @@ class _Pickler(ValuePickler):
     def reducer_override(self, obj: Any) -> Any:
         if randomness.is_generator(obj):
             return self._reduce_generator(obj)
+        if (reduced := carried.reduce(obj, self._copy)) is not NotImplemented:
+            return reduced
         if not isinstance(obj, Future):
             return super().reducer_override(obj)
         is_late = obj.key.generator is not None and self._given.is_late(obj.key.generator)
         read = frozen.late_input_at if is_late else frozen.input_at
         return read, (self._inputs.setdefault(obj.key, len(self._inputs)),)
+
+    def _copy(self, owner: Any, tasks: tuple[tuple[int, int], ...]) -> Any:
+        """Persisted chunks are sent once, however many calls carry them."""
+        is_own = owner.job._client is self._given.client
+        return owner.future_of(tasks) if is_own else owner.values_of(tasks)
 
     def _reduce_generator(self, generator: Any) -> Any:
         if self._given.is_late(generator):
@@ -158,6 +167,9 @@ class _Pickler(ValuePickler):
 
 class _DataPickler(_Pickler):
     redefines_classes = False
+
+    def _copy(self, owner: Any, tasks: tuple[tuple[int, int], ...]) -> Any:
+        return owner.values_of(tasks)
 
     def _reduce_generator(self, generator: Any) -> Any:
         return randomness.reduce_watched(

@@ -11,6 +11,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self, cast
 
 from tidegraph import unsupported
+from tidegraph.client import display
 from tidegraph.client.call_state import Call, Graph, Held, Lost, Status
 from tidegraph.client.connection import TICK
 from tidegraph.client.futures import cancelling, repeats
@@ -88,6 +89,13 @@ class Future(TaskRef):
 
     __str__ = __repr__
 
+    def _repr_html_(self) -> str:
+        facts, call = {"Key": str(self.key), "Status": self.status}, self.key.call
+        if call.status == "error":
+            facts["Error"] = str(call.error())
+        job = place[0].id if (place := call.place) else ""
+        return display.card("Tidegraph future", facts, self.client._connection, job)
+
     if not TYPE_CHECKING:
 
         def __getattr__(self, name: str) -> Any:
@@ -149,13 +157,13 @@ class Future(TaskRef):
         error = self.exception(timeout)
         return None if error is None else (error.__cause__ or error).__traceback__
 
-    def cancel(self) -> bool:
+    def cancel(self, force: bool = False) -> bool:
         """Stop the call or free its value, and cancel the calls that are waiting for it.
 
-        Returns whether it was still pending, once a running call has unwound. ``Client.cancel``
-        lets many unwind together.
+        Returns whether it was still pending, once it has ended, as ``Job.cancel`` does.
+        ``Client.cancel`` stops many before it waits for any.
         """
-        return cancelling.cancel(self.key.call)
+        return cancelling.cancel(self.key.call, force)
 
     def retry(self) -> None:
         """If the call has failed, run it again, with the failed calls before and after it.

@@ -37,6 +37,7 @@ from tidegraph.client.progress import Progress, open_bar
 from tidegraph.errors import FutureCancelled
 from tidegraph.graph.dask.persisted import OutsideKey, Persisted, PersistedKey
 from tidegraph.graph.dask.task_spec import DataNode, GraphNode, TaskRef
+from tidegraph.graph.dask.unknowns import unjudged
 from tidegraph.values import authors
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
@@ -95,7 +96,9 @@ def _leaves(
     if isinstance(holder, Future | Job | Chunk):
         yield holder
     elif not isinstance(holder, _CONTAINERS) and is_dask_collection(holder):
-        yield from _read_by(list(holder.__dask_graph__().values()))
+        with unjudged():
+            tasks = list(holder.__dask_graph__().values())
+        yield from _read_by(tasks)
     elif len(sides := _contents(holder, is_given)) > 1 and spares_inputs:
         yield from _outputs_among(*sides)
     else:

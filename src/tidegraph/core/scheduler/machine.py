@@ -155,7 +155,7 @@ class SchedulerCore(Cluster):
             return self.workers.get(event.worker)
         if isinstance(event, io.ClientLeft | io.ClientRejoined):
             return self.clients.get(event.client)
-        if isinstance(event, io.CancelRequested):
+        if isinstance(event, io.CancelRequested | io.KillRequested):
             return self.graphs.get(event.graph)
         return gate.live_graph(self, event.graph)
 
@@ -202,7 +202,8 @@ class SchedulerCore(Cluster):
             elif (g := gate.live_graph(self, request.graph)) and g.client == sender:
                 _REQUESTS[type(request)](self, g, request)
             elif type(request) is jobs.Retire and (g := self.graphs.get(request.graph)):
-                g.lending.retired |= g.client == sender  # it is failing, and its runs may finish
+                if g.client == sender:  # it is failing
+                    g.lending.retired, self.changed[g.id] = True, g
             elif type(request) is not jobs.Close or not lifecycle.on_close_of_failed(
                 self, client, request.graph
             ):
@@ -225,8 +226,7 @@ class SchedulerCore(Cluster):
                     self.unblocked[g.id] = g
                 if g.copies.missing:
                     self.changed[g.id] = g
-                if g.is_failing and g.has_effects:
-                    stopping.tell_of_wait(self, g)
+                stopping.tick(self, g)
                 if g.setback.failures:
                     suspending.tick(self, g)
                 if g.copies.awaited and g.failure is None:
@@ -371,10 +371,10 @@ def _on_retracted(s: Cluster, w: Worker, _: control.Retracted) -> None:
 
 
 def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
-    if user := stopping.awaiting(s, w, report.ticket):
-        stopping.on_unwound(s, user, report.ticket)
-        return
     g = s.graphs[report.graph]
+    stopping.on_stopped(s, g, w, report)
+    if report.ticket not in g.repairs.stopping:
+        return
     if report.but:
         g.repairs.going_on[report.ticket] = report.but
     else:
@@ -442,4 +442,5 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.Shelved: shelving.on_shelved,
     io.ShelfDamaged: shelving.on_damaged,
     io.CancelRequested: lambda s, g, _: stopping.cancel(s, g),
+    io.KillRequested: stopping.on_kill_requested,
 }

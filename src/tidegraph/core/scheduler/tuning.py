@@ -259,6 +259,12 @@ ROOM_SECONDS: Final = 0.1
 
 HEAD_START_MICROS: Final = 200_000
 """For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
+SEAT_SECONDS: Final = 0.02
+"""For so long a graph keeps slots that it has left. Its next tasks may wait for a peer's block."""
+IDLE_SEAT_SECONDS: Final = 0.5
+"""After a block, it may for so long keep slots that its runs leave idle, as when they fetch."""
+SEAT_RATIO: Final = 4
+"""It keeps them only from tasks that are so many times longer than its own."""
 LINEUP_FROM: Final = 2000
 """Graphs times slots. With fewer, ranking every graph for every worker costs little."""
 OFFERS: Final = 4
@@ -284,10 +290,13 @@ SPLIT_PATIENCE_SECONDS: Final = 0.5
 SPLIT_STALL_SECONDS: Final = 3.0
 """Or none of its roots has been taken for so long."""
 STARVED_SECONDS: Final = 10.0
-# A graph is a newcomer for so long. An older one may weigh as much as its user's, divided by this.
-YOUTH_SECONDS: Final = 10.0
-NEWCOMERS_PER_ELDER: Final = 3
 """After so long without a slot, a user is given one. The promise is 30 s."""
+YOUTH_SECONDS: Final = 10.0
+"""A graph is a newcomer for so long."""
+NEWCOMERS_PER_ELDER: Final = 3
+"""An older one may weigh as much as its user's newcomers, divided by this."""
+LARGE_TASKS: Final = 10_000
+"""A graph of so many is no newcomer. It is known from the start to outlast those."""
 LUMPY_SECONDS: Final = 2.0
 """Beside runs this long, a debt would take too much of the 30 s over which shares must hold."""
 OVERDRAFT_SECONDS: Final = 25.0

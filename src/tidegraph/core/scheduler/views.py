@@ -3,6 +3,7 @@
 None of them scans a graph, except ``GraphWatch.count``.
 """
 
+from collections import Counter
 from typing import Final
 
 import numpy as np
@@ -14,7 +15,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
 from tidegraph.core.scheduler.policy import cuts, resources, stretches
-from tidegraph.core.scheduler.safety import keeping, publishing, stopping
+from tidegraph.core.scheduler.safety import keeping, membership, publishing, stopping
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, client_of
@@ -25,6 +26,8 @@ from tidegraph.protocol.views import (
     GraphView,
     InputView,
     RunView,
+    Stops,
+    StopView,
     TaskView,
     UserView,
     WorkerView,
@@ -136,6 +139,16 @@ def is_responsive(s: Cluster, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
 
 
+def hearing(s: Cluster) -> tuple[int, dict[int, str]]:
+    """How many workers are heard, and the addresses of those that may be alive and are not.
+
+    After a restart each has its lease to come back in, since a crowd takes a while.
+    """
+    silent = {x: s.workers[x].peer.address for x in s.silent if x not in s.returning}
+    lapsed = {x.worker: x.address for x in s.deaths.values() if x.reason == membership.UNHEARD}
+    return len(s.workers) - len(silent), silent | lapsed
+
+
 def holder_of(s: Cluster, graph: int, task: int, assignment: int) -> int | None:
     """A worker to ask for this value, or ``NO_WORKER`` if none is answering. None if it is lost."""
     g = s.graphs.get(graph)
@@ -233,10 +246,22 @@ def _input_view(s: Cluster, g: Graph, task: int, reader: int) -> InputView:
     return InputView(g.id, task, bundles=bundles)
 
 
-def is_unwinding(s: Cluster, client: int, graph: int) -> bool:
-    """Only of its own user's graphs is a client told."""
-    runs = s.clients[client].user.unwinding.values() if client in s.clients else ()
-    return any(x.graph == graph for x in runs)
+def stops(s: Cluster, graphs: list[int], workers: list[int]) -> Stops:
+    own = [g for g in map(s.graphs.get, graphs) if g is not None]
+    unheard = [x for x in workers if x in s.deaths and s.deaths[x].reason == membership.UNHEARD]
+    going_on = [stop for g in own for stop in _stops_of(s, g)]
+    return Stops(going_on, [g.id for g in own if g.has_work], unheard)
+
+
+def _stops_of(s: Cluster, g: Graph) -> list[StopView]:
+    is_halted = g.is_kept_for_readers and bool(g.repairs.stopping or stopping.unread_runs(g))
+    is_ending = (g.repairs.pruning or is_halted) and stopping.has_effects_under_way(g)
+    has_strays = (g.is_unwanted or g.submit.separate) and stopping.may_have_strays(g)
+    known = [(worker, stop.tasks) for worker, stop in g.repairs.stops.items()]
+    if g.submit.separate:  # a call may be cancelled while an earlier run of it is finishing
+        known += [(x, g.repairs.finishing.get(n, set())) for n, x in g.repairs.stopping.items()]
+    views = [StopView(g.id, x, s.workers[x].peer.address, sorted(tasks)) for x, tasks in known]
+    return views + [StopView(g.id)] * (is_ending or has_strays)
 
 
 class GraphWatch:
@@ -326,7 +351,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
     elif g.setback.report is not None:
         state = "failed"
     elif g.is_failing:
-        state = "failing"
+        state = "stopping" if g.is_unwanted else "failing"
     elif g.deferred:
         state = "queued"
     elif g.repairs.fenced:
@@ -337,6 +362,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         state = "done" if g.complete else "running"
     assigned = sum([load.runs for load in g.loads.values()])
     queued = g.queues.count + len(g.fresh) + stretches.roots_left(g)
+    ready = min(queued, g.submit.tasks - g.tally.done - assigned)  # queues can have stale entries
     return GraphView(
         g.id,
         g.user.name,
@@ -344,7 +370,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         g.submit.tasks,
         g.tally.done,
         assigned,
-        min(queued, g.submit.tasks - g.tally.done - assigned),  # queues can have stale entries
+        ready,
         g.tally.recomputed,
         g.tally.held_bytes,
         g.tally.busy_micros / 1e6,
@@ -356,17 +382,25 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         cuts.exposed_seconds(g),
         g.cuts.too_costly,
         g.collecting,
-        unmet_needs=fit_to_show(resources.unmet(s, g))
-        if g.submit.needs and not g.queues.wary_ticks
-        else [],
+        unmet_needs=fit_to_show(resources.unmet(s, g)) if g.submit.needs else [],
         saved=g.shelf.saved,
         unsaved=g.shelf.problem,
         failed_tasks=len(g.setback.failures),
         retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
         holds_irreplaceable=keeping.holds_irreplaceable(g),
-        has_effects_under_way=g.unattended and stopping.has_effects_under_way(g),
         calls_under_way=stopping.calls_under_way(g),
+        needy=_needy(g, ready + assigned) if g.submit.needs else [],
     )
+
+
+def _needy(g: Graph, runnable: int) -> list[tuple[dict[str, float], int]]:
+    if g.pin:
+        return [(g.pin, runnable)]
+    counts = Counter({index: len(heap) for index, heap in g.queues.needy.items() if heap})
+    for worker, given in g.queues.equipped.items():
+        runs = (x for x in given if g.holder[x] == worker)
+        counts.update(g.needs[x] for x in runs if tasks.AHEAD <= g.state[x] <= tasks.ASSIGNED)
+    return [(g.submit.needs[index], min(count, runnable)) for index, count in counts.items()]
 
 
 def _user_view(user: User) -> UserView:
@@ -387,6 +421,7 @@ def _worker_view(s: Cluster, w: Worker) -> WorkerView:
         w.memory,
         w.memory_limit,
         w.spilled,
+        w.resources,
     )
 
 
@@ -397,7 +432,7 @@ def _condition(s: Cluster, w: Worker) -> str:
         return "slow"
     if w.status == Status.ACTIVE and w.id in s.pool.unsteady and w.isolated:
         return "unsteady"
-    if w.is_blind and w.status == Status.ACTIVE:
+    if w.blind_ticks and w.status == Status.ACTIVE:
         return "blind"
     if w.isolated and w.status == Status.ACTIVE:
         return "isolated"

@@ -2,13 +2,16 @@
 
 A run that ends this way takes its local readers with it, since their input will never exist
 under that name. The scheduler hears of all of them in the same report.
+
+A run that is to ``STOP`` is killed only if its batch has had no leave to act. An executor is held
+until it has that, and both are decided here, so no run is killed just after its first change.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Final
 
 from tidegraph.core.worker.holdings import discard, disown, let_go
-from tidegraph.core.worker.needs import free_slots
+from tidegraph.core.worker.needs import cores, free_slots
 from tidegraph.core.worker.state import (
     ASKING,
     DEFERRED,
@@ -20,10 +23,12 @@ from tidegraph.core.worker.state import (
     TO_ENDED,
     UNMADE,
     Run,
+    Slot,
     Value,
     WorkerState,
 )
 from tidegraph.protocol.control import (
+    EVERY_TASK,
     Cancel,
     Dropped,
     Failed,
@@ -36,6 +41,7 @@ from tidegraph.protocol.control import (
     Stopped,
     Unreachable,
 )
+from tidegraph.protocol.worker_io import GiveLeave, WantsLeave
 
 # A new executor must import the user's libraries again, so a cancelled run gets a moment to end.
 CANCEL_GRACE: Final = 0.25
@@ -76,13 +82,22 @@ def _doom(w: WorkerState, run: Run, manner: Manner) -> bool:
     """Arrange to stop a run if an executor still has it."""
     for slot in w.slots:
         if run.name in slot.batch:
-            if slot.kill_at == NEVER and manner != Manner.FINISH:
-                # Its user waits for an unwinding, so one that has had its moment gets no other.
-                since = slot.since if manner == Manner.UNWIND else w.now
+            is_spared = manner == Manner.FINISH or (manner == Manner.STOP and slot.has_leave)
+            if slot.kill_at == NEVER and not is_spared:
+                # Its user waits for a stop, so one that has had its moment gets no other.
+                since = slot.since if manner == Manner.STOP else w.now
                 slot.kill_at = max(w.now, since + CANCEL_GRACE)
-            slot.unwinds |= manner == Manner.UNWIND and not slot.dying
+            if manner == Manner.KILL and run.name not in slot.forced:
+                slot.forced += (run.name,)
             return True
     return False
+
+
+def reprieve(slot: Slot) -> None:
+    """Unless its executor still has a run for which it is to be killed."""
+    cancelled = [run.name for run in slot.batch.values() if run.state == ENDED]
+    if not any(name in slot.forced or not slot.has_leave for name in cancelled):
+        slot.kill_at = NEVER
 
 
 def _cancelled_runs(w: WorkerState) -> list[Run]:
@@ -90,10 +105,23 @@ def _cancelled_runs(w: WorkerState) -> list[Run]:
     return [run for slot in w.slots for run in slot.batch.values() if run.state == ENDED]
 
 
-def _doom_finishing(w: WorkerState, graph: int, manner: Manner) -> None:
+def _doom_finishing(w: WorkerState, graph: int, forced: Container[int]) -> None:
     for run in _cancelled_runs(w):
         if run.lane.graph == graph:
-            _doom(w, run, manner)
+            is_forced = EVERY_TASK in forced or run.task in forced
+            _doom(w, run, Manner.KILL if is_forced else Manner.STOP)
+
+
+def on_wants_leave(w: WorkerState, wish: WantsLeave) -> None:
+    slot = w.slots[wish.slot]
+    if slot.dying or not slot.batch:
+        return
+    if slot.kill_at != NEVER and wish.assignment not in w.runs:
+        slot.kill_at = w.now
+        return
+    slot.has_leave = True
+    reprieve(slot)
+    w.instructions.append(GiveLeave(slot.index, slot.generation))
 
 
 def as_returned(runs: Iterable[Run]) -> list[Returned]:
@@ -183,25 +211,27 @@ def on_cancel(w: WorkerState, cancel: Cancel) -> None:
     named = set(cancel.assignments)
     runs = [w.runs[name] for name in cancel.assignments if name in w.runs]
     ended = abandon(w, runs, cancel.manner)
-    if cancel.manner == Manner.UNWIND:
-        _doom_finishing(w, cancel.graph, cancel.manner)
+    if cancel.manner == Manner.STOP:
+        _doom_finishing(w, cancel.graph, cancel.forced)
     w.reports.extend(as_returned(run for run in ended if run.name not in named))
     for name in cancel.assignments:
         value = w.values.get(name)
         if value is not None and value.lane is not None:
             w.counters["cancelled after finishing"] += 1
             disown(w, value)
-    w.stopping.append((cancel.graph, cancel.ticket, _ALL * (cancel.manner == Manner.FINISH)))
+    w.stopping.append((cancel.graph, cancel.ticket, _ALL * (cancel.manner != Manner.KILL)))
 
 
 def confirm_stops(w: WorkerState) -> None:
     """Answer each cancellation once no executor has a cancelled run of its graph."""
     stopping, w.stopping, cancelled = w.stopping, [], _cancelled_runs(w)
     for graph, ticket, named in stopping:
-        if left := [run.task for run in cancelled if run.lane.graph == graph]:
+        own = {run.name: run for run in cancelled if run.lane.graph == graph}
+        if left := [run.task for run in own.values()]:
             w.stopping.append((graph, ticket, min(named, len(left))))
         if len(left) < named or not left:
-            w.reports.append(Stopped(graph, ticket, left))
+            held = [max([cores(own[x]) for x in s.batch if x in own], default=0) for s in w.slots]
+            w.reports.append(Stopped(graph, ticket, left, sum(held)))
 
 
 def drop_graph(w: WorkerState, graph: int) -> None:
@@ -209,6 +239,6 @@ def drop_graph(w: WorkerState, graph: int) -> None:
     w.turns.pop(graph, None)
     w.extra.pop(graph, None)
     abandon(w, [run for run in w.runs.values() if run.lane is lane])
-    _doom_finishing(w, graph, Manner.KILL)
+    _doom_finishing(w, graph, [EVERY_TASK])
     for value in list(lane.owned.values()):
         disown(w, value)

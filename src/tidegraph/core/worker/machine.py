@@ -17,6 +17,9 @@ from tidegraph.protocol.worker_io import WorkerInstruction, WorkerStimulus
 
 Event = WorkerStimulus | SchedulerMessage
 
+_FromExecutor = (
+    worker_io.Executed | worker_io.ExecutorDied | worker_io.Overran | worker_io.WantsLeave
+)
 _UNHURRIED: Final = (control.Finished, control.Copied)
 _UNREPORTED_SHARE: Final = 1 / 32  # of the memory limit
 _WORKING_NOTICE: Final = 2 / 3  # of a needed worker's grace; the rest is to hand over
@@ -46,7 +49,7 @@ class WorkerCore(WorkerState):
 
     def is_stale(self, event: Event) -> bool:
         """The gate: is this about a run, value or operation that has been superseded?"""
-        if isinstance(event, worker_io.Executed | worker_io.ExecutorDied | worker_io.Overran):
+        if isinstance(event, _FromExecutor):
             return event.generation != self.slots[event.slot].generation
         if isinstance(event, control.Assign):
             return event.first <= self.last_assignment
@@ -75,7 +78,7 @@ class WorkerCore(WorkerState):
         for slot in self.slots:
             if slot.kill_at <= now:
                 self.counters["executors killed to cancel"] += 1
-                (memory.interrupt if slot.unwinds else memory.kill)(self, slot)
+                memory.kill(self, slot)
             elif slot.inspect_at != NEVER:
                 memory.conclude_inspection(self, slot)
         if self.stopping:
@@ -102,7 +105,7 @@ class WorkerCore(WorkerState):
 
     def _exit_if_drained(self) -> None:
         holding = self.runs or self.has_remains or any(lane.owned for lane in self.lanes.values())
-        is_spared = (slot.batch and (slot.unwinds or slot.kill_at == NEVER) for slot in self.slots)
+        is_spared = (slot.batch and slot.kill_at == NEVER for slot in self.slots)
         if (holding or any(is_spared)) and self.now < self.exit_at:
             return
         self.counters["drains cut short" if holding else "drains completed"] += 1
@@ -249,6 +252,7 @@ _HANDLERS: Final[dict[type, Callable[[WorkerState, Any], None]]] = {
     worker_io.Executed: _on_executed,
     worker_io.ExecutorDied: running.on_executor_died,
     worker_io.Overran: running.on_overran,
+    worker_io.WantsLeave: abandoning.on_wants_leave,
     worker_io.Fetched: fetching.on_fetched,
     worker_io.FetchFailed: fetching.on_fetch_failed,
     worker_io.Knocked: fetching.on_knocked,

@@ -35,9 +35,7 @@ from tidegraph.core.worker.state import (
 from tidegraph.protocol.control import Dropped, Status, StatusChanged
 from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR, client_of
 from tidegraph.protocol.worker_io import (
-    UNWIND_SECONDS,
     Evict,
-    InterruptExecutor,
     KillExecutor,
     Load,
     Loaded,
@@ -60,6 +58,9 @@ UNWRITTEN_SPLITS: Final = 1 / 32  # of one graph
 MAX_SPILLS: Final = 2
 SLOW_DISK_RATE: Final = 15e6
 QUICK_DISK_RATE: Final = 60e6
+WRITE_SECONDS: Final = (
+    0.1  # that a sound disk may take on a busy machine, however little is written
+)
 PAUSE_AFTER: Final = 1.0
 PLEA_SECONDS: Final = 0.5  # for the scheduler to take second copies off, before a task is killed
 SPILL_RETRY: Final = 2.0
@@ -250,7 +251,7 @@ def _evict(w: WorkerState, values: list[Value]) -> None:
 
 def on_spilled(w: WorkerState, spilled: Spilled) -> None:
     size = sum([value.size for value in w.spills[spilled.spill]])
-    w.disk_lag = max(0.0, w.disk_lag - size / SLOW_DISK_RATE)
+    w.disk_lag = max(0.0, w.disk_lag - max(size / SLOW_DISK_RATE, WRITE_SECONDS))
     w.quick_disk, w.spill_began = size > QUICK_DISK_RATE * (w.now - w.spill_began), w.now
     values = [value for value in w.spills.pop(spilled.spill) if value.state != GONE]
     for value in values:
@@ -350,11 +351,7 @@ def on_memory_sampled(w: WorkerState, sample: MemorySampled) -> None:
 def _police_executors(w: WorkerState) -> None:
     if w.memory_in_use() <= w.settings.memory_limit:
         return
-    if dying := [slot for slot in w.slots if slot.dying]:
-        for slot in () if w.spills else dying:  # there is no time for unwinding
-            kill(w, slot)
-        return
-    if w.spills:
+    if w.spills or any(slot.dying for slot in w.slots):
         return  # relief is on its way
     largest = max(w.slots, key=lambda slot: slot.memory)
     small = (1 - THROTTLED_ABOVE) * w.settings.memory_limit / len(w.slots)
@@ -413,16 +410,6 @@ def _swollen(w: WorkerState, slot: Slot) -> bool:
 
 def kill(w: WorkerState, slot: Slot) -> None:
     slot.kill_at = slot.inspect_at = NEVER
-    if slot.unwinds or not slot.dying:
-        slot.dying, slot.unwinds = True, False
+    if not slot.dying:
+        slot.dying = True
         w.instructions.append(KillExecutor(slot.index, slot.generation))
-
-
-def interrupt(w: WorkerState, slot: Slot) -> None:
-    """Kill it once its run has unwound. With no lease, that could undo a replacement's work."""
-    if slot.dying or w.now >= w.lease_until:
-        kill(w, slot)
-    else:
-        slot.dying = slot.unwinds = True
-        slot.kill_at = w.now + UNWIND_SECONDS
-        w.instructions.append(InterruptExecutor(slot.index, slot.generation))

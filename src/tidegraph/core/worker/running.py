@@ -11,6 +11,7 @@ from tidegraph.core.worker.abandoning import (
     hand_back,
     hand_back_queue,
     is_gathering,
+    reprieve,
 )
 from tidegraph.core.worker.holdings import STAGING_SHARE, arrive, discard, let_go, make_ready, stage
 from tidegraph.core.worker.state import (
@@ -316,8 +317,9 @@ def _filled(slots: list[Slot], user: str) -> int:
 
 
 def _slots_left(w: WorkerState, user: str) -> int:
-    """Of those that the user's cap allows them here."""
-    return w.allotted.get(user, len(w.slots) + 1) - _filled(w.slots, user)
+    """Of those that the user's cap allows them here. It allows for runs that are left to finish."""
+    slots = [slot for slot in w.slots if not slot.is_finishing]
+    return w.allotted.get(user, len(w.slots) + 1) - _filled(slots, user)
 
 
 def _take_batch(w: WorkerState, lane: Lane, free: int) -> dict[int, Run]:
@@ -368,7 +370,7 @@ def _add_readers(
 def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
     assert slot.unused and w.now < w.lease_until
     slot.batch, slot.current, slot.since = batch, 0, w.now
-    slot.make_way_at = NEVER
+    slot.make_way_at, slot.has_leave, slot.forced = NEVER, False, ()
     runs = batch.values()
     lane = (first := next(iter(runs))).lane
     for run in runs:
@@ -419,9 +421,8 @@ def on_executed(w: WorkerState, news: Executed) -> None:
         else:
             _raised(w, run, news.unseen)
         _undo(w, slot, news.undone)
-    is_doomed = slot.kill_at != NEVER and not slot.dying
-    if is_doomed and all(run.state != ENDED for run in slot.batch.values()):
-        slot.kill_at, slot.unwinds = NEVER, False
+    if slot.kill_at != NEVER:
+        reprieve(slot)
 
 
 def _raised(w: WorkerState, run: Run, unseen: int) -> None:
@@ -539,7 +540,7 @@ def on_overran(w: WorkerState, overran: Overran) -> None:
     slot = w.slots[overran.slot]
     if overran.assignment in slot.batch and not slot.dying:
         slot.overran, slot.argument = overran.assignment, overran.argument
-        (memory.kill if overran.argument else memory.interrupt)(w, slot)
+        memory.kill(w, slot)
 
 
 def on_preempt(w: WorkerState, preempt: Preempt) -> None:
@@ -618,6 +619,6 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     _undo(w, slot, death.undone)
     w.counters["executor deaths"] += 1
     slot.generation += 1
-    slot.dying, slot.unwinds, slot.to_blame = False, False, 0
+    slot.dying, slot.to_blame = False, 0
     slot.memory = slot.killed_at_bytes = slot.overran = 0
     slot.kill_at = slot.inspect_at = NEVER

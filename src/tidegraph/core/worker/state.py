@@ -231,16 +231,23 @@ class Slot:
         self.since = 0.0  # when that had its turn
         self.reserved: Run | None = None  # held for a run that awaits its grant
         self.memory = 0
-        self.dying = False  # killed or interrupted, and its end not yet reported
-        self.unwinds = False  # it is to be interrupted before it is killed, or has been
+        self.dying = False  # killed, and its end not yet reported
+        self.has_leave = False  # its batch may have acted outside its process
+        self.forced: tuple[int, ...] = ()  # cancelled runs that are to be killed even so
         self.killed_at_bytes = 0  # if it was killed for its size
         self.make_way_at = NEVER  # until when its run may keep the worker over its limit
         self.to_blame = 0  # the run that would then not have fitted even alone
         self.given_way = 0  # the senior run for whose sake the queue was handed back
         self.overran = 0  # the run that it was killed for taking too long over
         self.argument = 0  # or else, the size of the argument that that run wanted
-        self.kill_at = NEVER  # when its run has had long enough to end by itself, or to unwind
+        self.kill_at = NEVER  # when its run has had long enough to end by itself
         self.inspect_at = NEVER  # a swollen executor rests until then, to show if it leaked
+
+    @property
+    def is_finishing(self) -> bool:
+        """It has a cancelled run that is not to be killed."""
+        is_spared = self.kill_at == NEVER and not self.dying
+        return is_spared and any(run.state == ENDED for run in self.batch.values())
 
     @property
     def unused(self) -> bool:

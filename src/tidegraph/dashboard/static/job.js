@@ -46,7 +46,9 @@ function heading({ summary, verdict, causes, fraction, seconds_left, unmeasured 
     plural(summary.tasks, "task"),
     `${exactly(summary.slot_seconds)} of slot time`,
   ];
-  const left = seconds_left === null ? "its end cannot be told yet" : `ends in about ${duration(seconds_left)}`;
+  const left = seconds_left === null
+    ? "its end cannot be told yet"
+    : `ends in ${unmeasured ? "at least" : "about"} ${duration(seconds_left)}`;
   const guess = unmeasured ? ` (${plural(unmeasured, "operation")} not yet timed)` : "";
   const parts = Object.entries(causes).map(([cause, time], rank) => [shade(rank), cause, time]);
   const content = el(

@@ -16,7 +16,7 @@ const TROUBLE = {
   paused: "short of memory",
   draining: "handing over its data",
 };
-const GRAPH_ORDER = ["failing", "rolling back", "running", "arriving", "queued", "failed", "done"];
+const GRAPH_ORDER = ["failing", "stopping", "rolling back", "running", "arriving", "queued", "failed", "done"];
 
 const slotTime = (seconds) => `${duration(seconds)} of slot time`;
 
@@ -76,8 +76,8 @@ function ending(graph) {
   const end = new Date(Date.now() + 1000 * graph.seconds_left);
   const clock = end.toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" });
   return [
-    el("b", `in ${duration(graph.seconds_left)}`),
-    el("small", `at about ${clock}`),
+    el("b", `in ${graph.unmeasured ? "at least " : ""}${duration(graph.seconds_left)}`),
+    el("small", `${graph.unmeasured ? "not before" : "at about"} ${clock}`),
   ];
 }
 

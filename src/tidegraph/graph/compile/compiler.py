@@ -23,7 +23,6 @@ from tidegraph.graph import once, writes
 from tidegraph.graph.answer import Answer, plan_answer
 from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.compile.exchanges import find_exchanges, find_parties
-from tidegraph.graph.compile.functions import functions_of
 from tidegraph.graph.compile.groups import group_chains, group_tasks
 from tidegraph.graph.compile.packed_keys import PackedKeys
 from tidegraph.graph.compile.recipe_writer import RecipeChunk, RecipeWriter, write_recipes
@@ -81,6 +80,8 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
         if (compiled := _compile_layers(dsk, keys, finalize_locally)) is not None:
             return compiled
         source = adapter.materialize(dsk, keys)
+        if source.is_expression and once.in_use():
+            source = _with_marked_steps_shared(source)
         if finalize_locally:
             source = adapter.with_finalizers_apart(source, keys)
         finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
@@ -200,6 +201,12 @@ def _needs_a_look(name: Name) -> bool:
     return writes.is_writer(name) or file_calls.uses_target(name) or bool(shuffles.objection(name))
 
 
+def _with_marked_steps_shared(source: adapter.Source) -> adapter.Source:
+    from tidegraph.graph.dask.shared_marks import with_marked_steps_shared  # which imports Dask
+
+    return with_marked_steps_shared(source)
+
+
 def _with_chains_fused(source: adapter.Source, wanted: list[Hashable]) -> adapter.Source:
     from tidegraph.graph.dask.chains import fuse_chains
 
@@ -302,10 +309,6 @@ class CompiledGraph:
             in_order=self.in_order,
             **options,
         )
-
-    def functions(self) -> frozenset[str]:
-        assert self._scan is not None, "it is freed as the recipes are written"
-        return functions_of(self._scan)
 
     def group_sizes(self) -> list[int]:
         sizes: list[int] = np.bincount(self._groups, minlength=len(self.group_names)).tolist()

@@ -21,6 +21,7 @@ from tidegraph.graph.dask.layers.nodes import LayeredGraph
 from tidegraph.graph.dask.layers.selection import layered_source
 from tidegraph.graph.dask.layers.sizes import estimate_sizes
 from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.dask.shared_marks import keeps_keys
 from tidegraph.graph.dask.transposes import inline_transposes
 from tidegraph.graph.edges import Edges, Indexes, reachable, taken
 from tidegraph.graph.order.delaying import delay
@@ -127,11 +128,17 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
 
 
 def _marked(scan: LayeredScan, listed: Indexes) -> list[Hashable] | None:
-    """The keys of the tasks that hold an ``at_most_once`` function, unless a table has one."""
+    """The keys of the tasks that hold an ``at_most_once`` function, unless a table has one.
+
+    Or a fused task has, which may share it with another: see ``shared_marks``.
+    """
     grids = [grid for grid in scan.graph.grids if isinstance(grid, Grid)]
     if once.is_in([grid.tables if isinstance(grid, Grid) else grid for grid in scan.graph.grids]):
         return None
-    keys = taken(scan.keys, listed[once.find_marked(taken(scan.tasks, listed))])
+    holders = listed[once.find_marked(taken(scan.tasks, listed))]
+    if any(map(keeps_keys, taken(scan.tasks, holders))):
+        return None
+    keys = taken(scan.keys, holders)
     marked = once.find_marked([grid.template for grid in grids])
     return [*keys, *(key for number in marked for key in grids[number].cells)]
 
@@ -141,6 +148,6 @@ def _may_be_listed(scan: LayeredScan, needed: NDArray[np.bool_], nodes: Indexes)
     while len(places := np.isin(scan.edges.inputs, nodes, kind="table").nonzero()[0]):
         nodes = np.unique(scan.edges.bounds.searchsorted(places, "right") - 1)
         nodes = nodes[needed[nodes]]
-        if (nodes >= scan.graph.firsts[0]).any() or followers.may_list(scan, nodes):
+        if (nodes >= scan.graph.firsts[0]).any() or followers.may_change(scan, nodes):
             return True
     return False

@@ -66,7 +66,7 @@ class BlockReader:
         dependencies = list(map(attrgetter("dependencies"), tasks))
         counts = _lengths(dependencies)
         ordered = map(self._reads, tasks) if counts.max() > 1 else dependencies
-        names = objects(chain.from_iterable(ordered), counts.sum())
+        names = objects(chain.from_iterable(ordered), int(counts.sum()))
         inputs = self._table.find(names)
         if (inputs < 0).any():
             return None

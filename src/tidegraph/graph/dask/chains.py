@@ -35,12 +35,22 @@ def fuse_chains(
             tasks[node] = convert_legacy_task(key, graph.get(key), graph)
         return tasks[node]
 
+    def barrier_behind(node: int) -> int | None:
+        """Along a chain. The last step's second input is its index, if that has gone apart."""
+        while sole[node] and 0 < len(inputs := edges.of(node)) <= 2:
+            if gates := [x for x in inputs if type(task(x)) is Barrier]:
+                return int(gates[0]) if len(gates) == 1 else None
+            if len(inputs) == 2:
+                break
+            node = inputs[0]
+        return None
+
     def is_join(reader: int) -> bool:
         """Two parts of one barrier would stop that from being an exchange."""
-        gates = {gate for side in edges.of(reader) if sole[side] for gate in edges.of(side)}
-        return len(gates) == 2 and all(type(task(gate)) is Barrier for gate in gates)
+        left, right = map(barrier_behind, edges.of(reader))
+        return left is not None and right is not None and left != right
 
-    sides = sole[edges.inputs] & (edges.counts[readers] == 2) & (edges.counts[edges.inputs] == 1)
+    sides = sole[edges.inputs] & (edges.counts[readers] == 2) & (edges.counts[edges.inputs] <= 2)
     candidates[sides] = list(map(is_join, readers[sides].tolist()))
     absorbs: dict[int, list[int]] = {}
     for source, reader in np.stack((edges.inputs, readers), 1)[candidates].tolist():

@@ -16,15 +16,18 @@ from dask._expr import Expr, FinalizeCompute
 from dask.core import flatten
 from dask.delayed import Delayed
 
-from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.graph.dask.unknowns import unjudged
+from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.values import arrow_tokens
 
 _unpack_as_found: Final[Callable[..., Any]] = dask.base.unpack_collections
 
 
-def unpack_by_kind(*arguments: Any, **options: Any) -> tuple[list[Any], Callable[..., Any]]:
+def _unpack_by_kind(
+    unpack: Any, /, *arguments: Any, **options: Any
+) -> tuple[list[Any], Callable[..., Any]]:
     """Like Dask's ``unpack_collections``, but with collections of one kind next to each other."""
-    found, repack = _unpack_as_found(*arguments, **options)
+    found, repack = unpack(*arguments, **options)
     kinds = [_optimizer(collection) for collection in found]
     order = sorted(range(len(found)), key=lambda index: kinds.index(kinds[index]))
     return [found[index] for index in order], partial(_repack_in_order, repack, order)
@@ -35,15 +38,18 @@ def _repack_in_order(repack: Callable[..., Any], order: list[int], results: Sequ
     return repack([by_place[place] for place in range(len(order))])
 
 
+_hooks: Final = Hooks({"dask.base": {"unpack_collections": _unpack_by_kind}}, everywhere=False)
+
+
 def keep_argument_order(wanted: bool) -> None:
-    dask.base.unpack_collections = unpack_by_kind if wanted else _unpack_as_found
+    _hooks.activate(wanted)
 
 
 class Arguments:
     """The collections found among some arguments, however deeply nested."""
 
     def __init__(self, arguments: Sequence[Any], optimize: bool) -> None:
-        self._collections, self._repack = unpack_by_kind(*arguments)
+        self._collections, self._repack = _unpack_by_kind(_unpack_as_found, *arguments)
         self._optimize = optimize
 
     def graph(self) -> tuple[Any, list[Any]]:
@@ -58,7 +64,21 @@ class Arguments:
     def persist(self, keep: Callable[..., Any]) -> tuple[Any, ...]:
         """Rebuild the arguments on the handles that ``keep(graph, keys)`` returns."""
         # Optimising a dataframe can change its partitions, which its rebuilder must know.
-        collections, frames = list(self._collections), self._frames_optimized()
+        if not (frames := self._frames_optimized()):
+            return self.restore(self._persisted(keep, frames))
+        from tidegraph.graph.dask import serial_names, unknown_divisions  # which need pandas
+
+        doubts = {place: unknown_divisions.kept_doubt(x) for place, x in frames.items()}
+        with unjudged():
+            persisted = self._persisted(keep, frames)
+        for place, optimized in frames.items():
+            given, kept = self._collections[place].expr, persisted[place].expr
+            serial_names.note_persisted(given, optimized, kept)
+            unknown_divisions.note(kept, doubts[place])
+        return self.restore(persisted)
+
+    def _persisted(self, keep: Callable[..., Any], frames: dict[int, Any]) -> Any:
+        collections = list(self._collections)
         for place, collection in enumerate(collections):
             if place in frames:
                 collections[place] = new_collection(frames[place].fuse())  # type: ignore[no-untyped-call]
@@ -69,19 +89,14 @@ class Arguments:
             with arrow_tokens.keeping(bool(frames)):
                 return keep(*arguments)
 
-        persisted = dask.base.persist(  # type: ignore[no-untyped-call]
+        return dask.base.persist(  # type: ignore[no-untyped-call]
             *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep_with_tokens
         )
-        for place, optimized in frames.items():
-            from tidegraph.graph.dask.serial_names import note_persisted  # which needs pandas
-
-            note_persisted(self._collections[place].expr, optimized, persisted[place].expr)
-        return self.restore(persisted)
 
     def _frames_optimized(self) -> dict[int, Any]:
         """Their expressions by place, as ``dask.persist`` would have them: together, not fused."""
         frames = {place: c for place, c in enumerate(self._collections) if is_frame(c)}
-        if not (frames and installed_is_known()):
+        if not frames:
             return {}
         together = dask.base.collections_to_expr(list(frames.values()), self._optimize)
         return dict(zip(frames, together.optimize().operands, strict=True))

@@ -9,10 +9,13 @@ import os
 import secrets
 import types
 from collections.abc import Iterator
+from contextvars import ContextVar
 from typing import IO, Any, Final
 
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.graph.recipes.library_hooks import Hooks
+
+_has_drafts: Final = ContextVar("has_drafts", default=False)
 
 
 def install() -> None:
@@ -22,13 +25,13 @@ def install() -> None:
 
 
 @contextlib.contextmanager
-def _drafts(copies: str | list[str]) -> Iterator[Any]:
+def _drafts(copies: str | list[str], must_last: bool = True) -> Iterator[Any]:
     wanted = _listed(copies)
     drafts = [os.path.join(os.path.dirname(x), f".part-{secrets.token_hex(8)}") for x in wanted]
     try:
         yield drafts[0] if isinstance(copies, str) else drafts
         for draft, copy in zip(drafts, wanted, strict=True):
-            if os.path.isfile(draft):
+            if must_last and os.path.isfile(draft):
                 with open(draft, "rb") as file:
                     os.fsync(file.fileno())
             if os.path.lexists(draft):
@@ -41,11 +44,7 @@ def _drafts(copies: str | list[str]) -> Iterator[Any]:
 
 @contextlib.contextmanager
 def _fetching_to(cache: Any, paths: Any, copies: Any, infos: list[dict[str, Any]]) -> Iterator[Any]:
-    with (
-        _drafts(copies)
-        if cached_copies.is_named(cache)
-        else contextlib.nullcontext(copies) as drafts
-    ):
+    with _drafts(copies, must_last=cached_copies.is_named(cache)) as drafts:
         yield drafts
     cached_copies.fetched(cache, _listed(paths), _listed(copies), infos)
 
@@ -91,14 +90,34 @@ class _Cache:
         setattr(self._own, name, value)
 
 
+@contextlib.contextmanager
+def _through_drafts(cache: Any) -> Iterator[_Cache]:
+    token = _has_drafts.set(True)
+    try:
+        yield _Cache(cache)
+    finally:
+        _has_drafts.reset(token)
+
+
+def _own_draft(original: Any, copy: str) -> Any:
+    """Newer releases make drafts too, which would hide from us what each copy is to be called."""
+    return contextlib.nullcontext(copy) if _has_drafts.get() else original(copy)
+
+
 def _fetching(original: Any, cache: Any, *args: Any, **named: Any) -> Any:
-    return original(_Cache(cache), *args, **named)
+    with _through_drafts(cache) as own:
+        return original(own, *args, **named)
+
+
+async def _download(original: Any, cache: Any, *args: Any, **named: Any) -> Any:
+    with _through_drafts(cache) as own:
+        return await original(own, *args, **named)
 
 
 async def _fetching_later(original: Any, cache: Any, *args: Any, **named: Any) -> Any:
     paths = args[0] if args else named.get("path", named.get("paths", []))
     await cached_copies.check_later(cache, _listed(paths))
-    return await _fetching(original, cache, *args, **named)
+    return await _download(original, cache, *args, **named)
 
 
 def _open_many(original: Any, cache: Any, open_files: Any, **named: Any) -> Any:
@@ -122,8 +141,9 @@ def _fetch_one(original: Any, cache: Any, path: str, *args: Any, **named: Any) -
         cached_copies.infos_of(cache, [path]),
     )
     original = types.FunctionType(original.__code__, names, None, None, original.__closure__)
-    original(cache, path, *args, **named)
+    found = original(cache, path, *args, **named)
     cached_copies.fetched(cache, [path], [cached_copies.copy_of(cache, path)], infos)
+    return found
 
 
 _hooks: Final = Hooks(
@@ -136,6 +156,9 @@ _hooks: Final = Hooks(
             "WholeFileCacheFileSystem._cat_ranges": _fetching_later,
             "SimpleCacheFileSystem._get_cached_file_before_open": _fetch_one,
             "SimpleCacheFileSystem.cat_ranges": _fetching,
+            "WholeFileCacheFileSystem._download_async": _download,
+            "SimpleCacheFileSystem._download_async": _download,
+            "_tempfile": _own_draft,
         }
     },
     everywhere=False,

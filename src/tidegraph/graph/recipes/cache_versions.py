@@ -1,100 +1,116 @@
 """Tell whether a copy in a named fsspec cache is still its file's.
 
 The folder may be on a worker's own disk, where it outlasts its client and hears of no later write.
-So a task notes the file's version on the copy. A folder that a client has used as well is the
-one that a serial run would read, old copies and all, and is marked as such. Both are extended
-attributes, so that the folder has only what fsspec puts there.
-
-Another program's copy has no note. It is old if its file is the later of the two, or has another
-size. Where a date can be set back or is not given, their contents are compared too.
+So a copy is compared with its file, byte for byte. That is spared only if a *note* on the copy has
+the file's present version. Notes are extended attributes, so that the folder has only what fsspec
+puts there. A disk without them costs time, and nothing else.
 """
 
 import contextlib
-import errno
-import hashlib
 import json
 import os
-from datetime import datetime
-from typing import Any, Final
+import tempfile
+from collections.abc import Callable
+from typing import IO, Any, Final, NamedTuple
 
-from xxhash import xxh3_64
+_NOTE: Final = "user.tidegraph.copy"
+_MARKS: Final = ("ETag", "etag", "generation", "LastModified", "last_modified", "mtime", "created")
+_PIECE: Final = 1 << 22
 
-_VERSION: Final = "user.tidegraph.version"
-_SHARED: Final = "user.tidegraph.shared"
-_TIMES: Final = ("LastModified", "last_modified", "mtime")
-_MARKS: Final = ("ETag", "etag", "generation", *_TIMES)  # the best first
-_CODINGS: Final = ("ContentEncoding", "contentEncoding", "content_settings")
-_COPIED: Final = "copied"
-_SLACK_SECONDS: Final = 2.0  # for a server's clock
+Ask = Callable[..., Any]
+"""Calls the method of this name, of the file system behind a cache."""
 
 
-def note(copy: str, info: dict[str, Any]) -> None:
-    version = {key: str(info[key]) for key in (*_MARKS, "size") if info.get(key) is not None}
-    with contextlib.suppress(OSError):
-        os.setxattr(copy, _VERSION, json.dumps([os.stat(copy).st_mtime_ns, version]).encode())
+class Copy(NamedTuple):
+    path: str
+    listed: dict[str, Any]  # what its cache's index says of it, if there is one
+
+    @property
+    def blocks(self) -> set[int] | None:
+        """Those that it has, unless it is whole."""
+        return None if (blocks := self.listed.get("blocks", True)) is True else blocks
+
+    @property
+    def stamp(self) -> str:
+        """What changes when it is made again, but not as its blocks are filled in."""
+        status = os.stat(self.path)
+        made = self.listed["time"] if "blocksize" in self.listed else status.st_mtime_ns
+        return f"{status.st_ino} {made}"
 
 
-def noted(copy: str, *, is_filled_later: bool, is_unpacked: bool) -> dict[str, str]:
-    """Nothing on a disk without attributes, where a shared folder could not be marked either."""
-    with contextlib.suppress(OSError, ValueError):
-        try:
-            made, version = json.loads(os.getxattr(copy, _VERSION))
-            if version and (is_filled_later or made == os.stat(copy).st_mtime_ns):
-                return dict(version)
-        except OSError as error:
-            if error.errno != errno.ENODATA:
-                raise
-        if os.access(os.path.dirname(copy), os.W_OK):  # likewise
-            found = os.stat(copy)
-            size = {} if is_filled_later or is_unpacked else {"size": str(found.st_size)}
-            return {_COPIED: str(found.st_mtime), **size}
-    return {}
+def note(copy: Copy, info: dict[str, Any], maker: str) -> None:
+    with contextlib.suppress(OSError, AttributeError):  # macOS has no such call
+        os.setxattr(copy.path, _NOTE, json.dumps([copy.stamp, _version(info), maker]).encode())
 
 
-def differs(version: dict[str, str], info: dict[str, Any]) -> bool:
-    if _COPIED in version:
-        # A server may unpack a file as it sends it.
-        is_plain = (
-            info.get("type") == "file" and info.get("size") and not any(map(info.get, _CODINGS))
+def is_current(copy: Copy, cache: Any, path: str, ask: Ask, maker: str) -> bool:
+    """If its file cannot be had, that raises, unless a task of the same ``maker`` has vouched."""
+    version, noted_by = _noted(copy)
+    try:
+        info = ask("info", path)
+        if version and version == _version(info):
+            return True
+        if copy.blocks is not None:
+            is_same = _has_same_blocks(copy, copy.blocks, path, info, ask)
+        else:
+            is_same = _has_same_contents(copy, cache.compression, path, ask)
+    except Exception:  # each kind of storage has its own
+        if noted_by == maker:
+            return True
+        raise
+    if is_same:
+        note(copy, info, maker)
+    return is_same
+
+
+def _noted(copy: Copy) -> tuple[dict[str, str], str | None]:
+    with contextlib.suppress(OSError, ValueError, AttributeError):
+        stamp, version, maker = json.loads(os.getxattr(copy.path, _NOTE))
+        if stamp == copy.stamp:
+            return version, maker
+    return {}, None
+
+
+def _version(info: dict[str, Any]) -> dict[str, str]:
+    """Empty if the storage gives only a size, or not even that."""
+    marks = {key: str(info[key]) for key in _MARKS if info.get(key) is not None}
+    return marks and marks | {"size": str(info.get("size"))}
+
+
+def _has_same_blocks(
+    copy: Copy, blocks: set[int], path: str, info: dict[str, Any], ask: Ask
+) -> bool:
+    size, step = os.path.getsize(copy.path), copy.listed["blocksize"]
+    spans = ((x * step, min(x * step + step, size)) for x in sorted(blocks) if x * step < size)
+    with open(copy.path, "rb") as own:
+        return info["size"] == size and all(
+            os.pread(own.fileno(), step, at) == ask("cat_file", path, start=at, end=end)
+            for at, end in spans
         )
-        if is_plain and "size" in version and version["size"] != str(info["size"]):
-            return True
-        return any(_time_in(info.get(key)) > float(version[_COPIED]) for key in _TIMES)
-    known = [key for key in version if info.get(key) is not None]
-    return any(version[key] != str(info[key]) for key in known if key in (known[0], "size"))
 
 
-def needs_reading(version: dict[str, str], info: dict[str, Any]) -> bool:
-    """Object stores date their files themselves."""
-    is_whole_copy = _COPIED in version and "size" in version and info.get("type") == "file"
-    return is_whole_copy and not any(map(info.get, (*_TIMES[:2], "generation", *_CODINGS)))
+def _has_same_contents(copy: Copy, compression: str | None, path: str, ask: Ask) -> bool:
+    """It is fetched as the cache would, since a server may unpack a file as it sends it."""
+    from fsspec.compression import compr
+    from fsspec.utils import infer_compression
+
+    with tempfile.TemporaryDirectory() as folder, open(copy.path, "rb") as own:
+        ask("get_file", path, fresh := os.path.join(folder, "file"))
+        with open(fresh, "rb") as file:
+            if _are_equal(own, file):  # not every way of reading unpacks it
+                return True
+            kind = infer_compression(path) if compression == "infer" else compression
+            return bool(kind) and _are_equal(own, compr[kind](_rewound(file), mode="rb"))
 
 
-def reads_otherwise(copy: str, file_system: Any, path: str, info: dict[str, Any]) -> bool:
-    """One that is the same gets its note, so that it is read only once."""
-    digest = xxh3_64()
-    with contextlib.suppress(Exception), open(copy, "rb") as own:  # each storage has its own
-        with file_system.open(path, "rb") as file:
-            while block := file.read(1 << 22):
-                digest.update(block)
-        if hashlib.file_digest(own, xxh3_64).digest() != digest.digest():
-            return True
-        note(copy, info)
-    return False
+def _are_equal(own: IO[bytes], other: IO[bytes]) -> bool:
+    _rewound(own)
+    while piece := other.read(_PIECE):
+        if own.read(len(piece)) != piece:
+            return False
+    return not own.read(1)
 
 
-def _time_in(mark: object) -> float:
-    if isinstance(mark, datetime) and mark.tzinfo:
-        return mark.timestamp() - _SLACK_SECONDS
-    return mark if isinstance(mark, float) else 0.0
-
-
-def mark_shared(folder: str) -> None:
-    with contextlib.suppress(OSError, AttributeError):  # a client need not be on Linux
-        os.setxattr(folder, _SHARED, b"1")
-
-
-def is_shared(folder: str) -> bool:
-    with contextlib.suppress(OSError):
-        return bool(os.getxattr(folder, _SHARED))
-    return False
+def _rewound(file: IO[bytes]) -> IO[bytes]:
+    file.seek(0)
+    return file

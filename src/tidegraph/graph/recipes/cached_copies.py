@@ -7,8 +7,9 @@ A copy goes only as it is looked up, and so is fetched again at once. An evictio
 A cache of blocks would read zeros if its copy went, so a new temporary one stands in for it.
 
 A file may also change behind the caches, where a serial run would go on reading its one copy. So
-each fetch is reported too, and raises if another process was given other contents. And an executor
-raises rather than read an old copy that an earlier one left: see ``cache_versions``.
+each fetch is reported too, and raises if another process was given other contents. And a task reads
+a copy in a named folder only if it is known to be current (``cache_versions``), or the client has
+that very folder, so that a serial run would read it too.
 """
 
 import asyncio
@@ -27,7 +28,8 @@ from typing import Any, Final
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import cache_versions
+from tidegraph.graph.recipes import anchors, cache_versions
+from tidegraph.graph.recipes.cache_versions import Copy
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.protocol.wire import CacheWrites
 from tidegraph.protocol.write_log import WriteLog
@@ -41,6 +43,9 @@ _NOTHING: Final = 0, 0.0
 exchange: Callable[[CacheWrites], CacheWrites] | None = None
 """Asks the scheduler, while an executor is running tasks."""
 
+client = ""
+"""Whose tasks this process runs, if it is an executor or was forked by one."""
+
 is_behind = False
 """Tasks may have run elsewhere since this executor last asked."""
 
@@ -53,12 +58,13 @@ _written: Final[dict[int, tuple[int, float]]] = {}  # by name: which of those, a
 _checked: Final[dict[tuple[str, int], tuple[int, int]]] = {}  # by folder and name: era and news
 _own_writes: Final[dict[int, float]] = {}  # by name
 _first: Final[dict[int, tuple[float, int]]] = {}  # the first fetch of each, as far as we have heard
-_compared: Final[dict[str, int]] = {}  # by copy: the news as of which it was its file's
+_compared: Final[dict[str, tuple[int, str]]] = {}  # by copy that was its file's: news and stamp
 _stand_ins: Final[dict[tuple[Any, ...], Any]] = {}  # by folder, news and source
 _writing: Final = weakref.WeakValueDictionary[str, Any]()  # files being written, by their copies
 _asking = threading.RLock()
 _changing = threading.RLock()  # never held while waiting
 _opening: Final = ContextVar("opening", default=0)  # the id of a cache
+_asking_fsspec: Final = ContextVar("asking_fsspec", default=False)
 
 
 def install() -> None:
@@ -164,7 +170,7 @@ def _drop_if_old(cache: Any, path: str) -> None:
 
 def infos_of(cache: Any, paths: list[str]) -> list[dict[str, Any]]:
     """Of the files themselves, for ``cache_versions``. One that cannot be had is empty."""
-    if exchange is None or not is_named(cache) or _is_in_loop():
+    if not client or not is_named(cache) or _is_in_loop():
         return [{} for _ in paths]
     if cache.fs.async_impl and not cache.fs.asynchronous:
         return list(sys.modules["fsspec.asyn"].sync(cache.fs.loop, infos_later, cache, paths))
@@ -176,7 +182,7 @@ def infos_of(cache: Any, paths: list[str]) -> list[dict[str, Any]]:
 
 
 async def infos_later(cache: Any, paths: list[str]) -> list[dict[str, Any]]:
-    if exchange is None or not is_named(cache):
+    if not client or not is_named(cache):
         return [{} for _ in paths]
     found = await asyncio.gather(*map(cache.fs._info, paths), return_exceptions=True)
     return [info if isinstance(info, dict) else {} for info in found]
@@ -191,13 +197,11 @@ def fetched(cache: Any, paths: list[str], copies: list[str], infos: list[dict[st
     fetches, places, of_all = {}, {}, _name_of_all(cache)
     is_renewed = cache.check_files or cache.storage_options.get("expiry_time")
     for path, copy, info in zip(paths, copies, infos, strict=True):
-        if info:
-            cache_versions.note(copy, info)
-        _compared[copy], when = _latest(cache, name := _name(cache, path))
+        _vouch(cache, path, Copy(copy, {}), info)
         if os.path.isfile(copy) and not is_renewed:
             with open(copy, "rb") as file:
                 digest = int(hashlib.file_digest(file, xxh3_64).hexdigest(), 16)
-            when = max(when, _own_writes.get(name, 0.0), _own_writes.get(of_all, 0.0))
+            name, when = _name(cache, path), _last_write(cache, path)
             fetches[name ^ of_all], places[name ^ of_all] = (when, digest), (path, copy)
     if not _ask({}, fetches):
         for _, copy in places.values():
@@ -222,53 +226,97 @@ def _has_changed(path: str, who: str) -> GraphError:
     )
 
 
-def _unchecked(cache: Any, path: str) -> dict[str, str]:
-    """The version of a copy that has yet to be compared with its file."""
-    if not is_named(cache):
-        return {}
-    if exchange is None:
-        cache_versions.mark_shared(cache.storage[-1])
-        return {}
-    news, copy = _latest(cache, _name(cache, path))[0], copy_of(cache, path)
-    if cache.check_files or (cache.expiry and not _is_listed(cache, path)):  # it is fetched again
-        return {}
-    if _compared.get(copy) == news or (not news and cache_versions.is_shared(cache.storage[-1])):
-        return {}
-    has_blocks = not hasattr(type(cache), "commit_many")
-    return cache_versions.noted(
-        copy, is_filled_later=has_blocks, is_unpacked=bool(cache.compression)
-    )
+def _last_write(cache: Any, path: str) -> float:
+    own_writes = (_own_writes.get(x, 0.0) for x in (_name(cache, path), _name_of_all(cache)))
+    return max(_latest(cache, _name(cache, path))[1], *own_writes)
 
 
-def _is_listed(cache: Any, path: str) -> bool:
-    return bool(cache._metadata.check_file(cache._strip_protocol(path), cache))
+def _maker(cache: Any, path: str) -> str:
+    """This client, as of its last write of that file. A serial run keeps a copy that it made."""
+    return f"{client} {_last_write(cache, path)}"
 
 
-def _compare(cache: Any, path: str, version: dict[str, str], info: dict[str, Any]) -> None:
-    """After news of a write, this drops what a clock that is ahead has made look newer."""
-    news, copy = _latest(cache, _name(cache, path))[0], copy_of(cache, path)
-    differs = cache_versions.differs(version, info)
-    if not differs and cache_versions.needs_reading(version, info) and not _is_in_loop():
-        differs = cache_versions.reads_otherwise(copy, cache.fs, cache._strip_protocol(path), info)
-    if differs and not _is_unsent(cache, copy):
-        if not news:
-            raise _has_changed(path, "an earlier task or program on this worker")
-        Path(copy).unlink(missing_ok=True)
-    _compared[copy] = news
+def _vouch(cache: Any, path: str, copy: Copy, info: dict[str, Any]) -> None:
+    """This process has just made it."""
+    if client and is_named(cache):
+        cache_versions.note(copy, info, _maker(cache, path))
+        with contextlib.suppress(OSError):
+            _compared[copy.path] = _latest(cache, _name(cache, path))[0], copy.stamp
+
+
+def _listed(cache: Any, path: str) -> Copy | None:
+    """The copy that fsspec would read, which need not be in the last of its folders."""
+    token = _asking_fsspec.set(True)
+    try:
+        found = cache._check_file(path)
+    finally:
+        _asking_fsspec.reset(token)
+    return Copy(*found[::-1]) if isinstance(found, tuple) else Copy(found, {}) if found else None
+
+
+def _name_of_folder(folder: str) -> int:
+    """The same on each machine that has it. A client that uses one reports this as written."""
+    return xxh3_64_intdigest(f"folder {anchors.name_of(folder)}".encode())
+
+
+def _unchecked(cache: Any, path: str) -> Copy | None:
+    """One that a task must not read before it has been compared with its file."""
+    with contextlib.suppress(FileNotFoundError):
+        if client and is_named(cache) and (copy := _listed(cache, path)):
+            news = _latest(cache, _name(cache, path))[0]
+            if _compared.get(copy.path) != (news, copy.stamp) and not _is_unsent(cache, copy.path):
+                is_clients = _name_of_folder(os.path.dirname(copy.path)) in _written
+                return copy if news or not is_clients else None
+    return None
+
+
+def _compare(cache: Any, path: str, copy: Copy, ask: cache_versions.Ask) -> None:
+    """After news of a write, a serial run would fetch it again. With none, there is no telling."""
+    news, path = _latest(cache, _name(cache, path))[0], cache._strip_protocol(path)
+    try:
+        stamp = copy.stamp
+        if cache_versions.is_current(copy, cache, path, ask, _maker(cache, path)):
+            _compared[copy.path] = news, stamp
+            return
+        refusal = _has_changed(path, "an earlier task or program on this worker")
+    except Exception as error:
+        refusal = GraphError(
+            f"{path} cannot be compared with its copy in {os.path.dirname(copy.path)}, which may "
+            f"be old ({error!r}). If that folder is shared, first read any file through it in "
+            "your script. Otherwise call the cache's pop_from_cache or clear_cache in your script"
+        )
+    if news and copy.blocks is None and os.path.dirname(copy.path) == cache.storage[-1]:
+        Path(copy.path).unlink(missing_ok=True)
+    elif os.path.exists(copy.path):
+        raise refusal
 
 
 def _check(cache: Any, path: str) -> None:
+    if _asking_fsspec.get():
+        return
     _drop_if_old(cache, path)
-    is_first_look = _opening.get() != id(cache)
-    if is_first_look and (version := _unchecked(cache, path)) and not _is_in_loop():
-        _compare(cache, path, version, *infos_of(cache, [cache._strip_protocol(path)]))
+    if not client and is_named(cache):
+        for name in set(map(_name_of_folder, filter(os.path.isdir, cache.storage))):
+            if name not in _own_writes:
+                _report(name, "", 0.0)
+    elif _opening.get() != id(cache) and (copy := _unchecked(cache, path)):
+        _compare(
+            cache, path, copy, lambda name, *args, **named: getattr(cache.fs, name)(*args, **named)
+        )
 
 
 async def check_later(cache: Any, paths: list[str]) -> None:
-    """``_check`` cannot ask for a file's version from within the event loop."""
+    """From within the storage's event loop, it can be asked only by a coroutine."""
+    loop = asyncio.get_running_loop()
+
+    def ask(method: str, *args: Any, **named: Any) -> Any:
+        call = getattr(cache.fs, f"_{method}")(*args, **named)
+        return asyncio.run_coroutine_threadsafe(call, loop).result()
+
     for path in paths:
-        if version := _unchecked(cache, path):
-            _compare(cache, path, version, *await infos_later(cache, [cache._strip_protocol(path)]))
+        _drop_if_old(cache, path)
+        if copy := _unchecked(cache, path):
+            await asyncio.to_thread(_compare, cache, path, copy, ask)
 
 
 def _evicted_at(cache: Any, path: str) -> int:
@@ -293,11 +341,11 @@ def _open_blocks(
             path, cache = cache._strip_protocol(path), _stand_ins[key]
             if len(_stand_ins) > _MOST_STAND_INS:
                 del _stand_ins[next(iter(_stand_ins))]
-    elif "r" in mode and is_named(cache) and not (cache.check_files or _is_listed(cache, path)):
+    elif "r" in mode and client and is_named(cache) and not _listed(cache, path):
         (info,) = infos_of(cache, [cache._strip_protocol(path)])
         file = original(cache, path, mode, *args, **named)
-        if info:
-            cache_versions.note(copy_of(cache, path), info)
+        if copy := _listed(cache, path):
+            _vouch(cache, path, copy, info)
         return file
     return original(cache, path, mode, *args, **named)
 
@@ -327,9 +375,11 @@ def _sent(file: Any) -> None:
     with contextlib.suppress(OSError):  # so that this copy does not pass for older than the write
         os.utime(file.fn)
         when = os.stat(file.fn).st_mtime
-    if hasattr(type(file.fs), "commit_many") and (info := infos_of(file.fs, [file.path])[0]):
-        cache_versions.note(file.fn, info)
+    is_cache = hasattr(type(file.fs), "commit_many")
+    info = infos_of(file.fs, [file.path])[0] if is_cache else {}
     _report(_name(file.fs, file.path), os.path.dirname(file.fn), when)
+    if is_cache:
+        _vouch(file.fs, file.path, Copy(file.fn, {}), info)
 
 
 def _commit(original: Any, file: Any) -> Any:

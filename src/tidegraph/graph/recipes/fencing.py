@@ -1,12 +1,14 @@
 """What a writer needs to know of the executor that it runs in. See ``graph.writes.fences``."""
 
+import contextlib
 import os
+import shutil
 from bisect import bisect_right
 from collections.abc import Callable
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 from tidegraph.errors import TargetInDoubt
-from tidegraph.graph.recipes import permits
+from tidegraph.graph.recipes import anchors
 from tidegraph.protocol.turns import Caution
 
 Span = tuple[int, int]  # its first number, and the one after its last
@@ -28,9 +30,8 @@ class Fences(NamedTuple):
     followed: tuple[str, ...] = ()
     following: tuple[Following, ...] = ()  # ascending
     caution: Caution = Caution()
-    lifts_early: bool = False  # a follower does not wait until it starts a program
-    # The folders that have ``permits``. One with the text of a claim stays once it has been made.
-    concealed: dict[str, str] = {}
+    lifts_early: bool = False  # some follower may change what was written
+    unused: dict[str, str] = {}  # keeps the place of a field that stored graphs have
     appends: bool = False  # to Zarr arrays, which are none of its sources
 
 
@@ -38,8 +39,6 @@ _fences: Fences | None = None  # the running graph's
 _await_lease: Callable[[], None] | None = None
 _is_late = False
 _running_task: Callable[[], int] = int
-_require_current: Callable[[], object] = bool
-_signature: Callable[[], str] = str
 _left: Final[dict[int, int]] = {}  # by task, in this batch: the writes that it has yet to make
 
 
@@ -48,13 +47,10 @@ def switch(
     await_lease: Callable[[], None],
     is_late: bool,
     running_task: Callable[[], int],
-    require_current: Callable[[], object],
-    signature: Callable[[], str],
 ) -> None:
     """An executor is about to run tasks of the graph with these fences."""
-    global _fences, _await_lease, _is_late, _running_task, _require_current, _signature
+    global _fences, _await_lease, _is_late, _running_task
     _left.clear()
-    _require_current, _signature = require_current, signature
     _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
 
 
@@ -64,11 +60,6 @@ def current() -> Fences:
 
 def running_task() -> int:
     return _running_task()
-
-
-def signature() -> str:
-    """An ending for the names of this run's drafts, so that they can be removed if it is lost."""
-    return _signature() if current().concealed else ""
 
 
 def is_late() -> bool:
@@ -82,25 +73,19 @@ def await_lease() -> None:
         _await_lease()
 
 
-def is_permitted(folder: str) -> bool:
-    """Whether this folder may be made. Where its permit cannot be read, the scheduler says."""
-    if permits.read(folder, permits.PERMIT) is not None:
-        return True
-    if _is_late or folder not in current().concealed or not permits.are_unreadable(folder):
-        return False
-    if current().lifts_early and folder in served():
-        return False
-    _require_current()
-    return True
+def lifting(original: Any, *args: Any, **named: Any) -> Any:
+    """Take away the fences that have served, so that no repeated write undoes this task's work."""
+    for fence in served():
+        with contextlib.suppress(OSError):  # another follower may be at it too
+            os.rename(fence, f"{fence}-discarded")
+        shutil.rmtree(f"{fence}-discarded", ignore_errors=True)
+    return original(*args, **named)
 
 
-def stands(fence: str) -> bool:
-    return permits.stands(fence) or is_permitted(fence)
-
-
-def note_written(writes: int) -> None:
-    """The running task, which has more to do, has made one of this many."""
+def after_write(writes: int, result: Any) -> Any:
+    """For a task that makes this many, and goes on to use their results."""
     _left[running_task()] = _left.get(running_task(), writes) - 1
+    return lifting(lambda: result)
 
 
 def served() -> list[str]:
@@ -125,11 +110,25 @@ def refuse_if_silent(caution: Caution) -> None:
         )
 
 
-def fence_over(path: str) -> str | None:
-    """The nearest fence above this absolute path, unless it has gone for having served."""
+def folder_over(path: str) -> str | None:
+    """The nearest above this absolute path with a fence, unless that has served and gone."""
     while _fences and (parent := os.path.dirname(path)) != path:
-        if (path := parent) in _fences.by_folder:
-            fence = _fences.by_folder[path]
+        if fence := _fences.by_folder.get(path := parent):
             is_absent = _fences.following and not os.path.isdir(fence)
-            return None if is_absent and fence in served() and not stands(fence) else fence
+            return None if is_absent and fence in served() else path
     return None
+
+
+def fence_over(path: str) -> str | None:
+    return None if (folder := folder_over(path)) is None else current().by_folder[folder]
+
+
+def stands(folder: str) -> bool:
+    """Whether the running graph may still change this folder, which has a fence."""
+    return anchors.holds(current().by_folder[folder], folder)
+
+
+def placed(staging_folder: str, by_folder: dict[str, str]) -> str:
+    """A graph names one as if it were beside its targets. It is beside their fence."""
+    folder, name = os.path.split(staging_folder)
+    return os.path.join(os.path.dirname(by_folder.get(folder, staging_folder)), name)

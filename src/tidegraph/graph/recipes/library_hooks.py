@@ -1,10 +1,16 @@
-"""Wrap functions of other libraries, whether those are imported before Tidegraph or after it."""
+"""Wrap functions of other libraries, whether those are imported before Tidegraph or after it.
 
+A function that a release lacks is skipped here. ``graph.safeguards`` has the registry of what each
+hook is for, and refuses an operation that needs one which is not reached.
+"""
+
+import contextlib
 import functools
 import importlib.util
 import inspect
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from importlib.machinery import ModuleSpec
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final
@@ -17,6 +23,23 @@ _DIVERSION: Final = """
 def make({cells}):
     return lambda *args, **kwargs: ....__call__(*args, **kwargs) if True else ({cells})
 """
+
+_reached: Final = ContextVar[set[tuple["Hooks", str]] | None]("reached", default=None)
+
+
+@contextlib.contextmanager
+def noting(reached: set[tuple["Hooks", str]] | None) -> Iterator[None]:
+    """Inside this no hook acts, but each adds its table and its target. ``None`` lets them act."""
+    token = _reached.set(reached)
+    try:
+        yield
+    finally:
+        _reached.reset(token)
+
+
+def _target(module_name: str, name: str) -> str:
+    """It leaves out the module, since functions move between those."""
+    return f"{module_name.partition('.')[0]}.{name}"
 
 
 def _namespace(place: object) -> Any:
@@ -31,6 +54,12 @@ def _namespace(place: object) -> Any:
 
 def _can_divert(function: Any) -> bool:
     return type(function) is FunctionType and not function.__code__.co_flags & _SUSPENDING
+
+
+def _is_static(member: object) -> bool:
+    """Whether it is called without the object. A plain function in its place would be given it."""
+    is_unbound = callable(member) and not hasattr(type(member), "__get__")
+    return is_unbound or type(member) is staticmethod
 
 
 def copy_of(function: Any) -> Any:
@@ -86,6 +115,26 @@ class Hooks:
         self._hooks = hooks  # by module, and then by a name such as ``Class.method``
         self._wrapped: dict[tuple[str, str], tuple[Any, Any]] = {}  # each one's owner and original
         self._finding: set[str] = set()
+        self._found: set[str] = set()  # targets that have been wrapped
+
+    @functools.cached_property
+    def targets(self) -> dict[str, list[str]]:
+        """Each with the modules that may have it."""
+        found: dict[str, list[str]] = {}
+        for module_name, names in self._hooks.items():
+            for name in names:
+                found.setdefault(_target(module_name, name), []).append(module_name)
+        return found
+
+    def lacks(self, target: str) -> bool:
+        """Whether it has a hook for this, and nothing to put that on. It imports to find out."""
+        for module_name in self.targets.get(target, ()):
+            try:
+                importlib.import_module(module_name)
+            except ImportError as error:
+                if not f"{module_name}.".startswith(f"{error.name}."):
+                    return False  # that module needs another library, so no program is using it
+        return target in self.targets and target not in self._found
 
     def activate(self, wanted: bool) -> None:
         """It looks every time, since an attempt may have been interrupted, or have come early."""
@@ -98,6 +147,11 @@ class Hooks:
             for name in self._hooks:
                 if (module := sys.modules.get(name)) is not None:
                     self._install(name, module)
+
+    @staticmethod
+    def all_active() -> frozenset["Hooks"]:
+        """Less any subclass's, which stand before these."""
+        return frozenset(x for x in sys.meta_path if type(x) is Hooks and x.active)
 
     @classmethod
     def withdraw_all(cls) -> None:
@@ -126,33 +180,52 @@ class Hooks:
 
     def _install(self, module_name: str, module: ModuleType) -> None:
         for name, hook in self._hooks[module_name].items():
-            holder, _, attribute = name.rpartition(".")
-            owner = getattr(module, holder, None) if holder else module
-            if (original := getattr(owner, attribute, None)) is None:
-                continue  # another version of the library
-            known_owner, known = self._wrapped.get((module_name, name), (None, None))
-            if known_owner is owner and known is not original:
-                continue
-            self._wrapped[module_name, name] = owner, original
-            if isinstance(original, type):
-                wrapper = hook(original)
-            elif self._diverts and _can_divert(_namespace(owner).get(attribute)):
-                if original not in self._diversions:
-                    wrapper = self._wrap(copy_of(original), hook)
-                    diversion = Diversion(original, wrapper, module_name, name)
-                    self._diversions.setdefault(original, diversion).apply(self.active)
-                continue
-            else:
-                wrapper = self._wrap(original, hook)
-            # Whoever has said ``from library import function`` has the original.
-            for place in [owner, *list(sys.modules.values() if self._everywhere else ())]:
-                if _namespace(place).get(attribute) is original:
-                    setattr(place, attribute, wrapper)
+            self._install_one(module_name, module, name, hook)
 
-    def _wrap(self, original: Any, hook: Hook) -> Any:
+    def _install_one(self, module_name: str, module: ModuleType, name: str, hook: Hook) -> None:
+        holder, _, attribute = name.rpartition(".")
+        owner, target = (
+            getattr(module, holder, None) if holder else module,
+            _target(module_name, name),
+        )
+        if (original := getattr(owner, attribute, None)) is None:
+            return  # another version of the library
+        known_owner, known = self._wrapped.get((module_name, name), (None, None))
+        if known_owner is owner and known is not original:
+            return
+        self._wrapped[module_name, name] = owner, original
+        if attribute in _namespace(owner):  # and is not inherited
+            self._found.add(target)
+        if isinstance(owner, type) and _is_static(vars(owner).get(attribute)):
+            return setattr(owner, attribute, staticmethod(self._wrap(original, hook, target)))
+        if type(original) is property:
+            return setattr(
+                owner, attribute, original.getter(self._wrap(original.fget, hook, target))
+            )
+        if isinstance(original, type):
+            wrapper = hook(original)
+        elif self._diverts and _can_divert(_namespace(owner).get(attribute)):
+            if original not in self._diversions:
+                wrapper = self._wrap(copy_of(original), hook, target)
+                diversion = Diversion(original, wrapper, module_name, name)
+                self._diversions.setdefault(original, diversion).apply(self.active)
+            return
+        else:
+            wrapper = self._wrap(original, hook, target)
+        # Whoever has said ``from library import function`` has the original.
+        is_sought = self._everywhere and not holder
+        for place in [owner, *list(sys.modules.values() if is_sought else ())]:
+            if _namespace(place).get(attribute) is original:
+                setattr(place, attribute, wrapper)
+
+    def _wrap(self, original: Any, hook: Hook, target: str) -> Any:
         @functools.wraps(original)
         def wrapper(*args: Any, **kwargs: Any) -> Any:
-            return hook(original, *args, **kwargs) if self.active else original(*args, **kwargs)
+            if (reached := _reached.get()) is not None:
+                reached.add((self, target))
+            elif self.active:
+                return hook(original, *args, **kwargs)
+            return original(*args, **kwargs)
 
         @functools.wraps(original)
         async def awaited(*args: Any, **kwargs: Any) -> Any:

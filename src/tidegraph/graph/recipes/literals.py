@@ -16,7 +16,7 @@ from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
 
-from tidegraph.graph.recipes import blobs, cohorts, draws, entangled, known_code
+from tidegraph.graph.recipes import blobs, carried, cohorts, draws, entangled, known_code
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, is_floxs, load_copy, load_shared
 from tidegraph.values import nans, randomness, sharing
@@ -361,6 +361,7 @@ class _Pickler(ValuePickler):
         # Functions and classes that are pickled by value may refer to each other in cycles, and
         # have their globals in common only within one pickle.
         self._whole = whole
+        self._carries = True  # the chunks of persisted collections
 
     def name_stream(self, source: Any) -> str:
         return draws.name_of(source)
@@ -369,6 +370,7 @@ class _Pickler(ValuePickler):
         if id(obj) in self._pool.importable:
             return NotImplemented
         self._pool.code.meet(obj)
+        self._carries = self._carries and not carried.is_finalizer(obj)
         if isinstance(obj, _DEFINITIONS):
             if not self._whole and entangled.travels_by_value(obj):
                 return load_shared, (self._pool.share(obj),)
@@ -391,6 +393,8 @@ class _Pickler(ValuePickler):
             if id(obj) in self._refused:
                 return randomness.reduce_refusing(obj, self.bits)
             return self._pool.users.reduce(self._root, obj, self.bits)
+        elif self._carries and (reduced := carried.reduce(obj)) is not NotImplemented:
+            return reduced
         return super().reducer_override(obj)
 
 

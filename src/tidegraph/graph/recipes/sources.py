@@ -12,6 +12,8 @@ import shutil
 import tempfile
 import threading
 import time
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from importlib.machinery import SourceFileLoader
 from types import CodeType
 from typing import Final
@@ -24,6 +26,9 @@ _Entry = tuple[bytes, Version, bytes]  # a file, its version and its contents
 
 _PREFIX: Final = "tidegraph-sources-"
 _KEPT_SECONDS: Final = 30 * 24 * 3600.0  # once nobody has added to them
+
+unrecorded: Callable[[], AbstractContextManager[object]] = contextlib.nullcontext
+"""An executor sets it, since these copies are no work of the task that is importing."""
 
 
 def version_of(file: str) -> Version:
@@ -85,7 +90,7 @@ class Editions:
 def earlier_source(edition: str, file: str) -> str | None:
     """This edition's copy of the file, if that has been edited since. Otherwise it is copied."""
     entry = os.path.join(edition, xxh3_128_hexdigest(os.fsencode(file)))
-    with contextlib.suppress(OSError, msgspec.DecodeError):
+    with contextlib.suppress(OSError, msgspec.DecodeError), unrecorded():
         if not os.path.exists(entry):
             _copy(file, entry)
         _, version, source = _read(entry)

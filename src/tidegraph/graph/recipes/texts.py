@@ -1,27 +1,22 @@
-"""Find the text in a task's code and arguments, any of which may be a path, without running it.
+"""Find the text in a sent task's code and arguments, so that a retry can tell what it will write.
 
-Pickles are loaded with inert stand-ins for all that they would call. Only the analyst's own modules
-are imported, as the task is about to do anyway. Whatever cannot be read is passed over.
+Pickles are loaded with inert stand-ins for all that they would call. Whatever cannot be read is
+passed over, which only makes that retry be refused.
 """
 
 import contextlib
-import importlib.util
 import io
 import itertools
 import marshal
-import os
 import pickle
 import re
-import sys
 import zlib
 from collections.abc import Callable, Iterable
 from pathlib import PurePath
-from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import Blob
-from tidegraph.values import authors, codec
 from tidegraph.values.codec import decode
 
 _PICKLE: Final = re.compile(rb"\x80\x05\x95")
@@ -37,9 +32,6 @@ class _Shared(NamedTuple):
 
 
 _given: Final[list[Any]] = []  # what is still to be searched
-
-failed_imports: Final[dict[str, Exception]] = {}
-"""By module. The task's import is to raise this, and not run the module a second time."""
 
 
 def _keep(*arguments: Any, **named: Any) -> Any:
@@ -61,18 +53,15 @@ class Texts:
     """Of one graph. What an earlier task had too is not found again."""
 
     def __init__(self, encoded: Callable[[int], Blob]) -> None:
-        self.names: set[str] = set()  # of the functions and attributes that its code uses
         self._encoded = encoded
         self._references: set[int] = set()
-        self._spaces: dict[int, dict[str, Any]] = {}  # the globals of own modules, until named
 
-    def of(self, recipe: bytes, inputs: list[Any]) -> set[str]:
-        """The inputs are encoded."""
+    def of(self, recipe: bytes) -> set[str]:
         found, met = set[str](), dict[int, Any]()
-        (pending := _given)[:] = inputs
+        (pending := _given).clear()
         with contextlib.suppress(Exception):
             pending += self._in_recipe(recipe)
-        while len(met) + len(found) < _MOST_ITEMS and (pending or self._add_globals(pending)):
+        while len(met) + len(found) < _MOST_ITEMS and pending:
             if issubclass(type(item := pending.pop()), str | PurePath):  # a proxy may be dead
                 found.add(str(item))
             elif not issubclass(type(item), int | float) and id(item) not in met:
@@ -81,11 +70,6 @@ class Texts:
                     pending += self._parts(item)
         pending.clear()
         return found
-
-    def _add_globals(self, pending: list[Any]) -> bool:
-        for space in self._spaces.values():
-            pending += map(space.pop, self.names.intersection(space))
-        return bool(pending)
 
     def _in_recipe(self, recipe: bytes) -> list[Any]:
         match marshal.loads(recipe):
@@ -135,16 +119,6 @@ class Texts:
                 return *map(item.get, keys), *(x for x in keys if not str(x).isidentifier())
             case bytes() | bytearray() | memoryview() if len(item) < _MOST_BYTES:
                 return self._unpickled(item)
-            case CodeType():
-                return [self._code(item.co_consts, item.co_names)]
-            case ModuleType() if _is_own(item.__name__):
-                self._spaces.setdefault(id(item), dict(vars(item)))
-            case FunctionType() if _is_own(item.__module__):
-                cells = [cell.cell_contents for cell in item.__closure__ or ()]
-                given = item.__defaults__, item.__kwdefaults__, vars(item), cells
-                return sys.modules.get(item.__module__), item.__code__, given
-            case _ if _is_own(item.__module__):
-                return sys.modules.get(item.__module__), type(item), dict(vars(item))
         return ()
 
     def _unpickled(self, data: Blob) -> Iterable[Any]:
@@ -160,22 +134,17 @@ class Texts:
         yield from map(bytes.decode, _RAW_PATH.findall(rest))
 
     def _stand_in(self, module: str, name: str) -> Any:
-        self.names.update(name.split("."))
         if module.startswith("pathlib"):
             return PurePath
         if name == "load_shared" or name == "load_copy":
             return lambda reference, *_: _keep(_Shared(reference))
         if name == "_builtin_type":  # cloudpickle's
             return lambda kind: self._code if kind == "CodeType" else _Inert
-        if name == "subimport":
-            return _module
-        _module(module)
         return _Inert
 
     def _code(self, *fields: Any) -> Any:
         """Neither its file's name nor its variables' are paths that it uses."""
-        constants, names, *_ = (field for field in fields if type(field) is tuple)
-        self.names.update(names)
+        constants, *_ = (field for field in fields if type(field) is tuple)
         return _keep(constants)
 
 
@@ -187,33 +156,3 @@ class _Unpickler(pickle.Unpickler):
 
     def persistent_load(self, pid: Any) -> Any:
         return pid
-
-
-def _module(name: str) -> Any:
-    """One that is nowhere to be found may be in a folder that is missing."""
-    top = name.partition(".")[0]
-    with contextlib.suppress(Exception):
-        if top not in sys.modules and importlib.util.find_spec(top) is None:
-            return _keep([os.path.join(folder, f"{top}*") for folder in sys.path])
-        if _is_own(name):
-            if codec.before_lookup:  # the module may make quantities as it is imported
-                codec.before_lookup(name, "")
-            return _keep(_imported(name))
-    return _Inert
-
-
-def _imported(name: str) -> ModuleType:
-    try:
-        return importlib.import_module(name)
-    except Exception as error:
-        packages = itertools.accumulate(name.split("."), "{}.{}".format)
-        failed_imports[next(x for x in packages if x not in sys.modules)] = error
-        raise
-
-
-def _is_own(module: str) -> bool:
-    top = module.partition(".")[0]
-    if top in ("tidegraph", *authors.SCRIPT) or top in sys.stdlib_module_names:
-        return False
-    spec = importlib.util.find_spec(top)
-    return spec is not None and "-packages/" not in repr(spec)

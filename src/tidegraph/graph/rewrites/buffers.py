@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tidegraph.graph.exchange.pieces import Gathered, Pieces
+from tidegraph.values import scratch
 from tidegraph.values.codec import encode
 
 Bytes = NDArray[np.uint8]
@@ -43,7 +44,7 @@ def concatenate_ranges(data: Bytes, starts: Offsets, sizes: Offsets) -> Bytes:
     if bounds[-1] <= _TINY * len(sizes):
         return data[_spread(starts, sizes, bounds)]
     ranges = zip(starts.tolist(), (starts + sizes).tolist(), strict=True)
-    return np.concatenate([data[start:end] for start, end in ranges])
+    return scratch.concatenate([data[start:end] for start, end in ranges])
 
 
 def interleave(parts: Offsets, sections: Sequence[tuple[Bytes, Offsets]]) -> Pieces:

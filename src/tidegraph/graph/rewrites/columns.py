@@ -14,6 +14,7 @@ import pandas as pd
 from numpy.typing import NDArray
 
 from tidegraph.graph.rewrites.buffers import Bytes, Offsets, as_bytes, bounds_of
+from tidegraph.values import scratch
 
 Section = tuple[Bytes, Offsets]  # and how many of the bytes belong to each piece
 Reader = Callable[[Offsets], Bytes]  # the next section, given its size in each piece
@@ -70,7 +71,11 @@ def constant_sections(values: NDArray[Any]) -> list[Section]:
 
 
 def assemble_constant(dtype: str, counts: Offsets, read: Reader) -> Any:
-    return assemble(dtype, np.ones_like(counts), read).repeat(counts)
+    values = assemble(dtype, np.ones_like(counts), read)
+    if (values != values[:1]).any():
+        return values.repeat(counts)
+    (array := scratch.empty(counts.sum(), values.dtype))[:] = values[:1]
+    return array
 
 
 def assemble(dtype: Any, counts: Offsets, read: Reader) -> Any:
@@ -113,7 +118,7 @@ def _assemble_numbers(dtype: np.dtype[Any], counts: Offsets, read: Reader) -> ND
         return read(counts * dtype.itemsize).view(dtype)
     letters = read(np.ones_like(counts))
     sizes = counts * _WIDTHS[letters]
-    data, array = read(sizes), np.empty(counts.sum(), dtype)
+    data, array = read(sizes), scratch.empty(counts.sum(), dtype)
     at, rows = bounds_of(sizes), bounds_of(counts)
     changes = np.flatnonzero(letters[1:] != letters[:-1]) + 1
     for a, b in pairwise([0, *changes.tolist(), len(counts)]):

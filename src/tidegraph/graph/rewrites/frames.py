@@ -22,7 +22,7 @@ from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers, columns
 from tidegraph.graph.rewrites.buffers import Bytes, Offsets
 from tidegraph.graph.rewrites.stages import Stages
-from tidegraph.values import arrow_tokens
+from tidegraph.values import arrow_tokens, hot_keys, scratch
 from tidegraph.values.codec import decode
 
 TARGETS: Final = "_partitions"  # the column in which Dask has put each row's output
@@ -30,6 +30,8 @@ TARGETS: Final = "_partitions"  # the column in which Dask has put each row's ou
 _HEADER: Final = 16
 _PICKLED: Final = -1  # in place of a schema's length
 _BY_COLUMNS, _BY_ROWS, _ONE_ROW = range(3)  # layouts
+_HOT_ROWS, _HOT_FACTOR = 10_000, 3  # of one split for one output, and as a multiple of its share
+_SAMPLE_ROWS: Final = 200
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,6 +43,7 @@ class Plan:
     numbered_together: int  # otherwise it counts from 0 through the pieces of this many inputs
     imitated: Stages | None = None  # if this one exchange stands for them all
     digit: tuple[int, int] | None = None  # if it is one stage: a modulus, and the digit's unit
+    keys: tuple[Any, ...] = ()  # the columns whose hash chooses a row's output, if any do
 
 
 class _Joined(NamedTuple):
@@ -94,6 +97,8 @@ def cut(frame: Any, plan: Plan, is_first: bool) -> Pieces:
     fields = np.broadcast_arrays(sizes[parts], depths[is_sent], _layout(frame), _PICKLED)
     headers = np.stack(fields, 1).astype(np.int32)
     order = targets.argsort(kind="stable")
+    if plan.keys and sizes.max() >= max(_HOT_ROWS, _HOT_FACTOR * len(frame) / plan.partitions):
+        _report_hot_key(frame, plan.keys, order[sizes[: sizes.argmax()].sum() :][: sizes.max()])
     sections = _sections(frame, order, sizes, parts, plan)
     if sections is None:
         blobs = _pickles(frame.take(order), parts, buffers.bounds_of(sizes), plan)
@@ -104,6 +109,15 @@ def cut(frame: Any, plan: Plan, is_first: bool) -> Pieces:
     heads = buffers.as_bytes(headers), np.full(len(parts), _HEADER)
     schemas = np.frombuffer(schema * len(parts), np.uint8), np.full(len(parts), len(schema))
     return buffers.interleave(parts, [heads, schemas, *sections])
+
+
+def _report_hot_key(frame: Any, keys: tuple[Any, ...], rows: Offsets) -> None:
+    """The commonest in a sample of these rows, for the error if their merge runs out of memory."""
+    sample = frame[list(keys)].take(rows[:: len(rows) // _SAMPLE_ROWS + 1])
+    shares = sample.astype(object).map(str).value_counts(normalize=True, dropna=False)
+    key = ", ".join(f"{name}={x:.50}" for name, x in zip(keys, shares.index[0], strict=True))
+    if shares.iloc[0] > 1 / _HOT_FACTOR:
+        hot_keys.report(key, int(shares.iloc[0] * len(rows)))
 
 
 def _depths(sizes: Offsets, plan: Plan) -> Offsets:
@@ -307,7 +321,7 @@ def _in_blocks(frame: Any, numbers: Any) -> Any:
         members = [singles[place] for place in places.tolist()]
         block, parts = members[0], [member.values for member in members]
         if len(members) > 1:
-            join = getattr(block.values, "_concat_same_type", np.concatenate)
+            join = getattr(block.values, "_concat_same_type", scratch.concatenate)
             block = block.make_block(join(parts), type(block.mgr_locs)(places))
         blocks.append(block)
     manager = type(frame._mgr)(tuple(blocks), frame._mgr.axes, verify_integrity=False)

@@ -67,6 +67,13 @@ def _option(shuffle: Any, name: str) -> Any:
     return (shuffle.options or {}).get(name)
 
 
+def _keys(shuffle: Any) -> tuple[Any, ...]:
+    keys = shuffle.original_partitioning_index
+    keys = tuple(keys) if isinstance(keys, list | tuple) else (keys,)
+    are_columns = all(np.isscalar(x) and x in shuffle.frame.columns for x in keys)
+    return keys if are_columns and TARGETS not in keys else ()
+
+
 def _token(shuffle: Any) -> str:
     return str(shuffle._name.rpartition("-")[2])
 
@@ -87,6 +94,7 @@ def _add_one_pass(
         keeps_index,
         numbered_together,
         imitated=stages,
+        keys=_keys(shuffle),
     )
     inputs = (((frame._name, i), (plan, i == 0)) for i in range(frame.npartitions))
     outputs = (

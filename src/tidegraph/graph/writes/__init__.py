@@ -7,7 +7,7 @@ from tidegraph.graph.dask.adapter import Source
 from tidegraph.graph.dask.calls import Call, Name, name_of
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Indexes
-from tidegraph.graph.recipes import unlisted
+from tidegraph.graph.recipes import fencing
 from tidegraph.graph.writes import file_calls, writers
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.writers import STORE
@@ -74,7 +74,7 @@ def make_safe(
     edits, planned = editing.Edits(calls, scan, nodes), duties or FileWrites()
     fused = [call for call in calls if not call.is_last and is_writer(call.name)]
     for _, (first, *others) in itertools.groupby(fused, lambda call: call.key):
-        then = functools.partial(unlisted.after_write, 1 + len(others))
+        then = functools.partial(fencing.after_write, 1 + len(others))
         edits.change_calls(first, is_writer, functools.partial(editing.followed_by, then))
     files.plan_files([call for call in calls if call.name in writers.FILES], edits, planned)
     to_tables = [call for call in calls if call.name in writers.TABLES]

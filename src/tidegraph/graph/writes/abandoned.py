@@ -137,19 +137,19 @@ def _if_half_written(path: str, notice: Notice) -> str | None:
 
 def note_birth(path: str, folder: str) -> None:
     with open(os.path.join(folder, BORN), "w") as file:
-        json.dump(_birth(path), file)
+        json.dump(birth_time(path), file)
 
 
 def _was_made_elsewhere(path: str, folder: str) -> bool:
     """A save writes only a file that it makes, or the one that it found at the path."""
-    if not 0 < (birth := _birth(path)) < _birth(folder) - _SLACK_SECONDS:
+    if not 0 < (birth := birth_time(path)) < birth_time(folder) - _SLACK_SECONDS:
         return False
     with contextlib.suppress(OSError, ValueError), open(os.path.join(folder, BORN)) as file:
         return bool((found := json.load(file)) and abs(found - birth) > 1)  # mounts may round it
     return os.path.exists(os.path.join(folder, BEGAN))
 
 
-def _birth(path: str) -> float:
+def birth_time(path: str) -> float:
     """0 if the system does not say."""
     answer = ctypes.create_string_buffer(256)
     with contextlib.suppress(AttributeError, OSError, TypeError):

@@ -5,9 +5,11 @@ Each has one place. The other arrays have copies for their readers, which count 
 
 import asyncio
 import contextlib
+import functools
 import os
 import posixpath
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -17,6 +19,9 @@ from tidegraph.graph.writes import staging, zarr_identity
 
 # In an array's folder, since Zarr warns of anything strange in a group's.
 FOLDER: Final = ".unfinished-appends"
+
+_GROUP_FILES: Final = "zarr.json", ".zgroup"
+_remote_places: Final[dict[str, list[str]]] = {}  # of the records in each group, by its address
 
 is_exempt: Final = ContextVar("is_exempt", default=False)
 """The running call does not take what it reads for data."""
@@ -117,6 +122,59 @@ async def of_array(array: Any) -> list[Record]:
     copies = filter(None, [await _read(folder / name) for name in names])
     own = [x for x in copies if (array.basename or address_of(array)[1]) in x.stretches]
     return [x for x in own if await _stands(x, array)]
+
+
+def beside_local(folder: str) -> list[Record]:
+    """Those that name the array in this folder, and are in another's. 0.2.0 made no copies."""
+    group, name = os.path.split(folder)
+    found = []
+    with contextlib.suppress(OSError):
+        for holder in _local_holders(group, os.stat(group).st_ctime_ns):
+            for file in Path(group, holder, FOLDER).glob("*.json") if holder != name else ():
+                record = msgspec.json.decode(file.read_bytes(), type=Record)
+                found += [record] * _concerns(record, f"{holder}/{FOLDER}/{file.name}", name)
+    return found
+
+
+def _concerns(record: Record, place: str, array: str) -> bool:
+    return array in record.stretches and record.names()[-1] == place
+
+
+@functools.lru_cache(maxsize=1024)
+def _local_holders(group: str, _changed: int) -> list[str]:
+    """No release makes such a record any more, so a group need be searched only once."""
+    if not any(os.path.exists(os.path.join(group, name)) for name in _GROUP_FILES):
+        return []
+    return [x for x in os.listdir(group) if os.path.isdir(os.path.join(group, x, FOLDER))]
+
+
+async def beside_remote(array: Any) -> list[Record]:
+    """As ``beside_local``."""
+    (address, name), store = address_of(array), zarr_identity.unwrapped(array.store)
+    if array.path:
+        group = _above(array.store_path, 1)
+    elif hasattr(store, "fs"):  # it was opened as a store of its own
+        above = type(store)(
+            store.fs, read_only=True, path=posixpath.dirname(store.path.rstrip("/"))
+        )
+        group = type(array.store_path)(above, "")
+    else:
+        return []
+    if address not in _remote_places:
+        _remote_places[address] = await _places_in(group)
+    found = {place: await _read(group / place) for place in _remote_places[address]}
+    return [x for place, x in found.items() if x and _concerns(x, place, name)]
+
+
+async def _places_in(group: Any) -> list[str]:
+    async def listed(place: Any) -> list[str]:
+        return [name async for name in place.store.list_dir(place.path)]
+
+    if not any([await (group / name).exists() for name in _GROUP_FILES]):
+        return []
+    folders = [f"{name}/{FOLDER}" for name in await listed(group) if name not in _GROUP_FILES]
+    listings = await asyncio.gather(*(listed(group / folder) for folder in folders))
+    return [f"{x}/{file}" for x, files in zip(folders, listings, strict=True) for file in files]
 
 
 async def _stands(record: Record, array: Any) -> bool:

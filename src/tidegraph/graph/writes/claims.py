@@ -12,21 +12,20 @@ import contextlib
 import copy
 import json
 import os
-import stat
 import tempfile
 import threading
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator
 from contextvars import ContextVar
 from typing import Final, Protocol
 
 from tidegraph.errors import GraphLost, SchedulerUnavailable
-from tidegraph.graph.recipes import permits
+from tidegraph.graph import homes
+from tidegraph.graph.recipes import anchors, fencing
 from tidegraph.graph.recipes.fencing import Fences, Following
 from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
-from tidegraph.graph.writes.fences import restore
 from tidegraph.protocol.targets import Box, Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk
 
@@ -35,7 +34,7 @@ _POLL_SECONDS: Final = 0.02
 LOST: Final = "this call lost its turn to write to another writer: check its target"
 _WHAT_IS_CLAIMED: Final = (
     *("name", "has_zarr", "_exposed", "_emptied", "_of_runs", "_of_granted"),
-    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "concealed", "only_writes"),
+    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced", "_places", "only_writes"),
 )
 
 _held: Final[set["Claims"]] = set()
@@ -54,6 +53,9 @@ class Scheduler(Protocol):
     ) -> tuple[str, Caution]:
         """Wait for the turn, and give the cluster's name. Raises ``TargetInDoubt``."""
 
+    def tops(self, folders: list[str]) -> Collection[str]:
+        """Those at or above these, out of which some worker cannot rename a file."""
+
     def venture(self, name: str, risk: Risk) -> None: ...
     def is_held(self, name: str) -> bool: ...
     def require(self, name: str, *, is_fenced: bool) -> None: ...
@@ -67,11 +69,8 @@ class Claims:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
         self.has_unknown = self.lifts_early = self.appends = False  # as in ``Fences``
-        self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
-        self.concealed: dict[str, str] = {}  # likewise
+        self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # by folder
         self.only_writes = False  # a search of its graph has found no read of its Zarr arrays
-        self.is_chained = False  # one of its writes comes after another
-        self.stays_in_sight = False  # it is never concealed for the graphs that it encloses
         self.is_sent = False  # or is about to be
         self.scheduler: Scheduler | None = None  # once it has been asked
         self.targets = addresses.as_targets({}, ())  # likewise
@@ -85,7 +84,12 @@ class Claims:
         self._data_sets: set[str] = set()
         self._wanted: dict[str, dict[str, Box]] = defaultdict(dict)  # by folder, then by name
         self._unfenced: dict[str, Box] = {}
-        self._homes: dict[str, tuple[str, str | None]] = {}  # real paths, and where fences go
+        self._fenced_for: dict[
+            str, tuple[str, str | None]
+        ] = {}  # real paths, and the folders to fence
+        self._places: dict[str, str] = {}  # by folder: its stand-in, once it has had one
+        self._opened: dict[str, str] = {}  # the same by real folder, of those that it has made
+        self._tops: set[str] = set()  # as its scheduler has said
         self._lock = rivals.Lock()
         self._temporary = "/tmp" if _is_writable("/tmp") else tempfile.gettempdir()
         self._lingering: threading.Timer | None = None
@@ -99,9 +103,9 @@ class Claims:
 
     def add(self, folder: str, name: str, box: Box | None = None) -> None:
         """Claim a file in a folder of this machine, or with no name a box of the array there."""
-        if folder not in self._homes:
-            self._homes[folder] = os.path.realpath(folder), _home_for(folder)
-        real, home = self._homes[folder]
+        if folder not in self._fenced_for:
+            self._fenced_for[folder] = os.path.realpath(folder), _fenced_for(folder)
+        real, home = self._fenced_for[folder]
         address = os.path.join(real, name) if name else real
         if home is None:
             self.add_unfenced(address, box)
@@ -154,25 +158,48 @@ class Claims:
         """Claim a tree that is written in a folder for each partition, and show it to others."""
         if address in self._data_sets:
             return
-        if addresses.is_local(address) and _home_for(address) == address:
+        if addresses.is_local(address) and _fenced_for(address) == address:
             self._wanted[address][rivals.ALL] = []
         self._data_sets.add(address)
         self.add_tree(address)
 
+    def folder_over(self, path: str) -> str | None:
+        """The nearest above this real path that has a fence."""
+        return next((folder for folder in addresses.above(path) if folder in self._wanted), None)
+
     def fence_over(self, path: str) -> str | None:
-        """The nearest above this real path."""
-        homes = (home for home in addresses.above(path) if home in self._wanted)
-        return next((os.path.join(home, self.name) for home in homes), None)
+        return None if (folder := self.folder_over(path)) is None else self.fence_for(folder)
+
+    def fence_for(self, folder: str) -> str:
+        return os.path.join(self._places.get(folder, folder), self.name)
+
+    def stands(self, folder: str) -> bool:
+        return anchors.holds(self.fence_for(folder), folder)
+
+    def placed(self, staging_folder: str) -> str:
+        return fencing.placed(staging_folder, self.by_folder)
+
+    @property
+    def folders(self) -> list[str]:
+        return list(self._wanted)
+
+    @property
+    def by_folder(self) -> dict[str, str]:
+        return {folder: self.fence_for(folder) for folder in self._wanted}
 
     @property
     def fences(self) -> list[str]:
-        return [os.path.join(folder, self.name) for folder in self._wanted]
+        return list(self.by_folder.values())
+
+    @property
+    def own_folders(self) -> list[str]:
+        """All that is to be removed at its end."""
+        return list(map(self._made_for, self._wanted))
 
     @property
     def fenced(self) -> dict[str, set[str]]:
-        """By fence, the claimed entries of its folder. A blank stands for all of them."""
-        pairs = zip(self.fences, self._wanted.values(), strict=True)
-        return {fence: {name.partition("/")[0] for name in names} for fence, names in pairs}
+        """By folder, its claimed entries. A blank stands for all of them."""
+        return {x: {name.partition("/")[0] for name in own} for x, own in self._wanted.items()}
 
     @property
     def has_unfenced(self) -> bool:
@@ -195,36 +222,10 @@ class Claims:
         return set(map(os.path.basename, self._trees))
 
     def for_executors(self) -> Fences:
-        by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
-        fences = Fences(by_folder, *kinds, *self.followed, self.caution, self.lifts_early)
-        return fences._replace(concealed=self.concealed, appends=self.appends)
-
-    def conceal(self, fences: Sequence[str], others: Sequence[str] = ()) -> None:
-        """Swap these fences and staging folders, none of them in use, for ``permits`` if possible.
-
-        A worker that cannot read permits would take its own ``/tmp`` for this one's.
-        """
-        done = [x for x in fences if not _is_on_every_machine(x) and self._lock.conceal(x)]
-        settling = [] if self.is_chained else [x for x in done if not _has_another_group(x)]
-        briefs = {x: json.dumps(rivals.brief(rivals.claim_in(x), x)) for x in settling}
-        beside = {os.path.realpath(os.path.dirname(x)) for x in done} if others else set()
-        for folder in (x for x in others if os.path.dirname(x) in beside):
-            done += [folder] * permits.grant(folder, {})
-        staging.sync(*set(map(os.path.dirname, done)))
-        self.concealed = {x: briefs.get(x, "") for x in done}
-        lasting = {*self.fences, os.path.join(self._temporary, self.name)}.difference(done)
-        self._lock.retreat(sorted(lasting))
-        for folder in reversed(done):
-            staging.discard(folder)
-            permits.note_absence(folder)
-
-    def show(self, fence: str) -> bool:
-        """This process is about to write through it. False if it has been revoked."""
-        if os.path.exists(fence):
-            return True
-        with _guard:  # or one thread's might replace another's
-            return os.path.exists(fence) or restore(fence)
+        followed = tuple(map(self.fence_for, self.followed[0])), self.followed[1]
+        fences = Fences(self.by_folder, *kinds, *followed, self.caution, self.lifts_early)
+        return fences._replace(appends=self.appends)
 
     def take(
         self,
@@ -251,6 +252,8 @@ class Claims:
         if scheduler is not None:
             for claims in outer:
                 claims._rest()
+            if named := {*self._wanted, *map(os.path.realpath, self._wanted)}:
+                self._tops = set(map(os.path.realpath, scheduler.tops(sorted(named))))
             exposed = addresses.as_targets(self._exposed, self._emptied)
             asked = targets, self.has_unfenced, Exposure(exposed, self._of_runs, self._of_granted)
             cluster, self.caution = scheduler.take(self.name, *asked, within)
@@ -259,12 +262,12 @@ class Claims:
         if look is None:
             self._outlast_rivals(owner, is_held, outer)
         else:
-            with contextlib.closing(copy.copy(self)) as stand_in:
-                stand_in.name = Claims().name
-                stand_in._outlast_rivals(owner, is_held, [*outer, self])
+            with contextlib.closing(copy.copy(self)) as proxy:
+                proxy.name, proxy._places, proxy._tops = Claims().name, {}, self._tops
+                proxy._outlast_rivals(owner, is_held, [*outer, self])
                 look()
-                self._outlast_rivals(owner, is_held, [*outer, stand_in])
-                stand_in.require_held()
+                self._outlast_rivals(owner, is_held, [*outer, proxy])
+                proxy.require_held()
         with _guard:
             _held.add(self)
         if scheduler is not None:  # it may have been granted, and lost, during a pause
@@ -275,7 +278,7 @@ class Claims:
     def require_held(self) -> None:
         """Raise if another writer may have had a turn since, as when this process was paused."""
         is_held = self.scheduler is None or self.scheduler.is_held(self.name)
-        if not (is_held and all(map(permits.stands, self.fences))):
+        if not (is_held and all(map(self.stands, self._wanted))):
             raise GraphLost(LOST)
 
     @interrupts.contextmanager
@@ -289,18 +292,14 @@ class Claims:
 
     def detach(self) -> None:
         """The graph is to outlive this process, so its fences must too."""
-        for fence in self.fences:
-            cleanup.forget(fence)
+        for folder in self.own_folders:
+            cleanup.forget(folder)
         self._leave_turn()
 
     def release(self, *, may_yet_write: bool = False) -> None:
         """Stop the graph's runs from writing. Any that cannot be stopped get a lease."""
-        for old, new in self._lock.moves():  # a task has published the folder by a rename
-            for fence in map(os.path.realpath, self.fences):
-                if fence.startswith(old) and permits.stands(moved := new + fence[len(old) :]):
-                    staging.revoke(moved)
-        for fence in self.fences:
-            skeletons.close_folder(fence)
+        for folder in self.own_folders:
+            skeletons.close_folder(folder)
         if may_yet_write and self.is_sent and self._unfenced and self.scheduler is not None:
             seconds = self.scheduler.lease + _STOPPING_SECONDS
             self._lingering = threading.Timer(seconds, self._unlock)
@@ -345,10 +344,11 @@ class Claims:
             _released.notify_all()
 
     def _withdraw(self, *, only_unfenced: bool = False) -> None:
-        for fence in () if only_unfenced else self.fences:
-            skeletons.close_folder(fence)
+        made = [] if only_unfenced else self.own_folders
         if self._unfenced and not (only_unfenced and self._temporary in self._wanted):
-            skeletons.close_folder(os.path.join(self._temporary, self.name))
+            made.append(self._made_for(self._temporary))
+        for folder in made:
+            skeletons.close_folder(folder)
         self._lock.close()
 
     def _outlast_rivals(
@@ -364,7 +364,7 @@ class Claims:
         while True:
             for folder, boxes in wanted.items():
                 self._declare(folder, boxes, owner)
-            found = rivals.find(watched, {x.name for x in (self, *outer)}, is_held)
+            found = rivals.find(watched, {x.name for x in (self, *outer)})
             for claims in outer if found else ():  # the rival may be waiting for one of those
                 claims._lock.insist()
             if older := [fence for fence in found if watch.must_yield(fence, self.name)]:
@@ -385,31 +385,44 @@ class Claims:
     def _around(
         self, wanted: dict[str, dict[str, Box]], below: list[str]
     ) -> dict[str, dict[str, Box]]:
-        homes = {os.path.dirname(x) for x in self._boxes if addresses.is_local(x)}
-        homes.update(map(os.path.realpath, self._wanted))
-        return rivals.around(wanted, homes, list(filter(addresses.is_local, self._trees)), below)
+        parents = {os.path.dirname(x) for x in self._boxes if addresses.is_local(x)}
+        parents.update(map(os.path.realpath, self._wanted))
+        return rivals.around(wanted, parents, list(filter(addresses.is_local, self._trees)), below)
+
+    def _made_for(self, folder: str) -> str:
+        has_stand_in = self._places.get(folder, folder) != folder
+        return homes.whole(self._places[folder]) if has_stand_in else self.fence_for(folder)
 
     def _declare(self, folder: str, boxes: dict[str, Box], owner: rivals.Owner) -> None:
-        fence = os.path.join(folder, self.name)
-        if not os.path.exists(fence):  # one folder may have two paths
-            self._lock.put_in(rivals.show(skeletons.open_folder(fence)), owner)
+        real = os.path.realpath(folder)
+        place = self._opened.get(real)  # one folder may have two paths
+        if place is None or not os.path.exists(os.path.join(place, self.name)):
+            place = self._opened[real] = self._open(folder, real, owner)
+        self._places[folder] = place
+        fence = self.fence_for(folder)
         with open(draft := staging.temporary(fence), "w") as file:
             json.dump(rivals.claim_in(fence) | boxes, file)
         os.replace(rivals.show(draft), os.path.join(fence, rivals.CLAIM))
 
+    def _open(self, folder: str, real: str, owner: rivals.Owner) -> str:
+        """Make its fence, and give the folder that has that."""
+        if (earlier := self._places.get(folder)) and earlier != folder:
+            staging.discard(self._made_for(folder))
+        stand_in = homes.make_stand_in(real, rivals.veiled(self.name), self._tops)
+        self._places[folder] = place = stand_in or folder
+        cleanup.watch(self._made_for(folder))
+        if not os.path.exists(fence := self.fence_for(folder)):
+            staging.create(fence, is_readable=True)  # by others, who may have to wait for it
+            if place != folder:
+                anchors.tie(fence, folder, homes.levels_above(place, real))
+            self._lock.put_in(fence, owner)
+        return place
+
 
 def _with_fields(fields: dict[str, object]) -> Claims:
     vars(claims := Claims()).update(fields)
+    claims._places = dict(claims._places)
     return claims
-
-
-def conceal_enclosing() -> None:
-    """For the calls that are about to wait for a graph, such as ``to_zarr``."""
-    with _guard:
-        outer = [x for x in _held if x.name in _enclosing.get()]
-    for claims in outer:
-        if not (claims.is_sent or claims.stays_in_sight):
-            claims.conceal(claims.fences)
 
 
 def under_way() -> list[Claims]:
@@ -441,23 +454,7 @@ def _is_writable(folder: str) -> bool:
     return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
 
 
-def _is_on_every_machine(fence: str) -> bool:
-    """Whether its folder is like ``/tmp``, ``/dev/shm`` or ``/scratch``."""
-    with contextlib.suppress(OSError):
-        folder = os.path.realpath(os.path.dirname(fence))
-        return folder.count("/") <= 2 and bool(os.stat(folder).st_mode & stat.S_ISVTX)
-    return False
-
-
-def _has_another_group(fence: str) -> bool:
-    """Whether a worker may write beside it by a group that this user is not in."""
-    with contextlib.suppress(OSError):
-        folder, own = os.stat(os.path.dirname(fence)), (os.getegid(), *os.getgroups())
-        return bool(folder.st_mode & stat.S_IWGRP) and folder.st_gid not in own
-    return False
-
-
-def _home_for(folder: str) -> str | None:
+def _fenced_for(folder: str) -> str | None:
     """A writer may make a folder that is missing, so the nearest one above has its fence."""
     while not os.path.lexists(folder) and (parent := os.path.dirname(folder)) != folder:
         folder = parent

@@ -10,7 +10,6 @@ import filecmp
 import hashlib
 import json
 import os
-import runpy
 import shutil
 import subprocess
 import sys
@@ -160,9 +159,8 @@ def _disown() -> None:
 
 
 def _serve() -> None:
-    permits = runpy.run_path(os.path.join(os.path.dirname(__file__), "../recipes/permits.py"))
     latest = dict(json.loads(line) for line in sys.stdin if line.endswith("\n"))
-    left = {folder: own for folder, own in latest.items() if own and permits["stands"](folder)}
+    left = {folder: own for folder, own in latest.items() if own and os.path.isdir(folder)}
     for folder in sorted(left, key=lambda folder: left[folder][0] is None):  # fences go last
         path, skeleton = left[folder]
         if path is not None and not withdraw_notice(folder, path):
@@ -170,7 +168,7 @@ def _serve() -> None:
         with contextlib.suppress(OSError):
             if path is not None and (skeleton is None or signature(path) in (None, skeleton)):
                 restore(folder, path)
-            with permits["revoking"](folder), contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(FileNotFoundError):
                 os.rename(folder, condemned := f"{folder}-discarded")  # as in ``staging.discard``
                 shutil.rmtree(condemned)
 

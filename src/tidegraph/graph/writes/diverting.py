@@ -12,7 +12,6 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable
-from pathlib import Path
 from typing import IO, Any, Final, NamedTuple
 
 import numpy as np
@@ -20,8 +19,9 @@ from dask.utils import apply
 from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile
 
+from tidegraph.graph import access
 from tidegraph.graph.dask.calls import class_names
-from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
+from tidegraph.graph.recipes.fencing import await_lease, fence_over, folder_over, is_late
 from tidegraph.graph.writes import (
     addresses,
     appends,
@@ -110,21 +110,23 @@ def stage(route: Route, listing: str, function: Any, /, *args: Any, **named: Any
     They are not listed in the result because a task that returns ``None`` is never redone for the
     death of its worker.
     """
-    folder = os.path.dirname(listing)
+    named_folder, number = os.path.split(listing)
+    listing = os.path.join(folder := fences.placed(named_folder), number)
     pieces: list[Piece] = []
 
     def open_piece(path: str, mode: str) -> IO[bytes]:
         return _new_piece(folder, route.target_of(path), mode, pieces)
 
-    if is_late() or not fences.add_to(folder, Path(fences.draft_in(folder)).touch):
+    if is_late() or not os.path.isdir(folder) or fences.has_ended(named_folder):
         if not route.returns:
-            raise fences.refusal(os.path.dirname(folder))
+            raise fences.refusal(next(iter(route.real.values())))
         # Only a lost result is wanted, or else ``assemble`` will find that the graph has ended.
         with tempfile.TemporaryDirectory() as folder:
             return _call_diverted(open_piece, None, function, args, named)
+    if not os.access(folder, os.W_OK):
+        raise fences.refusal(next(iter(route.real.values())))
     result = _call_diverted(open_piece, None, function, args, named)
     staging.sync(*(piece.file for piece in pieces))
-    durability.sync_parent(folder, folder)  # a run may have made it
     with contextlib.closing(fences.Replacement(listing, folder)) as replacement:
         with open(replacement.file, "w") as file:
             json.dump(pieces, file)
@@ -134,6 +136,7 @@ def stage(route: Route, listing: str, function: Any, /, *args: Any, **named: Any
 
 def assemble(folder: str, *stages: Any) -> list[Piece]:
     """The listed pieces, with each new file and what is appended to it joined into one."""
+    folder = fences.placed(folder)
     runs: list[list[Piece]] = []
     new_files: dict[str, list[Piece]] = {}
     for number in range(len(stages)):
@@ -155,19 +158,20 @@ def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
         for piece in pieces:
             _put_in_place(piece, piece.target in held_open)
         for target in {os.path.dirname(piece.target): piece.target for piece in pieces}.values():
-            durability.sync_name(target, fence_over(target))
+            durability.sync_name(target, folder_over(target), fence_over(target) or "")
+            fences.confirm(target)
     finally:
         with contextlib.suppress(PermissionError):  # in a sticky folder, that is for the client
-            staging.revoke(folder)
+            staging.discard(fences.placed(folder))
 
 
 def _replace(replacement: fences.Replacement, target: str) -> None:
-    staging.copy_access(target, replacement.file)
+    access.copy(target, replacement.file)
     replacement.commit()
 
 
 def _new_piece(folder: str, target: str, mode: str, pieces: list[Piece]) -> IO[bytes]:
-    pieces.append(piece := Piece(fences.draft_in(folder), target, mode[0]))
+    pieces.append(piece := Piece(staging.temporary(folder), target, mode[0]))
     return _open_for(piece.file, target)
 
 
@@ -187,14 +191,14 @@ def _joined(folder: str, run: list[Piece]) -> Piece:
 
 def _put_in_place(piece: Piece, is_open: bool) -> None:
     file, target, mode = piece
-    if not os.path.exists(file):
+    if not os.path.exists(file) or fences.has_ended(target):
         raise fences.refusal(target)
     os.makedirs(os.path.dirname(target), exist_ok=True)
     if mode == "x":
         open(target, "xb").close()
     is_near = os.stat(file).st_dev == os.stat(os.path.dirname(target)).st_dev
     if mode != "a" and is_near and not is_open and can_rename_onto(target):
-        staging.copy_access(target, file)
+        access.copy(target, file)
         os.replace(file, target)
         return
     own = "ab" if mode == "a" else "wb"

@@ -13,14 +13,14 @@ METADATA: Final = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata", "
 _COARSEST_TICK: Final = 2.0  # seconds
 
 
-def sync_name(path: str, fence: str | None) -> None:
-    """Keep this file's name, or its absence, and any folders that were made for it."""
+def sync_name(path: str, top: str | None, fence: str = "") -> None:
+    """Keep this file's name, or its absence, and any folders made for it below ``top``."""
     folder = os.path.dirname(path)
     staging.sync(folder)
-    if fence is None:
+    if top is None:
         staging.sync(*list(_upwards(folder))[1:])
         return
-    while len(folder) > len(os.path.dirname(fence)):
+    while len(folder) > len(top):
         sync_parent(fence, folder)
         folder = os.path.dirname(folder)
 

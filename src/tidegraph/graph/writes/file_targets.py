@@ -271,7 +271,8 @@ def _mapped_variable(name: str, path: str) -> Iterator[Any]:
     with netcdf_file(path, mmap=True) as file:
         data = file.variables[name].data
         offset = data.ctypes.data - file._mm_buf.ctypes.data
-        variable = _Mapped(partial(np.memmap, path, data.dtype, "r+", offset, data.shape))
+        memmap: Any = np.memmap
+        variable = _Mapped(partial(memmap, path, data.dtype, "r+", offset, data.shape))
         del data  # or the file cannot be closed
     yield variable
 

@@ -11,7 +11,7 @@ import numpy as np
 
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
-from tidegraph.graph.recipes import listings, permits
+from tidegraph.graph.recipes import listings
 from tidegraph.graph.writes import (
     addresses,
     caches,
@@ -61,23 +61,22 @@ class FileWrites:
         self, task_of: Callable[[Hashable], int], edges: Edges, scan: Scan, nodes: Indexes
     ) -> None:
         """A task that has been culled is negative."""
-        fences = {os.path.realpath(os.path.dirname(fence)): fence for fence in self.claims.fences}
+        fenced = {os.path.realpath(folder): folder for folder in self.claims.folders}
 
-        def fences_for(folder: str) -> list[str]:
+        def fenced_for(folder: str) -> list[str]:
             homes = (real := os.path.realpath(folder)), *addresses.above(real)
-            return [fences[x] for x in homes if x in fences][:1] if folder else [*fences.values()]
+            return [fenced[x] for x in homes if x in fenced][:1] if folder else [*fenced.values()]
 
         writers = defaultdict[str, list[int]](list)
         for folder, keys in self.writers.items():
-            for fence in fences_for(folder):
-                writers[fence] += [task for task in map(task_of, keys) if task >= 0]
-        own = {fence for folder in self.own_folders for fence in fences_for(folder)}
-        by_fence = {x: sorted(tasks) for x, tasks in writers.items() if tasks and x not in own}
-        following, self.claims.is_chained = followers.find(list(by_fence.values()), edges)
-        if following:
-            self.claims.followed = tuple(by_fence), following
+            for top in fenced_for(folder):
+                writers[top] += [task for task in map(task_of, keys) if task >= 0]
+        own = {top for folder in self.own_folders for top in fenced_for(folder)}
+        by_folder = {x: sorted(tasks) for x, tasks in writers.items() if tasks and x not in own}
+        if following := followers.find(list(by_folder.values()), edges):
+            self.claims.followed = tuple(by_folder), following
             if later := [nodes[slice(*own.tasks)] for own in following if own.fences]:
-                self.claims.lifts_early = followers.may_list(scan, np.concatenate(later))
+                self.claims.lifts_early = followers.may_change(scan, np.concatenate(later))
 
     def take_turn(self, scheduler: Scheduler) -> bool:
         """Wait for other graphs that write the same, and say whether the plan still holds."""
@@ -120,7 +119,8 @@ class FileWrites:
     def beginning(self) -> Iterator[None]:
         try:
             self._begin()
-            durability.sync_prepared(map(os.path.dirname, (*self.claims.fences, *self.folders)))
+            own = map(os.path.dirname, (*self.claims.fences, *self._placed_folders()))
+            durability.sync_prepared([*self.claims.folders, *own])
             self.claims.is_sent = True
             with self.claims.enclosing():  # or a read as it is pickled would wait for ever
                 yield
@@ -136,24 +136,20 @@ class FileWrites:
         skeletons.reserve(set(self.targets), self)
         for action in self.on_attempt:
             action()
-        for folder in self.folders:
+        for folder in self._placed_folders():
             skeletons.open_folder(folder)
         for claim in self.withdrawn:
-            claim.begin(withdraw=True)
+            claim.begin(self.claims.placed, withdraw=True)
         for claim in self.in_place:
-            claim.begin(withdraw=False)
+            claim.begin(self.claims.placed, withdraw=False)
 
-    def conceal(self) -> None:
-        """Except beside a single file that is being saved, whose own folders hold data."""
-        saving = self.own_folders.union(map(os.path.dirname, self.targets))
-        real = {x: os.path.realpath(x) if saving else x for x in self.claims.fences}
-        fences = [x for x in real if os.path.dirname(real[x]) not in saving]
-        self.claims.conceal(fences, [x for x in self.folders if self.claims.name in x])
+    def _placed_folders(self) -> list[str]:
+        return list(map(self.claims.placed, self.folders))
 
     def ousted(self) -> set[str]:
         """The folders in which another writer has had a turn, as when this process was paused."""
-        lasting = set(self.claims.fences).difference(self.claims.followed[0])
-        return {os.path.dirname(x) for x in lasting if not permits.stands(x)}
+        lasting = set(self.claims.folders).difference(self.claims.followed[0])
+        return {folder for folder in lasting if not self.claims.stands(folder)}
 
     def conclude(self, began: float) -> None:
         """The client has made the last of its writes, and later tasks are to see only those."""
@@ -167,7 +163,7 @@ class FileWrites:
         self.withdrawn, self.in_place = [], []
 
     def end(self, *, succeeded: bool) -> None:
-        for folder in self.folders:
+        for folder in self._placed_folders():
             skeletons.close_folder(folder)
         ousted = self.ousted()
         self.claims.release(may_yet_write=not succeeded)
@@ -182,7 +178,7 @@ class FileWrites:
     def detach(self) -> None:
         """The graph is to outlive this process, so its folders must too."""
         self._must_end = False
-        for folder in self.folders + [claim.folder for claim in self.withdrawn]:
+        for folder in self._placed_folders() + [claim.folder for claim in self.withdrawn]:
             cleanup.forget(folder)
         self.claims.detach()
 

@@ -210,7 +210,7 @@ def _claim(write: _Write, duties: FileWrites) -> None:
 def _expose(write: _Write, held: set[str], duties: FileWrites, *, runs_once: bool) -> None:
     path, own = write.path, write.file_system
     if own is not None:
-        is_whole = write.mode == "w" and (uploads.is_s3(own) or not runs_once)
+        is_whole = write.mode == "w" and (bool(uploads.objects_on(own)) or not runs_once)
         risk = uploads.risk_on(own) if is_whole else Risk.CERTAIN
         duties.claims.expose(addresses.of(path, own), risk, runs_once=runs_once)
     elif runs_once and (write.mode == "a" or path in held or not diverting.can_rename_onto(path)):

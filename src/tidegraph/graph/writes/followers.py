@@ -15,7 +15,7 @@ from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.recipes.fencing import Following, Span
 
-# What the writers themselves end with, and slices. These list nothing, so the fence may stay.
+# What the writers themselves end with, and slices. These change nothing, so the fence may stay.
 _ENDINGS: Final = frozenset(
     {
         ("tidegraph.graph.dask.editing", "after"),
@@ -30,15 +30,15 @@ _ENDINGS: Final = frozenset(
 )
 
 
-def may_list(scan: Scan, nodes: Indexes) -> bool:
+def may_change(scan: Scan, nodes: Indexes) -> bool:
     return bool(find_calls(scan, nodes, lambda name: name not in _ENDINGS))
 
 
-def find(writers: list[list[int]], edges: Edges) -> tuple[tuple[Following, ...], bool]:
-    """From the tasks that write through each fence. Also whether a write comes after another."""
+def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
+    """From the tasks that write through each fence."""
     fan_out = edges.fan_out()
     if not any(tasks[0] == tasks[-1] or fan_out[tasks].any() for tasks in writers):
-        return (), False
+        return ()
     # A writer's rank is its place in all those lists together.
     behind = defaultdict[int, list[Span]](list)
     own = defaultdict[int, list[Span]](list)
@@ -47,7 +47,7 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[tuple[Following, ...],
     bounds = [0, *itertools.accumulate(map(len, writers))]
     readers = Edges.from_counts(fan_out, edges.readers()[edges.inputs.argsort()])
     edges.forget_readers()
-    found, pending, is_chained = list[Following](), sorted(own), False
+    found, pending = list[Following](), sorted(own)
 
     def fences_in(ranks: list[Span]) -> tuple[Span, ...]:
         spans = ((bisect_left(bounds, x), bisect_right(bounds, y) - 1) for x, y in ranks)
@@ -56,7 +56,6 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[tuple[Following, ...],
     while pending:
         before = _joined(behind.pop(task := heapq.heappop(pending), ()))
         after = _joined(before + own[task]) if task in own else before
-        is_chained |= task in own and len(before + own[task]) > 1
         if fused := fences_in(after):
             served = fences_in(before), fused
             is_next = found and found[-1].tasks[1] == task and found[-1][1:] == served
@@ -65,7 +64,7 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[tuple[Following, ...],
             if reader not in behind and reader not in own:
                 heapq.heappush(pending, reader)
             behind[reader] += after
-    return tuple(found), is_chained
+    return tuple(found)
 
 
 def _joined(spans: Iterable[Span]) -> list[Span]:

@@ -60,12 +60,20 @@ def _note(names: set[Any]) -> None:
     _known.update(names)
 
 
+def unsynced_chunks(holder: Any) -> list[str]:
+    root, ids = _read(holder)
+    return [] if root is None else _files_of(root, ids)
+
+
+def _files_of(root: str, ids: set[bytes]) -> list[str]:
+    names = (base64.b32encode(x).translate(_CROCKFORD).rstrip(b"=").decode() for x in ids)
+    return list(filter(os.path.exists, (os.path.join(root, "chunks", name) for name in names)))
+
+
 def _sync_chunks(holder: Any) -> str | None:
     root, ids = _read(holder)
     if root is not None:
-        names = (base64.b32encode(x).translate(_CROCKFORD).rstrip(b"=").decode() for x in ids)
-        paths = (os.path.join(root, "chunks", name) for name in names)
-        if files := list(filter(os.path.exists, paths)):
+        if files := _files_of(root, ids):
             staging.sync(*files, os.path.join(root, "chunks"), root)
         _note(ids)
     return root

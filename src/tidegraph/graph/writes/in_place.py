@@ -8,12 +8,15 @@ A lock may be refused, or be taken from a silent machine, so it also heeds the s
 import contextlib
 import errno
 import fcntl
+import functools
 import os
 import struct
+import tempfile
 import time
 from typing import IO, Final
 
 import xxhash
+from fsspec.implementations.local import LocalFileSystem
 
 from tidegraph.graph.recipes.fencing import current, fence_over, refuse_if_silent
 from tidegraph.graph.writes import fences
@@ -37,11 +40,21 @@ def open_file(target: str, mode: str) -> IO[bytes]:
             fences.require_turn(target)
             if "w" in mode:
                 file.truncate(0)
-            file.seek(0)  # as fsspec does, which decides whether text gets a byte order mark
+            # As fsspec does, since that decides whether text gets a byte order mark.
+            file.seek(0, os.SEEK_END if "a" in mode and _appends_stay_at_end() else os.SEEK_SET)
     except BaseException:
         file.close()
         raise
     return file
+
+
+@functools.cache
+def _appends_stay_at_end() -> bool:
+    """Older releases of fsspec rewind a file that they open to append to."""
+    with tempfile.NamedTemporaryFile(buffering=0) as sample:
+        sample.write(b".")
+        with LocalFileSystem().open(sample.name, "ab") as file:
+            return bool(file.tell())
 
 
 def _without_emptying(path: str, flags: int) -> int:

@@ -16,12 +16,11 @@ from typing import Final
 
 import xxhash
 
-from tidegraph.graph.recipes import permits
 from tidegraph.graph.recipes.chunk_keys import cell_of
 from tidegraph.graph.writes.claims import Claims
 from tidegraph.protocol.targets import Box, meet
 
-Marks = dict[str, tuple[int, int]]  # by fence
+Marks = dict[str, tuple[int, int]]  # by ``_key``
 
 _SLACK: Final = 250_000_000  # ns: a run may change its folder just after its fence
 _TICK_SECONDS: Final = 0.011  # of the coarsest clock that a kernel stamps files by
@@ -30,10 +29,11 @@ _TICK_SECONDS: Final = 0.011  # of the coarsest clock that a kernel stamps files
 def of_now(claims: Claims) -> Marks:
     """For one who has the turn, and has removed the fences."""
     marks = {}
-    for fence, names in claims.fenced.items():
+    for folder, names in claims.fenced.items():
         with contextlib.suppress(OSError):
-            os.utime(folder := os.path.dirname(fence))
-            marks[fence] = os.stat(folder).st_ctime_ns, _digest(_own(claims, folder, names))
+            os.utime(folder)
+            now = os.stat(folder).st_ctime_ns
+            marks[_key(claims, folder)] = now, _digest(_own(claims, folder, names))
     time.sleep(_TICK_SECONDS * bool(marks))
     return marks
 
@@ -41,15 +41,14 @@ def of_now(claims: Claims) -> Marks:
 def last_uses(claims: Claims) -> dict[str, int]:
     """For one who may have come late. A fence tells when a run last wrote through it."""
     uses = {}
-    for fence, names in claims.fenced.items():
+    for folder, names in claims.fenced.items():
         with contextlib.suppress(OSError):
-            permit, is_concealed = (permits.read(fence, x) for x in (permits.PERMIT, permits.CLAIM))
-            used = max([int(permit or 0), *_times_in(fence)]) + _SLACK
-            parent = os.stat(os.path.dirname(fence))  # whose ``ctime`` our attributes change too
-            if (parent.st_mtime_ns if is_concealed else parent.st_ctime_ns) <= used:
-                uses[fence] = used
-            elif "" not in names and permits.stands(fence):
-                uses[fence] = -used
+            if claims.stands(folder):
+                used = max([0, *_times_in(claims.fence_for(folder))]) + _SLACK
+                if os.stat(folder).st_ctime_ns <= used:
+                    uses[_key(claims, folder)] = used
+                elif "" not in names:
+                    uses[_key(claims, folder)] = -used
     return uses
 
 
@@ -59,10 +58,14 @@ def backdated(marks: Marks, uses: dict[str, int]) -> Marks:
 
 def in_doubt(claims: Claims, marks: Marks) -> set[str]:
     """Real paths that may have been deleted since, or a part of which may."""
-    doubted = [x for x in claims.fences if x in marks and marks[x][0] < 0]
-    folders = {os.path.realpath(os.path.dirname(x)): claims.fenced[x] for x in doubted}
+    doubted = [x for x in claims.folders if marks.get(_key(claims, x), (0,))[0] < 0]
+    folders = {os.path.realpath(x): claims.fenced[x] for x in doubted}
     paths = (os.path.join(folder, name) for folder, names in folders.items() for name in names)
     return {path for path in paths if not os.path.isfile(path)}
+
+
+def _key(claims: Claims, folder: str) -> str:
+    return os.path.join(folder, claims.name)
 
 
 def _times_in(fence: str) -> Iterator[int]:
@@ -75,16 +78,16 @@ def _times_in(fence: str) -> Iterator[int]:
 
 def first_change(claims: Claims, marks: Marks) -> str | None:
     """A path that has been written since, or of which that cannot be told."""
-    for fence, names in claims.fenced.items():
-        folder = os.path.dirname(fence)
+    for folder, names in claims.fenced.items():
+        mark = marks.get(_key(claims, folder))
         try:
             own = _own(claims, folder, names)
-            if fence not in marks or _digest(own) != marks[fence][1]:
+            if mark is None or _digest(own) != mark[1]:
                 own = _claimed(folder, names)  # as an earlier release marked a region
-            if fence not in marks or _digest(own) != marks[fence][1]:
+            if mark is None or _digest(own) != mark[1]:
                 return folder
             for path in _all_below(folder, own):
-                if os.stat(path).st_ctime_ns > abs(marks[fence][0]):
+                if os.stat(path).st_ctime_ns > abs(mark[0]):
                     return path
         except OSError:
             return folder
@@ -92,7 +95,7 @@ def first_change(claims: Claims, marks: Marks) -> str | None:
 
 
 def _claimed(folder: str, names: set[str]) -> list[str]:
-    found = (name for name in os.listdir(folder) if not name.startswith(".tidegraph-"))
+    found = (name for name in os.listdir(folder) if not name.startswith(".tidegraph"))
     return sorted(found if "" in names else names.intersection(found))
 
 

@@ -16,7 +16,7 @@ import functools
 import os
 import tempfile
 from collections import defaultdict
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from typing import Any, NamedTuple
 
 from tidegraph.graph.dask.adapter import Source
@@ -143,10 +143,8 @@ class _Planner:
         self.writes.withdrawn.append(claim)
         staged = [List(*[self._stage(use, claim.folder) for use in uses]) for uses in groups]
         first, label = groups[0][0], claim.folder[-16:]
-        where = claim.folder, claim.skeleton
-        made = self._add(
-            first, f"assemble-{label}", assembling.assemble, *where, path, openers, *staged
-        )
+        where = claim.folder, path
+        made = self._add(first, f"assemble-{label}", _assemble, *where, openers, *staged)
         committed = self._add(first, f"commit-{label}", _commit, claim.folder, made, path)
         tidied = self._add(first, f"tidy-{label}", _tidy, claim.folder, committed)
         self.commits.append(committed.key)
@@ -170,6 +168,7 @@ class _Planner:
             folder = self._folder_in(os.path.dirname(path))
         elif path is not None or not is_in_memory(target):
             folder = self._folder_in(tempfile.gettempdir())
+        here = functools.partial(self.writes.claims.placed, folder or "")
         is_quiet = "RasterioWriter" in class_names(target) and path is not None
         for use in uses:
             arguments = dict(use.arguments)
@@ -179,11 +178,9 @@ class _Planner:
                 if isinstance(part, Computed):
                     self.for_client.append(self._maker_of(part.key))
             if "x" in arguments:
-                sent = self._add(
-                    use, renamed("stage", use.task.key), pieces.send, folder, arguments["x"]
-                )
-                arguments["x"] = Task(None, pieces.receive, folder, sent)
-                store = functools.partial(_with_room, str(folder), use.task.func)
+                sent = self._add(use, renamed("stage", use.task.key), _send, folder, arguments["x"])
+                arguments["x"] = Task(None, _receive, here, sent)
+                store = functools.partial(_with_room, here, use.task.func)
                 self._add(use, use.task.key, store if is_quiet else use.task.func, **arguments)
 
     def _maker_of(self, key: Hashable) -> Hashable:
@@ -207,17 +204,35 @@ def _hand_over(path: str) -> bool:
 
 
 def _stage(folder: str, chunk: Any, index: Any, region: Any) -> str:
-    return pieces.save(folder, (chunk, index, region))
+    try:
+        return pieces.save(fences.placed(folder), (chunk, index, region))
+    except OSError:
+        fences.mind_reach(folder)
+        raise
 
 
-def _with_room(folder: str, store: Any, /, **arguments: Any) -> Any:
+def _send(folder: str | None, value: Any) -> tuple[str | None, Any]:
+    return pieces.send(folder and fences.placed(folder), value)
+
+
+def _receive(folder: Callable[[], str], sent: tuple[str | None, Any]) -> Any:
+    return pieces.receive(folder(), sent)
+
+
+def _with_room(folder: Callable[[], str], store: Any, /, **arguments: Any) -> Any:
     """GDAL only logs that it could not flush a block."""
     result = store(**arguments)
-    staging.require_room(folder)
+    staging.require_room(folder())
     return result
 
 
+def _assemble(folder: str, path: str, openers: list[Any], *staged: list[str]) -> str:
+    skeleton = os.path.join(folder := fences.placed(folder), skeletons.SKELETON)
+    return assembling.assemble(folder, skeleton, path, openers, *staged)
+
+
 def _commit(folder: str, finished: str, path: str) -> None:
+    folder = fences.placed(folder)
     with contextlib.closing(fences.Replacement(path)) as replacement:
         if fences.has_ended(path):
             raise fences.refusal(path)
@@ -229,4 +244,4 @@ def _commit(folder: str, finished: str, path: str) -> None:
 
 
 def _tidy(folder: str, _: None) -> None:
-    staging.discard(folder)
+    staging.discard(fences.placed(folder))

@@ -15,6 +15,7 @@ from contextvars import ContextVar
 from typing import IO, Any, Final, NamedTuple
 
 from tidegraph.errors import GraphLost
+from tidegraph.graph import access
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.library_hooks import Hook
 from tidegraph.graph.writes import (
@@ -26,6 +27,7 @@ from tidegraph.graph.writes import (
     zarr_identity,
 )
 from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.writes.conditions import Sender
 from tidegraph.protocol.turns import Risk
 
 
@@ -110,7 +112,7 @@ def _put(path: str, data: Any, like: str | None = None) -> None:
         if is_adding.get() or os.path.exists(path):
             staging.sync(made)
         if like is not None:
-            staging.copy_access(like, made)
+            access.copy(like, made)
         os.replace(made := into_fence(made, path), path)
     except BaseException:
         with contextlib.suppress(OSError):
@@ -143,7 +145,7 @@ def _address(store: Any, key: str) -> str | None:
     return address if _turn_over(address) else None
 
 
-def _sender(address: str) -> s3_objects.Sender:
+def _sender(address: str) -> Sender:
     """For a remote address at which the running call has a turn."""
     turn = _turn_over(address)
     assert turn is not None
@@ -152,7 +154,7 @@ def _sender(address: str) -> s3_objects.Sender:
         turn.claims.venture(risk)
         turn.require(address)
 
-    return s3_objects.Sender(turn.claims.caution, check)
+    return Sender(turn.claims.caution, check)
 
 
 def _is_fill(original: Any, *args: Any, **named: Any) -> Any:
@@ -193,7 +195,10 @@ async def _delete_dir(original: Any, store: Any, prefix: str) -> None:
                 return
         elif uploads.risk_on(getattr(store, "fs", None)) is Risk.CERTAIN:
             _sender(address).check_plain()
-        elif not uploads.is_s3(store.fs):
+        elif (kind := uploads.objects_on(store.fs)) is not s3_objects.S3Object:
+            if kind:
+                below = f"{store.path.rstrip('/')}/{prefix}".rstrip("/")
+                await kind(store.fs, f"{below}/-").require_conditions(_sender(address).caution)
             _sender(address).check(Risk.CERTAIN)
     await original(store, prefix)
 
@@ -249,10 +254,21 @@ def _of_store(kind: str) -> dict[str, Hook]:
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "zarr.storage": _of_store("LocalStore") | _of_store("FsspecStore") | _of_store("ObjectStore"),
-    "zarr.core.buffer.core": {"NDBuffer.all_equal": _is_fill},
+    **{f"zarr.core.buffer.{x}": {"NDBuffer.all_equal": _is_fill} for x in ("core", "cpu")},
     "fsspec.spec": {"AbstractFileSystem.rm": _checked},
     "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
     "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},
     "fsspec.implementations.arrow": {"ArrowFSWrapper.rm": _remove_files},
     "s3fs.core": {"S3FileSystem._bulk_delete": _bulk_delete},
 }
+# These delete many objects at once, with no conditions.
+HOOKS.update(
+    {
+        "gcsfs.core": {"GCSFileSystem.rm": _checked, "GCSFileSystem._rm": _checked_later},
+        "gcsfs.extended_gcsfs": {"ExtendedGcsFileSystem._rm": _checked_later},
+        "adlfs.spec": {
+            "AzureBlobFileSystem.rm": _checked,
+            "AzureBlobFileSystem._rm": _checked_later,
+        },
+    }
+)

@@ -23,7 +23,7 @@ def save(folder: str, value: Any) -> str:
         with open(partial, "xb") as file:
             file.write(data)
     except FileNotFoundError:
-        reason = "the file must be on storage that every worker can reach"
+        reason = "the file must be on storage that every worker can reach, and still be its turn"
         raise FileNotFoundError(f"this worker cannot see {folder}: {reason}") from None
     staging.sync(partial)  # since a record that it is done may outlast a power cut
     os.replace(partial, os.path.join(folder, name))

@@ -15,7 +15,7 @@ import re
 import sys
 import zlib
 from collections.abc import Iterable, Iterator
-from itertools import islice, takewhile
+from itertools import chain, islice, takewhile
 from pathlib import PurePath
 from types import BuiltinFunctionType, FunctionType
 from typing import Any, Final
@@ -78,8 +78,8 @@ def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
         met = {a for a in x.addresses & allowed.keys() if meet(regions.get(a, []), allowed[a])}
         if listed := os.fsencode("\0".join(sorted(x.addresses - met))):
             boxes = tuple((os.fsencode(a), (*box,)) for a, box in regions.items() if a in allowed)
-            fence = "" if x.has_unfenced else x.name
-            found.append(Unfinished(fence, zlib.compress(listed, 1), bool(x.concealed), boxes))
+            fences = () if x.has_unfenced else (*map(os.fsencode, chain(*x.by_folder.items())),)
+            found.append(Unfinished("", zlib.compress(listed, 1), False, boxes, fences))
     return tuple(found)
 
 

@@ -1,32 +1,19 @@
-"""Change objects on S3 so that a request which arrives late is refused.
+"""The ``conditions`` of S3, where an object's version is its ETag.
 
-A sender notes the object's ETag, then checks its turn, and asks that the object be changed only if
-it still has that ETag. After a refusal it starts again, and one that has been given up never gets
-past the check. The condition is dropped only for a server that shows that it has none.
-
-That is not enough if a later writer leaves the object as it once was, since an ETag is a digest of
-the content. So a writer that is *wary* (``core.doubts``) makes every object as a multipart upload,
-whose ETag no earlier request can name. A large one is cut into parts of a random size. A small one
-can have only one part, so nobody changes an object on condition of such an ETag: it is first
-written again plainly, as it is. Nor does a wary writer leave a Zarr chunk absent.
+A later writer could leave the object as it once was, since an ETag is a digest of the content. So a
+wary one makes every object as a multipart upload, whose ETag no earlier request can name. A large
+one is cut into parts of a random size. A small one can have only one part, so nobody changes an
+object on condition of such an ETag: it is first written again plainly, as it is.
 """
 
 import asyncio
 import contextlib
 import os
-import posixpath
 import secrets
-from collections.abc import Callable
-from typing import Any, Final, NamedTuple
+from typing import Any, ClassVar, Final
 
-from tidegraph.graph.recipes.fencing import refuse_if_silent
-from tidegraph.graph.recipes.storage_errors import (
-    answer_in,
-    is_busy,
-    is_passing,
-    outlast,
-    server_of,
-)
+from tidegraph.graph.recipes.storage_errors import answer_in, is_passing
+from tidegraph.graph.writes.conditions import Condition, RemoteObject, Sender
 from tidegraph.protocol.turns import Caution, Risk
 
 _ABSENT: Final = {"IfNoneMatch": "*"}
@@ -37,64 +24,49 @@ _MOST_PARTS: Final = 10_000
 _PARTS_AT_ONCE: Final = 4
 _UNSUPPORTED: Final = ("NotImplemented", "InvalidArgument", "InvalidRequest", "MalformedXML")
 
-_obedient: Final[set[tuple[Any, str]]] = set()  # file systems and buckets
 
+class S3Object(RemoteObject):
+    IMPOSSIBLE: ClassVar = {"IfMatch": f'"{"0" * 32}"'}
+    SOME_SERVERS_LACK_THEM = True
 
-class Sender(NamedTuple):
-    caution: Caution
-    check: Callable[[Risk], None]  # returns only if a request with this risk may be sent
+    def __init__(self, file_system: Any, path: str) -> None:
+        super().__init__(file_system, path)
+        self._where = {"Bucket": self.bucket, "Key": self.key}
+        self._about: dict[str, Any] = {}  # at the latest look
 
-    def check_plain(self) -> None:
-        refuse_if_silent(self.caution)
-        self.check(Risk.CERTAIN)
+    async def look(self, *, may_guess: bool) -> Condition:
+        self._about = await _describe(self.file_system, self._where, may_guess=may_guess)
+        return {"IfMatch": self._about["ETag"]} if self._about.get("ETag") else _ABSENT
 
+    async def send(self, data: Any, condition: Condition, sender: Sender) -> None:
+        await _send(self.file_system, self._where, data, condition, sender)
 
-async def change(s3: Any, path: str, data: Any, sender: Sender) -> None:
-    """Write what can be sliced into bytes, or with ``None`` delete the object."""
-    bucket, key, _ = s3.split_path(path)
-    where, server = {"Bucket": bucket, "Key": key}, server_of(s3)
-    try:
-        if not await outlast(lambda: _change_if_same(s3, where, data, sender), server, _may_pass):
-            await outlast(lambda: _send(s3, where, data, {}, sender), server, is_busy)
-    finally:
-        s3.invalidate_cache(path)
+    def is_refusal(self, error: Exception) -> bool:
+        status, code = answer_in(error)
+        return status == 412 or code == "NoSuchKey"
 
+    def lacks_conditions(self, error: Exception) -> bool:
+        return _lacks_conditions(error)
 
-async def _change_if_same(s3: Any, where: dict[str, str], data: Any, sender: Sender) -> bool:
-    """False if the server has shown that it has no conditions."""
-    await _require_conditions(s3, where, sender.caution)
-    refused: list[dict[str, str]] = []
-    is_plain = False
-    while True:
-        condition: dict[str, str] = {}
-        try:
-            condition = _condition(about := await _describe(s3, where, may_guess=data is not None))
-            if refused[-2:] == [condition, condition]:  # although it holds
-                return False
-            if _has_one_part(about) and not is_plain:  # on some servers, all look so
-                await _write_plainly(s3, where, condition, sender)
-                is_plain = True
-                continue
-            await _send(s3, where, data, condition, sender)
-            return True
-        except OSError as error:
-            status, code = answer_in(error)
-            if status == 412 or code == "NoSuchKey":
-                refused.append(condition)
-            elif _lacks_conditions(error):
-                return False
-            else:
-                raise
+    def can_stop(self, silent: int) -> bool:
+        """Of two, one's plain rewrite can restore the ETag that the other names."""
+        return silent < 2
 
-
-def _may_pass(error: BaseException) -> bool:
-    return is_passing(error) or answer_in(error)[0] == 409  # it met another change
+    async def renew(self, condition: Condition, sender: Sender) -> bool:
+        """If this arrives late, it changes only the ETag. On some servers all seem to need it."""
+        if not _has_one_part(self._about):
+            return False
+        answer = await self.file_system._call_s3("get_object", **self._where, **condition)
+        async with (stream := answer["Body"]):
+            data = await stream.read()
+        await self.send(data, condition, sender._replace(caution=Caution()))
+        return True
 
 
 async def delete_many(s3: Any, paths: list[str], sender: Sender) -> list[str]:
     """Of one bucket, in one request. Gives those that are left for a plain one."""
     by_key, bucket = {s3.split_path(path)[1]: path for path in paths}, s3.split_path(paths[0])[0]
-    await _require_conditions(s3, {"Bucket": bucket, "Key": max(by_key)}, sender.caution)
+    await S3Object(s3, by_key[max(by_key)]).require_conditions(sender.caution)
     try:
         found = await _listed(s3, bucket, set(by_key))
         by_key = {about["Key"]: by_key[about["Key"]] for about in found}  # folders are no objects
@@ -127,7 +99,7 @@ async def _send(
     s3: Any, where: dict[str, str], data: Any, condition: dict[str, str], sender: Sender
 ) -> None:
     async def finish(method: str, **more: Any) -> None:
-        sender.check(Risk.AVOIDABLE) if condition else sender.check_plain()
+        sender.check_for(condition)
         if data is not None or condition is not _ABSENT:
             await s3._call_s3(method, **where, **condition, **more)
 
@@ -160,39 +132,6 @@ def _part_size(length: int, caution: Caution) -> int:
     return least + secrets.randbelow(min(length - least, _PART - _LEAST_PART))
 
 
-async def _write_plainly(
-    s3: Any, where: dict[str, str], condition: dict[str, str], sender: Sender
-) -> None:
-    """If this arrives late, it changes only the ETag."""
-    async with (stream := (await s3._call_s3("get_object", **where, **condition))["Body"]):
-        data = await stream.read()
-    await _send(s3, where, data, condition, sender._replace(caution=Caution()))
-
-
-async def _require_conditions(s3: Any, where: dict[str, str], caution: Caution) -> None:
-    """Some servers ignore them, and would obey a silent writer that woke.
-
-    Nor do they stop two, since one's plain rewrite can restore the ETag that the other names.
-    """
-    if len(caution.silent) > 1:
-        refuse_if_silent(caution)
-    if not caution.silent or (s3, where["Bucket"]) in _obedient:
-        return
-    name = f".tidegraph-{secrets.token_hex(16)}"
-    trial = where | {"Key": posixpath.join(posixpath.dirname(where["Key"]), name)}
-    try:
-        await s3._call_s3("put_object", **trial, IfMatch=f'"{"0" * 32}"')
-    except OSError as error:
-        if _lacks_conditions(error):
-            refuse_if_silent(caution)
-        if answer_in(error)[0] not in (404, 412):
-            raise
-        _obedient.add((s3, where["Bucket"]))
-    else:
-        await s3._call_s3("delete_object", **trial)
-        refuse_if_silent(caution)
-
-
 async def _describe(s3: Any, where: dict[str, str], *, may_guess: bool) -> Any:
     """A refusal of ``HEAD`` has no code, so ``GET`` is asked whether it is a passing one.
 
@@ -210,10 +149,6 @@ async def _describe(s3: Any, where: dict[str, str], *, may_guess: bool) -> Any:
         if is_passing(error) or not may_guess:
             raise
         return {}
-
-
-def _condition(about: dict[str, Any]) -> dict[str, str]:
-    return {"IfMatch": about["ETag"]} if about.get("ETag") else _ABSENT
 
 
 def _has_one_part(about: dict[str, Any]) -> bool:

@@ -22,11 +22,13 @@ from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.errors import GraphError
+from tidegraph.graph import access
 from tidegraph.graph.writes import abandoned, cleanup, interrupts, locks, sidecars, staging
 from tidegraph.graph.writes.cleanup import COPY, FENCE, PREVIOUS, Signature, signature
 
 _HDF5: Final = b"\x89HDF"
 _COARSEST_TICK: Final = 2.0  # seconds
+SKELETON: Final = "skeleton"  # in a staging folder
 SPENT: Final = "has lost its skeleton, to a failed attempt or to another writer: save it afresh"
 
 
@@ -74,7 +76,7 @@ def open_folder(folder: str) -> str:
 
 
 def close_folder(folder: str) -> None:
-    staging.revoke(folder)
+    staging.discard(folder)
     cleanup.forget(folder)
 
 
@@ -125,7 +127,8 @@ def part_from_links(named: str) -> None:
 def draft(named: str, saving: Saving) -> Iterator[str]:
     """A path to write instead. If the block succeeds, it replaces the file, with any sidecars."""
     path = os.path.realpath(named)
-    folder = open_folder(staging.folder_beside(path))
+    beside = os.path.join(os.path.dirname(saving.fence or path), os.path.basename(path))
+    folder = open_folder(staging.folder_beside(beside))
     try:
         drafted = os.path.join(folder, os.path.basename(named))
         before = signature(path)
@@ -176,7 +179,7 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
             yield
         finally:
             sidecars.note_new(kept.folder, saving.sidecars())
-        staging.copy_access(previous, path)
+        access.copy(previous, path)
         if not (is_unfilled := saving.is_unfilled()):
             saving.close()
             _make_durable(path, kept)
@@ -266,7 +269,7 @@ def _incomplete_name(path: str, folder: str) -> str:
 def _take_away(path: str, name: str, kept: _Kept) -> None:
     if kept.is_copy:
         shutil.copyfile(path, name)
-        staging.copy_access(path, name)
+        access.copy(path, name)
     else:
         os.rename(path, name)
 
@@ -341,14 +344,14 @@ class Claim:
     def __init__(self, path: str) -> None:
         self.path = path
         self.folder = staging.folder_beside(path)
-        self.skeleton = os.path.join(self.folder, "skeleton")
         self._has_begun = self._withdrawn = self._is_disposable = False
         self._before: Signature = None
         self._kept: _Kept | None = None
 
-    def begin(self, *, withdraw: bool) -> None:
-        """With ``withdraw``, workers find it at ``self.skeleton``. Else it is filled in place."""
-        path = self.path
+    def begin(self, placed: Callable[[str], str], *, withdraw: bool) -> None:
+        """With ``withdraw``, workers find it in its staging folder. Else it is filled in place."""
+        path, self.folder = self.path, placed(self.folder)
+        skeleton = os.path.join(self.folder, SKELETON)
         self._kept = kept = _take_displaced(path)
         if kept is None and _restored.get(path, ()) == signature(path):
             raise GraphError(f"{path} {SPENT}")
@@ -361,17 +364,17 @@ class Claim:
         if withdraw:
             open_folder(self.folder)
             if kept is None:
-                os.symlink(os.path.join(os.pardir, os.path.basename(path)), self.skeleton)
+                os.symlink(path, skeleton)
             else:
                 sidecars.withdraw(kept.folder, self.folder)
-                _take_away(path, self.skeleton, kept)
+                _take_away(path, skeleton, kept)
                 self._kept = None
                 _restore(path, kept)
             self._withdrawn, self._before = True, signature(path)
             _outgoing[path] = self._before
             if kept is None or kept.saving.appending:
                 locks.note_basis(self.folder, path)
-            staging.sync(self.skeleton, self.folder, os.path.dirname(path))
+            staging.sync(skeleton, self.folder, os.path.dirname(path))
 
     def end(self, *, succeeded: bool, is_ousted: bool = False) -> bool:
         """Fence the graph's runs and tidy up. Returns whether the skeleton has gone unfilled.

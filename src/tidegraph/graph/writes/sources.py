@@ -15,7 +15,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final
 
+from tidegraph import kernel
+from tidegraph.graph import access
 from tidegraph.graph.writes import claims, skeletons, staging
+from tidegraph.values import process_ids
 
 _Inode = tuple[int, int]
 
@@ -74,11 +77,18 @@ def _reduce(manager: Any) -> Any:
     with contextlib.suppress(AttributeError):  # another library's class of the same name
         name, file = _name(manager._args), _open_file(manager)
         is_read = manager._mode == "r" or not isinstance(manager._mode, str)
-        if name and is_read and file is not None and (place := _elsewhere(file, name)):
-            opener, arguments, *rest = manager.__getstate__()
+        if not (name and is_read):
+            return NotImplemented
+        state, is_shared = manager.__getstate__(), getattr(manager, "_share", False)
+        if place := file is not None and _elsewhere(file, name):
+            opener, arguments, *rest = state
             named = os.fsdecode(arguments[0])
             start, end = part.span(1) if (part := _PART.fullmatch(named)) else (0, len(named))
             state = opener, (named[:start] + place + named[end:], *arguments[1:]), *rest
+        if is_shared:  # by its name, in newer releases. An executor may hold an earlier file's
+            with contextlib.suppress(OSError):
+                state = process_ids.with_version(manager, state, place or name)
+        if place or is_shared:
             return _blank, (type(manager),), state
     return NotImplemented
 
@@ -133,7 +143,8 @@ def _given_anew(own: Any) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
         source, protocol = opened.path, _LAYERS[type(opened.fs).__name__]
         options |= {"target_protocol": protocol, "target_options": below[1]}
     is_inferred = kind == "TarFileSystem" and len(arguments) < 5 and not options.get("compression")
-    if is_inferred and all(own.fo is not file for file in opened.fobjects):
+    # Newer releases of fsspec add the archive's own decompressor to these.
+    if is_inferred and own.fo not in opened.fobjects[: 1 + bool(opened.compression)]:
         options["compression"] = infer_compression(opened.path)  # which its new name may not tell
     return ((source, *arguments[1:]), options) if arguments else ((), options | {"fo": source})
 
@@ -266,7 +277,7 @@ def _copy(descriptor: int, path: str) -> str:
             with open(copy, "wb") as writing:
                 while data := os.pread(descriptor, _BLOCK, writing.tell()):
                     writing.write(data)
-            staging.copy_access(f"/proc/self/fd/{descriptor}", copy)
+            access.copy(f"/dev/fd/{descriptor}", copy)
             _copies[key] = copy
         return _copies[key]
 
@@ -301,7 +312,7 @@ def _descriptors() -> dict[_Inode, int]:
 
 def _path_of(descriptor: int) -> str:
     try:
-        return os.readlink(f"/proc/self/fd/{descriptor}")
+        return kernel.path_of(descriptor)
     except OSError:
         return ""
 

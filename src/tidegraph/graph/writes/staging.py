@@ -1,7 +1,7 @@
 """Build a file out of sight, and put it in place with one rename.
 
 A write under way cannot be stopped, so no run writes to a name that another could use. Each works
-in a *staging folder* beside the target. Only its owner creates that folder, and discarding it
+in a *staging folder*, one rename away. Only its owner creates that folder, and discarding it
 fences every run that is still going: their writes and renames fail.
 """
 
@@ -11,19 +11,15 @@ import fcntl
 import os
 import shutil
 import stat
-import struct
 import tempfile
 import uuid
 from collections.abc import Iterable, Iterator
 
-from tidegraph.graph.recipes import permits
+from tidegraph.graph import access
 
 _LONGEST_HINT = 40  # characters of the target's name, which leaves room for ours
 _REMOVALS = 5
 _PROBE = 1 << 16  # bytes
-_ACCESS_LIST = "system.posix_acl_access"
-_ENTRY, _OWNING_GROUP = struct.Struct("<HHI"), 4  # in an access list, after its version
-_OF_THE_CONTENT = {"security.capability", "security.evm", "security.ima"}
 
 
 def folder_beside(path: str) -> str:
@@ -32,22 +28,22 @@ def folder_beside(path: str) -> str:
     return os.path.join(parent, f".{name[:_LONGEST_HINT]}.tidegraph-{uuid.uuid4().hex[:16]}")
 
 
-def create(folder: str) -> None:
+def create(folder: str, *, is_readable: bool = False) -> None:
     """Workers may run as another user, so admit whoever could replace the target anyway."""
-    os.mkdir(folder, stat.S_IRWXU)
     parent = os.stat(os.path.dirname(folder)).st_mode
-    mode = stat.S_IRWXU | (parent & stat.S_ISGID)
+    mode = stat.S_IRWXU | (parent & stat.S_ISGID) | 0o055 * is_readable
     if not parent & stat.S_ISVTX:
         mode |= stat.S_IRWXG if parent & stat.S_IWGRP else 0
         mode |= stat.S_IRWXO if parent & stat.S_IWOTH else 0
-    if stat.S_IMODE(os.stat(folder).st_mode) == mode:  # a default access list may have cut it
+    if not access.make_folder(folder, mode) or stat.S_IMODE(os.stat(folder).st_mode) == mode:
         return
     with contextlib.suppress(OSError):  # some file systems have no modes
         os.chmod(folder, mode)
-        if mode & stat.S_IRWXG and (
-            listed := _attributes(os.path.dirname(folder)).get(_ACCESS_LIST)
+        if mode & stat.S_IWGRP and (
+            listed := access.attributes(os.path.dirname(folder)).get(access.LIST)
         ):
-            os.setxattr(folder, _ACCESS_LIST, listed)  # the group's bits were only its mask
+            os.setxattr(folder, access.LIST, listed)  # the group's bits were only its mask
+            os.chmod(folder, mode)
 
 
 def discard(folder: str) -> None:
@@ -61,12 +57,6 @@ def discard(folder: str) -> None:
             break
 
 
-def revoke(folder: str) -> None:
-    """Discard one that may be concealed, for good."""
-    with permits.revoking(folder):
-        discard(folder)
-
-
 def temporary(folder: str, suffix: str = "") -> str:
     """A name for this run alone."""
     return os.path.join(folder, uuid.uuid4().hex + suffix)
@@ -75,7 +65,7 @@ def temporary(folder: str, suffix: str = "") -> str:
 def finish(path: str, like: str) -> None:
     """Make a file durable, with the owner and permissions of ``like`` if that exists."""
     with open(path, "rb") as file:
-        copy_access(like, path)
+        access.copy(like, path)
         os.fsync(file.fileno())
 
 
@@ -108,59 +98,6 @@ def require_room(folder: str, size: int = 0) -> None:
             probe.write(os.urandom(_PROBE))  # a disk may compress
         probe.flush()
         os.fsync(probe.fileno())
-
-
-def copy_access(original: str, path: str) -> None:
-    """Its owner, mode, access list and other extended attributes. Nobody else gains access."""
-    with contextlib.suppress(FileNotFoundError):
-        status = os.stat(original)
-        give_away(path, status)
-        mode = stat.S_IMODE(status.st_mode)
-        theirs = _attributes(original)
-        if os.stat(path).st_gid != status.st_gid:
-            mode, theirs = _for_another_group(mode, theirs)
-        for name in (_attributes(path).keys() & {_ACCESS_LIST}) - theirs.keys():  # inherited
-            try:
-                os.removexattr(path, name)
-            except OSError:
-                mode &= ~stat.S_IRWXG
-        # The access list goes last, since it may forbid us to set the others.
-        for name in sorted(theirs, key=lambda name: name.startswith("system.")):
-            try:
-                os.setxattr(path, name, theirs[name])
-            except OSError:
-                if name == _ACCESS_LIST:  # the group's bits were only that list's mask
-                    mode &= ~stat.S_IRWXG
-        with contextlib.suppress(OSError):
-            if stat.S_IMODE(os.stat(path).st_mode) != mode:
-                os.chmod(path, mode)
-
-
-def give_away(path: str, like: os.stat_result) -> None:
-    for owner in ((-1, like.st_gid), (like.st_uid, -1)):
-        with contextlib.suppress(OSError):  # few users may
-            os.chown(path, *owner)
-
-
-def _attributes(path: str) -> dict[str, bytes]:
-    found = {}
-    with contextlib.suppress(OSError, AttributeError):  # not every system has them
-        for name in set(os.listxattr(path)) - _OF_THE_CONTENT:
-            with contextlib.suppress(OSError):
-                found[name] = os.getxattr(path, name)
-    return found
-
-
-def _for_another_group(mode: int, attributes: dict[str, bytes]) -> tuple[int, dict[str, bytes]]:
-    """The file's group could not be kept, so the new one gets no more than everybody."""
-    everybody = mode & stat.S_IRWXO
-    if (listed := attributes.get(_ACCESS_LIST)) is None:
-        return mode & (~stat.S_IRWXG | everybody << 3), attributes
-    entries = (
-        _ENTRY.pack(tag, rights & everybody if tag == _OWNING_GROUP else rights, who)
-        for tag, rights, who in _ENTRY.iter_unpack(listed[4:])
-    )
-    return mode, attributes | {_ACCESS_LIST: listed[:4] + b"".join(entries)}
 
 
 def commit(finished: str, path: str) -> None:

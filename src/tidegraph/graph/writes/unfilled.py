@@ -6,7 +6,9 @@ The rest of the array can be read, and so can each step of a chunk that has been
 import contextlib
 import math
 import os
+import sys
 import time
+from contextvars import ContextVar
 from typing import Any, Final
 
 import numpy as np
@@ -20,6 +22,8 @@ from tidegraph.graph.writes.append_records import Record, exempting, is_exempt, 
 _REMEMBERED_SECONDS: Final = 10.0
 _UNLISTED: Final = ("http", "https", "reference")
 
+_is_checked: Final = ContextVar("is_checked", default=False)
+
 
 class UnfilledError(GraphError):
     pass
@@ -27,7 +31,9 @@ class UnfilledError(GraphError):
 
 def may_have_records(array: Any) -> bool:
     if (root := zarr_identity.local_root(array.store)) is not None:
-        return os.path.isdir(os.path.join(root, array.path, append_records.FOLDER))
+        folder = zarr_identity.absolute(root, array.path)
+        has_own = os.path.isdir(os.path.join(folder, append_records.FOLDER))
+        return has_own or bool(append_records.beside_local(folder))
     place = zarr_identity.location(array.store)
     return place is not None and place[0] not in _UNLISTED and append_records.are_kept(array.store)
 
@@ -37,14 +43,18 @@ async def select(original: Any, array: Any, indexer: Any, *args: Any, **named: A
     if not math.prod(indexer.shape) or is_exempt.get() or not may_have_records(array):
         return await original(array, indexer, *args, **named)
     is_remote = zarr_identity.local_root(array.store) is None
-    if is_remote and time.monotonic() < whole_until.get(_name(array), 0):
+    is_remembered = is_remote and time.monotonic() < whole_until.get(_name(array), 0)
+    records = [] if is_remembered else await _records(array)
+    if not records:
         values = await original(array, indexer, *args, **named)
-        if not _has_blank_step(values, array, indexer):  # so a later record would not matter
-            return values
-        if not (records := await _records(array)):
-            return values
-    else:
-        records = await _records(array)
+        if not (is_remote and _has_blank_step(values, array, indexer)):
+            return values  # so no other record would matter
+        records = await _records(array) if is_remembered else []
+    if is_remote:
+        with contextlib.suppress(Exception):  # a reader need not be allowed to list
+            records += await append_records.beside_remote(array)
+    if not records:
+        return values
     for record in records:
         await _require_filled(array, indexer, record)
     return await original(array, indexer, *args, **named)
@@ -71,7 +81,9 @@ def _has_blank_step(values: Any, array: Any, indexer: Any) -> bool:
 async def _records(array: Any) -> list[Record]:
     if (folder := zarr_identity.local_folder(array)) is not None:
         is_ours = fencing.current().appends and folder in fencing.current().by_folder
-        return [] if is_ours else await append_records.of_array(array)
+        if is_ours:
+            return []
+        return await append_records.of_array(array) + append_records.beside_local(folder)
     found: list[Record] = []
     with contextlib.suppress(Exception):  # a reader need not be allowed to list
         found = await append_records.of_array(array)
@@ -114,8 +126,30 @@ def _blank_steps(cell: Any, array: Any, axis: int) -> Any:
     return blanks
 
 
+async def select_by_method(original: Any, *args: Any, **named: Any) -> Any:
+    token = _is_checked.set(True)
+    try:
+        return await select(original, *args, **named)
+    finally:
+        _is_checked.reset(token)
+
+
+async def select_by_function(
+    original: Any, place: Any, metadata: Any, *args: Any, **named: Any
+) -> Any:
+    """In newer releases that method calls this function, and asynchronous reads call only this."""
+    if _is_checked.get() or is_exempt.get() or not may_have_records(place):
+        return await original(place, metadata, *args, **named)
+    array = sys.modules["zarr"].AsyncArray(metadata, place)
+    indexer = named["indexer"] if "indexer" in named else args[-1]
+    return await select(lambda *_: original(place, metadata, *args, **named), array, indexer)
+
+
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
-    "zarr.core.array": {"AsyncArray._get_selection": select},
+    "zarr.core.array": {
+        "AsyncArray._get_selection": select_by_method,
+        "_get_selection": select_by_function,
+    },
     # As it opens a store, xarray reads a variable's last time, to learn its type.
     "xarray.coding.times": {"_decode_cf_datetime_dtype": exempting},
 }

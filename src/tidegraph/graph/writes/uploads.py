@@ -1,6 +1,6 @@
 """One run's write of one file on remote storage, which has no rename to be fenced.
 
-S3 has conditions instead (``s3_objects``), and some file systems a rename of their own
+S3, GCS and Azure have ``conditions`` instead, and some file systems a rename of their own
 (``renames``). Elsewhere nothing stops a request that is under way: see ``core.doubts``.
 """
 
@@ -17,25 +17,34 @@ from fsspec.asyn import sync
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, current, is_late
-from tidegraph.graph.writes import caches, fences, renames, s3_objects
+from tidegraph.graph.writes import caches, fences, renames
+from tidegraph.graph.writes.conditions import RemoteObject, Sender
+from tidegraph.graph.writes.s3_objects import S3Object
+from tidegraph.graph.writes.versioned_objects import AzureObject, GcsObject
 from tidegraph.protocol.turns import Risk
 
 _IN_MEMORY: Final = 64 << 20
 _BLOCK: Final = 1 << 20
 
 
-def is_s3(file_system: Any) -> bool:
-    return "S3FileSystem" in class_names(file_system)
+def objects_on(file_system: Any) -> type[RemoteObject] | None:
+    """If it has conditions."""
+    names = class_names(file_system)
+    if "GCSFileSystem" in names and GcsObject.is_possible(file_system):
+        return GcsObject
+    if "AzureBlobFileSystem" in names:
+        return AzureObject
+    return S3Object if "S3FileSystem" in names else None
 
 
 def risk_on(file_system: Any) -> Risk:
     """Of a request that writes a new file, or a Zarr chunk."""
     can_rename = renames.can_rename(getattr(file_system, "sync_fs", file_system))
-    return Risk.AVOIDABLE if is_s3(file_system) or can_rename else Risk.CERTAIN
+    return Risk.AVOIDABLE if objects_on(file_system) or can_rename else Risk.CERTAIN
 
 
-def running() -> s3_objects.Sender:
-    return s3_objects.Sender(current().caution, lambda _: await_lease())
+def running() -> Sender:
+    return Sender(current().caution, lambda _: await_lease())
 
 
 class _Buffer(tempfile.SpooledTemporaryFile[bytes]):
@@ -69,8 +78,8 @@ class Upload:
         if is_late() and self._is_stored():
             return
         self.prepare()
-        if is_s3(own := self._file_system):
-            self._send_object()
+        if kind := objects_on(own := self._file_system):
+            self._send_object(kind(own, self._path))
             return
         # A file that exists is written in place, to keep its permissions.
         if renames.can_rename(own) and renames.change(own, self._path, self.file, replaces=False):
@@ -84,11 +93,11 @@ class Upload:
     def close(self) -> None:
         self._file_system.invalidate_cache()
 
-    def _send_object(self) -> None:
-        s3, size = self._file_system, self.file.seek(0, os.SEEK_END)
+    def _send_object(self, target: RemoteObject) -> None:
+        size = self.file.seek(0, os.SEEK_END)
         self.file.seek(0)
         data = mmap.mmap(self.file.fileno(), 0) if size > _IN_MEMORY else self.file.read()
-        sync(s3.loop, s3_objects.change, s3, self._path, data, running())
+        sync(self._file_system.loop, target.change, data, running())
 
     def _is_stored(self) -> bool:
         self._file_system.invalidate_cache()
@@ -102,13 +111,13 @@ class Upload:
             return not remote.read(1)
 
 
-async def change_key(store: Any, key: str, value: Any, sender: s3_objects.Sender) -> bool:
+async def change_key(store: Any, key: str, value: Any, sender: Sender) -> bool:
     """Write to a Zarr store, or with no value delete. After False, a plain request may follow."""
     file_system: Any = getattr(store, "fs", None)
     if risk_on(file_system) is Risk.AVOIDABLE:
         path, data = f"{store.path.rstrip('/')}/{key}", None if value is None else value.to_bytes()
-        if is_s3(file_system):
-            await s3_objects.change(file_system, path, data, sender)
+        if kind := objects_on(file_system):
+            await kind(file_system, path).change(data, sender)
             return True
         file = None if data is None else io.BytesIO(data)
         check = functools.partial(sender.check, Risk.AVOIDABLE)

@@ -10,12 +10,14 @@ PARQUET: Final = ("dask.dataframe.io.parquet.core", "ToParquetFunctionWrapper")
 PARQUET_SUMMARY: Final = ("dask.dataframe.io.parquet.arrow", "ArrowDatasetEngine.write_metadata")
 NPY: Final = ("numpy", "save")
 HDF: Final = ("dask.dataframe.io.hdf", "_pd_to_hdf")
+TEXT: Final = ("dask.bag.core", "_to_textfiles_chunk")
+AVRO: Final = ("dask.bag.avro", "_write_avro_part")
 
 OPEN_FILES: Final = {  # each with the parameter that takes one of fsspec's ``OpenFile`` objects
     CSV: "fil",
     JSON: "openfile",
-    ("dask.bag.core", "_to_textfiles_chunk"): "lazy_file",
-    ("dask.bag.avro", "_write_avro_part"): "f",
+    TEXT: "lazy_file",
+    AVRO: "f",
 }
 FILES: Final = frozenset({*OPEN_FILES, ORC, PARQUET, PARQUET_SUMMARY, NPY})
 TABLES: Final = frozenset(

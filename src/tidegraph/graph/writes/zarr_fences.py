@@ -11,22 +11,24 @@ import os
 from typing import Any
 
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
-from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.graph.writes import durability, fences, icechunk_files, uploads
 from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
 @functools.cache
 def install() -> None:
-    import zarr.storage
+    import zarr.storage  # noqa: F401 (now, and not in whichever thread first writes)
 
     icechunk_files.install()
-    Hooks({"zarr.core.buffer.core": {"NDBuffer.all_equal": _is_fill}}, False).activate(True)
-    for kind in ("LocalStore", "FsspecStore", "ObjectStore"):
-        for name in ("set", "delete", "set_sync", "delete_sync"):
-            if original := getattr(store := getattr(zarr.storage, kind, None), name, None):
-                wrap = _fenced_sync if name.endswith("_sync") else _fenced
-                setattr(store, name, functools.wraps(original)(wrap(original)))
+    changes: dict[str, Hook] = {"set": _fenced, "delete": _fenced}
+    changes |= {"set_sync": _fenced_sync, "delete_sync": _fenced_sync}
+    kinds = ("LocalStore", "FsspecStore", "ObjectStore")
+    hooks: dict[str, dict[str, Hook]] = {
+        **{f"zarr.core.buffer.{x}": {"NDBuffer.all_equal": _is_fill} for x in ("core", "cpu")},
+        "zarr.storage": {f"{kind}.{name}": changes[name] for kind in kinds for name in changes},
+    }
+    Hooks(hooks, everywhere=False).activate(True)
 
 
 def _is_fill(original: Any, *args: Any, **named: Any) -> Any:
@@ -34,32 +36,26 @@ def _is_fill(original: Any, *args: Any, **named: Any) -> Any:
     return not current().caution.is_wary and original(*args, **named)
 
 
-def _fenced(original: Any) -> Any:
-    async def change(store: Any, key: str, *args: Any, **named: Any) -> None:
-        if path := _fenced_path(store, key):
-            await asyncio.to_thread(_change, path, *args, **named)
-        elif is_late():
-            _require_same(key, await store.get(key, _prototype()), *args, **named)
-        elif store.read_only or not await _change_remote(store, key, *args, **named):
-            await original(store, key, *args, **named)
-            if current().has_zarr and local_root(store) is not None:
-                await asyncio.to_thread(_sync, store, key)
-
-    return change
+async def _fenced(original: Any, store: Any, key: str, *args: Any, **named: Any) -> None:
+    if path := _fenced_path(store, key):
+        await asyncio.to_thread(_change, path, *args, **named)
+    elif is_late():
+        _require_same(key, await store.get(key, _prototype()), *args, **named)
+    elif store.read_only or not await _change_remote(store, key, *args, **named):
+        await original(store, key, *args, **named)
+        if current().has_zarr and local_root(store) is not None:
+            await asyncio.to_thread(_sync, store, key)
 
 
-def _fenced_sync(original: Any) -> Any:
-    def change(store: Any, key: str, *args: Any, **named: Any) -> None:
-        if path := _fenced_path(store, key):
-            _change(path, *args, **named)
-        elif is_late():
-            _require_same(key, store.get_sync(key), *args, **named)
-        else:
-            original(store, key, *args, **named)
-            if current().has_zarr and local_root(store) is not None:
-                _sync(store, key)
-
-    return change
+def _fenced_sync(original: Any, store: Any, key: str, *args: Any, **named: Any) -> None:
+    if path := _fenced_path(store, key):
+        _change(path, *args, **named)
+    elif is_late():
+        _require_same(key, store.get_sync(key), *args, **named)
+    else:
+        original(store, key, *args, **named)
+        if current().has_zarr and local_root(store) is not None:
+            _sync(store, key)
 
 
 def _fenced_path(store: Any, key: str) -> str | None:
@@ -111,4 +107,4 @@ def _change(path: str, value: Any = None) -> None:
             replacement.remove()
         else:
             replacement.write(value.as_buffer_like())
-            replacement.commit()
+            replacement.commit(is_chunk=True)

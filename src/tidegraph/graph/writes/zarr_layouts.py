@@ -94,9 +94,11 @@ def _compare(handle: Any, spelt: dict[str, Any], stored: Any) -> bool:
 
 
 def set_shape(handle: Any, shape: tuple[int, ...]) -> None:
-    """As ``resize`` does, but only in the handle."""
+    """As ``resize`` does, but only in the handle. Zarr works out the rest, such as its grid."""
     inner = getattr(handle, "async_array", None) or handle._async_array
-    object.__setattr__(inner, "metadata", handle.metadata.update_shape(shape))
+    config = getattr(inner, "config", None) or inner._config
+    resized = type(inner)(handle.metadata.update_shape(shape), inner.store_path, config)
+    vars(inner).update(vars(resized))
 
 
 def _document(metadata: Any) -> dict[str, Any]:

@@ -215,7 +215,14 @@ def _locked(cluster_file: Path, is_edited: bool = True) -> Iterator[list[User]]:
     # Without the lock, an addition could overwrite a revocation made at the same moment.
     path = users_path(cluster_file)
     with open(os.open(f"{path}.turn", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        except OSError as error:
+            raise ClusterFileError(
+                f"the list of users cannot be changed safely, since the file system of "
+                f"{path.parent} takes no locks ({error.strerror}). Mount it with locks, as with "
+                "Lustre's `flock` option, or keep the cluster file on another"
+            ) from None
         try:
             entries = listed = read_entries(path)
         except FileNotFoundError:

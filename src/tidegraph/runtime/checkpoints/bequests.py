@@ -1,31 +1,26 @@
 """Packs that a draining worker writes unasked, since no scheduler can record its saves.
 
-It leaves a note of each in the cluster's folder. A note is named after its pack and holds only the
-worker's last mark, so all that a scheduler believes of it is signed.
+It leaves a note of each beside the graphs' folders. A note is named after its pack and holds only
+the worker's last mark, so all that a scheduler believes of it is signed.
 """
 
 import asyncio
 import contextlib
 import logging
 import math
-import os
-import re
 import time
 from collections.abc import Callable, Sequence
-from pathlib import Path
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
-from tidegraph.net.auth.clusterfile import sync_folder
 from tidegraph.protocol.wire import Mark
 from tidegraph.runtime.checkpoints import packs
 from tidegraph.runtime.checkpoints.packs import PackName, Progress
+from tidegraph.runtime.checkpoints.places import Place
 from tidegraph.runtime.checkpoints.threads import DaemonPool, Lane
 
 logger = logging.getLogger(__name__)
-
-_NOTE: Final = re.compile(r"(\d+)-(\d+)-(\d+)\.left")
 
 
 class Bequest(NamedTuple):
@@ -39,25 +34,18 @@ def first_pack_of(worker: int) -> int:
     return 1 << 60 | worker << 28
 
 
-def _note_of(root: Path, name: PackName) -> Path:
-    return root / f"{name.epoch}-{name.graph}-{name.pack}.left"
-
-
-def leave_note(root: Path, name: PackName, mark: Mark | None) -> None:
-    with open(unfinished := name.unfinished_path(root), "xb", buffering=0) as file:
-        file.write(msgspec.json.encode(mark))
-        os.fsync(file.fileno())
-    unfinished.rename(_note_of(root, name))
-    sync_folder(root)
-
-
 class Bequests:
     """A scheduler's watch for notes. ``wake`` is called when a look has ended."""
 
     def __init__(
-        self, root: Path, epoch: int, keys: Sequence[bytes], lease: float, wake: Callable[[], None]
+        self,
+        place: Place,
+        epoch: int,
+        keys: Sequence[bytes],
+        lease: float,
+        wake: Callable[[], None],
     ) -> None:
-        self._root, self._epoch, self._keys, self._wake = root, epoch, keys, wake
+        self._place, self._epoch, self._keys, self._wake = place, epoch, keys, wake
         self._longest_absence = lease / 7  # a worker waits longer before it gives up on us
         self._reader = Lane(1, "tidegraph-bequests", lease / 3)
         self._deleter = DaemonPool(1, "tidegraph-delete")
@@ -89,7 +77,7 @@ class Bequests:
         return [self._found.pop() for _ in range(len(self._found))]
 
     def remove_note(self, name: PackName) -> None:
-        self._deleter.submit(_note_of(self._root, name).unlink)
+        self._deleter.submit(self._place.remove_note, name)
 
     def close(self) -> None:
         if self._looking is not None:
@@ -110,8 +98,7 @@ class Bequests:
         self._wake()
 
     def _read_notes(self, progress: Progress) -> None:
-        notes = filter(None, map(_NOTE.fullmatch, os.listdir(self._root)))
-        names = {PackName(*map(int, note.groups())) for note in notes}
+        names = self._place.notes()
         for name in names - self._read:
             progress()
             with contextlib.suppress(OSError, msgspec.DecodeError):  # until the next look
@@ -119,11 +106,11 @@ class Bequests:
         self._unread = {name for name in names - self._read if name.epoch == self._epoch}
 
     def _read_note(self, name: PackName) -> None:
-        note = _note_of(self._root, name)
-        if not name.path(self._root).parent.exists():
-            note.unlink()
+        if (note := self._place.read_note(name, self._keys)) is None:
+            self._place.remove_note(name)
         elif name.epoch == self._epoch:
-            mark = msgspec.json.decode(note.read_bytes(), type=Mark | None)
-            assignments = packs.assignments_in(self._root, self._keys, name)
+            mark = msgspec.json.decode(note, type=Mark | None)
+            with self._place.open(name, self._keys) as file:
+                assignments = packs.assignments_in(file, self._keys, name)
             self._found.append(Bequest(name, assignments, mark))
             self._read.add(name)

@@ -1,4 +1,4 @@
-"""A pack: one file with some values of one graph. Everything here that takes a path can block.
+"""A pack: one file with some values of one graph. Everything here that takes a file can block.
 
 The values come first, end to end. Then comes an index, and last the index's length and signature.
 The index names the pack, and has each value's assignment, size and SHA-256. So a file that was
@@ -6,26 +6,27 @@ damaged, cut short or put in another's place yields nothing, or only what is sti
 are unpickled, and the storage is shared, so the signature needs a key that only workers have.
 """
 
-import contextlib
 import hmac
 import itertools
 import os
 import struct
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from hashlib import sha256
+from io import BufferedReader
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
 
-from tidegraph.net.auth.clusterfile import sync_folder
-from tidegraph.protocol.wire import PIECE_BYTES
-
 _FOOTER: Final = struct.Struct("<Q32s")
 _LONGEST_INDEX: Final = 256 << 20
+_READ_BYTES: Final = 4 << 20  # in a bucket, each read is a request
+_NOBODY: Final = -1  # the assignment of what was written of a value that is left out
 
 Progress = Callable[[], None]
 """Called between one operation on the file and the next. It raises ``OSError`` to give up."""
+
+Sink = Callable[[bytes | memoryview], object]
 
 
 def graph_folder(root: Path, epoch: int, graph: int) -> Path:
@@ -62,59 +63,37 @@ def _sign(key: bytes, index: bytes) -> bytes:
 
 
 def write(
-    root: Path,
+    sink: Sink,
     key: bytes,
     name: PackName,
     assignments: list[int],
     pieces_of: Callable[[int], Iterable[memoryview]],
     progress: Progress,
 ) -> dict[int, int]:
-    """Write the pack and give the sizes of its values, or raise ``OSError`` and leave nothing.
+    """Write the pack and give the sizes of its values, or raise ``OSError``.
 
     A value that ``pieces_of`` cannot give is left out, since the others may have no other copy.
-    This makes no folder, so a writer that is too late for its graph fails.
     """
-    index, unfinished = _Index(name, [], [], []), name.unfinished_path(root)
-    try:
-        with open(unfinished, "xb", buffering=PIECE_BYTES // 4) as file:
-            for assignment in assignments:
-                checksum, size = sha256(), 0
-                for piece in _or_none(pieces_of, assignment):
-                    if piece is None:
-                        if size:
-                            file.truncate(file.seek(-size, os.SEEK_CUR))
-                        break
-                    progress()
-                    checksum.update(piece)
-                    size += file.write(piece)
-                else:
-                    index.assignments.append(assignment)
-                    index.sizes.append(size)
-                    index.checksums.append(checksum.digest())
-            if not index.assignments:
-                raise OSError("its values were released, or cannot be read back")
-            encoded = msgspec.msgpack.encode(index)
-            file.write(encoded + _FOOTER.pack(len(encoded), _sign(key, encoded)))
-            file.flush()
-            os.fsync(file.fileno())
-        progress()
-        unfinished.rename(name.path(root))
-    except OSError:
-        with contextlib.suppress(OSError):
-            unfinished.unlink()
-        raise
-    return dict(zip(index.assignments, index.sizes, strict=True))
-
-
-def sync_name(root: Path, name: PackName, progress: Progress) -> None:
-    """Until then a power cut could lose the pack. Each folder below the storage may be new too."""
-    try:
-        for folder in name.path(root).parents[:3]:
+    index, sizes = _Index(name, [], [], []), {}
+    for assignment in assignments:
+        checksum, size = sha256(), 0
+        for piece in _or_none(pieces_of, assignment):
+            if piece is None:
+                break
             progress()
-            sync_folder(folder)
-    except OSError:
-        name.path(root).unlink()  # or each new try would leave another
-        raise
+            checksum.update(piece)
+            sink(piece)
+            size += piece.nbytes
+        else:
+            sizes[assignment] = size
+        index.assignments.append(assignment if assignment in sizes else _NOBODY)
+        index.sizes.append(size)
+        index.checksums.append(checksum.digest())
+    if not sizes:
+        raise OSError("its values were released, or cannot be read back")
+    encoded = msgspec.msgpack.encode(index)
+    sink(encoded + _FOOTER.pack(len(encoded), _sign(key, encoded)))
+    return sizes
 
 
 def _or_none(
@@ -127,14 +106,13 @@ def _or_none(
         yield None
 
 
-def _read_index(root: Path, keys: Sequence[bytes], name: PackName) -> _Index:
-    with name.path(root).open("rb") as file:
-        end = file.seek(-_FOOTER.size, os.SEEK_END)
-        length, signature = _FOOTER.unpack(file.read(_FOOTER.size).ljust(_FOOTER.size))
-        if length > min(end, _LONGEST_INDEX):
-            raise OSError(f"{file.name} is damaged")
-        file.seek(end - length)
-        encoded = file.read(length)
+def _read_index(file: BufferedReader, keys: Sequence[bytes], name: PackName) -> _Index:
+    end = file.seek(-_FOOTER.size, os.SEEK_END)
+    length, signature = _FOOTER.unpack(file.read(_FOOTER.size).ljust(_FOOTER.size))
+    if length > min(end, _LONGEST_INDEX):
+        raise OSError(f"{file.name} is damaged")
+    file.seek(end - length)
+    encoded = file.read(length)
     try:
         if not any(hmac.compare_digest(_sign(key, encoded), signature) for key in keys):
             raise msgspec.DecodeError
@@ -146,35 +124,33 @@ def _read_index(root: Path, keys: Sequence[bytes], name: PackName) -> _Index:
     return index
 
 
-def assignments_in(root: Path, keys: Sequence[bytes], name: PackName) -> list[int]:
-    return _read_index(root, keys, name).assignments
+def assignments_in(file: BufferedReader, keys: Sequence[bytes], name: PackName) -> list[int]:
+    return [x for x in _read_index(file, keys, name).assignments if x != _NOBODY]
 
 
-def find(root: Path, keys: Sequence[bytes], name: PackName, wanted: list[int]) -> dict[int, Entry]:
+def find(
+    file: BufferedReader, keys: Sequence[bytes], name: PackName, wanted: list[int]
+) -> dict[int, Entry]:
     """Where those of the wanted values are that the pack has. Raises ``OSError`` if it is bad."""
-    index = _read_index(root, keys, name)
+    index = _read_index(file, keys, name)
     starts, chosen = itertools.accumulate(index.sizes, initial=0), set(wanted)
     rows = zip(index.assignments, starts, index.sizes, index.checksums, strict=False)
     return {value: Entry(at, size, digest) for value, at, size, digest in rows if value in chosen}
 
 
 def read(
-    root: Path,
-    name: PackName,
-    rooms: Mapping[int, tuple[Entry, memoryview | None]],
-    progress: Progress,
+    file: BufferedReader, rooms: Mapping[int, tuple[Entry, memoryview | None]], progress: Progress
 ) -> list[int]:
     """Read each value, into its room if it has one. Gives the assignments of the intact ones."""
     intact = []
-    with name.path(root).open("rb") as file:
-        for assignment, (entry, room) in rooms.items():
-            checksum = sha256()
-            file.seek(entry.start)
-            for offset in range(0, entry.size, PIECE_BYTES):
-                progress()
-                size = min(PIECE_BYTES, entry.size - offset)
-                piece = memoryview(bytearray(size)) if room is None else room[offset:][:size]
-                checksum.update(piece[: file.readinto(piece)])
-            if checksum.digest() == entry.checksum:
-                intact.append(assignment)
+    for assignment, (entry, room) in rooms.items():
+        checksum = sha256()
+        file.seek(entry.start)
+        for offset in range(0, entry.size, _READ_BYTES):
+            progress()
+            size = min(_READ_BYTES, entry.size - offset)
+            piece = memoryview(bytearray(size)) if room is None else room[offset:][:size]
+            checksum.update(piece[: file.readinto(piece)])
+        if checksum.digest() == entry.checksum:
+            intact.append(assignment)
     return intact

@@ -17,13 +17,14 @@ class DaemonPool(Executor):
     """Like ``ThreadPoolExecutor``, whose threads would keep the process from exiting.
 
     Calls start in order. A thread ends when it finds nothing to do, so there is nothing to close.
+    It first waits ``linger`` seconds for more, since starting another holds up the caller.
     """
 
-    def __init__(self, threads: int, name: str) -> None:
-        self._spare = threads
+    def __init__(self, threads: int, name: str, linger: float = 0.0) -> None:
+        self._spare, self._idle, self._linger = threads, 0, linger
         self._name = name
         self._queue: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
-        self._lock = threading.Lock()
+        self._lock = threading.Condition(threading.Lock())
 
     def run(self, call: Callable[[], T]) -> asyncio.Future[T]:
         """Cancelling the result drops the call, unless it has started."""
@@ -34,7 +35,8 @@ class DaemonPool(Executor):
         with self._lock:
             self._queue = deque(job for job in self._queue if not job[0].cancelled())
             self._queue.append((future, partial(call, *args, **named)))
-            if self._spare:
+            self._lock.notify()
+            if self._spare and len(self._queue) > self._idle:
                 threading.Thread(target=self._work, name=self._name, daemon=True).start()
                 self._spare -= 1
         return future
@@ -42,6 +44,10 @@ class DaemonPool(Executor):
     def _work(self) -> None:
         while True:
             with self._lock:
+                if self._linger:
+                    self._idle += 1
+                    self._lock.wait_for(lambda: self._queue, self._linger)
+                    self._idle -= 1
                 if not self._queue:
                     self._spare += 1
                     return

@@ -17,9 +17,10 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 from tidegraph import kernel
+from tidegraph.graph.mounts import mount_table
 from tidegraph.kernel import call
 from tidegraph.runtime.confinement import mounts
-from tidegraph.runtime.confinement.paths import is_within, mount_table, seeming_names
+from tidegraph.runtime.confinement.paths import is_within, seeming_names
 
 _DEVICE: Final = "/dev/fuse"
 _REQUEST, _REPLY = struct.Struct("IIQ"), struct.Struct("IiQ")  # length, operation or error, number

@@ -2,14 +2,14 @@
 
 import contextlib
 import ctypes
-import functools
 import os
-import re
 import struct
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final
 
+from tidegraph.graph.mounts import Mount, mount_table
 from tidegraph.kernel import call
 
 _MOST_LINKS: Final = 40  # as many as the kernel follows
@@ -17,51 +17,8 @@ _AT_CWD, _BIRTH_TIME = -100, 0x800  # of statx
 _BIRTH_AT: Final = 80  # in its answer
 
 _KERNELS: Final = "/proc/", "/sys/"
-_REMOTE: Final = re.compile(
-    rb" - (nfs4?|lustre|gpfs|beegfs|ceph|cifs|smb3|afs|panfs|wekafs|pvfs2|dvs|gfs2|ocfs2|9p"
-    rb"|virtiofs|autofs|fuse(\.\S+)?) "
-)
 
 Identity = tuple[int, int, bytes] | None
-
-
-class Mount(NamedTuple):
-    device: str
-    root: str  # the part of that file system which it shows
-    point: str
-    exported: str  # the root again, but for NFS, which always says "/", the server's name for it
-    layers: tuple[str, ...]  # the folders that an overlay or a FUSE program says that it shows
-    is_remote: bool = False  # by its type, so other machines may share it, and it may hang
-
-
-def mount_table() -> tuple[Mount, ...]:
-    """Bind mounts too, which ``os.path.ismount`` misses."""
-    return _parse_mounts(Path("/proc/self/mountinfo").read_bytes())
-
-
-@functools.lru_cache(1)
-def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
-    def unescaped(name: bytes) -> str:
-        return os.fsdecode(re.sub(rb"\\(\d{3})", lambda code: bytes([int(code[1], 8)]), name))
-
-    def parsed(line: bytes) -> Mount:
-        device, root, point = line.split()[2:5]
-        # Mounts of one NFS server are different devices if their options differ.
-        nfs = re.search(rb" - nfs4? (\S*?):(/\S*)", line)
-        device, exported = nfs.groups() if nfs else (device, root)
-        layers = b":".join(
-            re.findall(rb"(?: - fuse\S* (?=/)|,upperdir=|,lowerdir\+?=)([^\s,]*)", line)
-        )
-        shown = [unescaped(x) for x in layers.split(b":") if re.match(rb"/(?!dev/)", x)]
-        device_name, *places = map(unescaped, (device, root, point, exported))
-        is_remote = bool(_REMOTE.search(line))
-        return Mount(device_name, places[0], places[1], places[2], tuple(shown), is_remote)
-
-    return tuple(map(parsed, table.splitlines()))
-
-
-def is_remote_kind(kind: str) -> bool:
-    return bool(_REMOTE.fullmatch(os.fsencode(f" - {kind} ")))
 
 
 def is_within(path: str, folders: Iterable[str]) -> bool:
@@ -100,9 +57,12 @@ def all_but(top: str, left_out: Iterable[str]) -> Iterator[str]:
     if not (inside := [path for path in left_out if is_within(path, [top])]):
         yield top
     elif top not in inside:
+        by_entry = defaultdict[str, list[str]](list)  # there may be thousands
+        for path in inside:
+            by_entry[str(_below(path, top)).partition("/")[0]].append(path)
         with contextlib.suppress(OSError):
             for name in os.listdir(top):
-                yield from all_but(os.path.join(top, name), inside)
+                yield from all_but(os.path.join(top, name), by_entry[name])
 
 
 def outermost(paths: Iterable[str]) -> list[str]:

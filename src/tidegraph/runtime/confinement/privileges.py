@@ -81,7 +81,6 @@ def filter_calls() -> None:
         raise OSError(f"there is no filter for {os.uname().machine}")
     machine, _, prlimit, ioctl = known
     allow, refuse = 11, 12
-    # Each is an instruction, its operand, and for a test, the lines to go to if true and false.
     program = [
         (_LOAD, _MACHINE_AT),
         (_IF_EQUAL, machine, 2, refuse),
@@ -97,7 +96,7 @@ def filter_calls() -> None:
         (_RETURN, _ALLOW),
         (_RETURN, _REFUSE),
     ]
-    _install(program)
+    install(program)
 
 
 def filter_reach(pid: int) -> None:
@@ -119,14 +118,17 @@ def filter_reach(pid: int) -> None:
         (_RETURN, _ALLOW),
         (_RETURN, _REFUSE),
     ]
-    _install(program)
+    install(program)
 
 
-def _install(program: Sequence[tuple[int, ...]]) -> None:
+def install(program: Sequence[tuple[int, ...]], flags: int = 0) -> None:
+    """Each line is an instruction and its operand. A test has the lines to go on at, too."""
+    call("prctl", _SET_NO_NEW_PRIVILEGES, 1, 0, 0, 0)
     code, seccomp = b"", _MACHINES[os.uname().machine][1]
     for line, (instruction, operand, *targets) in enumerate(program):
         skips = [target - line - 1 for target in targets] or [0, 0]
         code += struct.pack("HBBI", instruction, *skips, operand)
     buffer = ctypes.create_string_buffer(code)
     described = struct.pack("HP", len(program), ctypes.addressof(buffer))
-    call("syscall", seccomp, _SET_FILTER, _KEEP_SPECULATING, described)
+    if call("syscall", seccomp, _SET_FILTER, _KEEP_SPECULATING | flags, described):
+        raise OSError("a thread has a filter of its own")

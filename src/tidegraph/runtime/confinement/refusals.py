@@ -58,6 +58,10 @@ def install(policy: Policy) -> None:
         globber.scandir = staticmethod(scandir)
 
 
+def are_possible() -> bool:
+    return bool(_advice and _policy.landlock)
+
+
 def advice_for(path: str) -> str:
     """If something is there, in a folder that was not declared. Tasks must do without secrets."""
     secrets = *_policy.hidden, *_policy.storage, *_policy.sockets

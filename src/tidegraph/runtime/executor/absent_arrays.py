@@ -39,7 +39,7 @@ class AbsentArrays:
         hooks: dict[str, Any] = {"StorePath.get": self._get, "StorePath.get_sync": self._get_sync}
         for name in ("StorePath.set", "StorePath.delete"):
             hooks |= {name: self._change, f"{name}_sync": self._change_sync}
-        reads: dict[str, Any] = {"AsyncArray._get_selection": _select}
+        reads: dict[str, Any] = {"AsyncArray._get_selection": _select, "_get_selection": _select_in}
         by_module = {"zarr.storage._common": hooks, "zarr.core.array": reads}
         older = ("Array._get_selection", "Array._get_basic_selection_zd")
         by_module["zarr.core"] = dict.fromkeys(older, _select_in_zarr_2)
@@ -92,7 +92,13 @@ class AbsentArrays:
 def _select(*args: Any, **named: Any) -> Any:
     from tidegraph.graph.writes import unfilled  # which imports numpy
 
-    return unfilled.select(*args, **named)
+    return unfilled.select_by_method(*args, **named)
+
+
+def _select_in(*args: Any, **named: Any) -> Any:
+    from tidegraph.graph.writes import unfilled
+
+    return unfilled.select_by_function(*args, **named)
 
 
 def _select_in_zarr_2(original: Any, array: Any, *args: Any, **named: Any) -> Any:

@@ -1,44 +1,61 @@
-"""The files that the running task has begun. See ``protocol.begun``."""
+"""What the running task does to files, and what its earlier runs did. See ``protocol.begun``.
+
+Its ``recorder`` sees local paths. Hooks see remote storage, and which folders are Zarr's arrays.
+"""
 
 import contextlib
+import errno
 import gc
 import os
 import threading
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any, Final
 
+import psutil
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.protocol.begun import BegunFile, Event, Run
+from tidegraph.protocol.begun import BegunFile, Event, Filling, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import (
+    file_uses,
     file_watch,
-    lost_drafts,
-    open_files,
+    recording,
     remote_files,
-    sightings,
+    scratch_files,
     store_uses,
-    system_uses,
 )
 from tidegraph.runtime.executor.channel import Channel
+from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import PASSIVE, Closing, Finish, Use
-from tidegraph.runtime.executor.guesses import Guesses
+from tidegraph.runtime.executor.inheritance import Inheritance
+from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.left_files import LeftFiles, UnfinishedFile, listed
 from tidegraph.runtime.executor.own_files import OwnFiles
-from tidegraph.runtime.executor.shards import Cell
-from tidegraph.runtime.executor.sightings import Sightings
-
-_CONCERN_ITS_OWN: Final = (
-    Use.MOVE_ON,
-    Use.FAIL,
-    Use.FOLDER,
-    Use.HOLD,
-    Use.WRAP,
-    Use.REMOVE,
-    Use.ARRIVE,
+from tidegraph.runtime.executor.recording import (
+    Account,
+    Discard,
+    HasOutlets,
+    HasUnclosed,
+    Report,
+    Watch,
 )
+from tidegraph.runtime.executor.shards import Cell
+from tidegraph.runtime.executor.system_calls import stop_at
+
+_NOTHING: Final = Account()
+_KEPT: Final = "What a task removes takes room until it ends, or calls tidegraph.keep_files()."
+_SET_ASIDE: Final = "An earlier run's files may be taking room: see `tidegraph aside`."
+
+
+class ContestedFile(RuntimeError):
+    def __str__(self) -> str:
+        return (
+            f"another task has written {self.args[0]} while this one ran, so this one may not "
+            "rely on it. Give each task a file of its own, as by naming it in the function, or "
+            "have them call tidegraph.keep_files(path) once they are done with it"
+        ) + "".join(self.args[1:])
 
 
 class BegunFiles:
@@ -47,69 +64,84 @@ class BegunFiles:
     def __init__(
         self,
         channel: Channel,
+        words: memoryview,
         running: Callable[[], Run],
         await_lease: Callable[[], None],
         key: Callable[[], Hashable],
+        unwatched: str,
     ) -> None:
-        self._channel, self._running, self._key = channel, running, key
-        self._teller = Teller(
-            channel, lambda: self.run or running(), await_lease, lambda: self.is_stopped
-        )
+        """Those words are ``Journal.run``. ``unwatched`` is why there is no recorder."""
+        self._channel, self._words, self._running, self._key = channel, words, running, key
+        self._teller = Teller(channel, lambda: self.run or running(), await_lease)
+        self._inheritance = Inheritance(self._teller, await_lease, key, unwatched)
         self._lock = threading.RLock()
         self.is_in_batch = False  # at other times nobody can hear an answer
-        self.is_stopped = False  # the run is being made to unwind
         self.run: Run | None = None  # once it has to be ended
         self._entered = 0, 0  # an edition, and the graph that last waited for it
         self._watched: frozenset[str] = frozenset()
+        self._filling = Filling()
+        self._told: object = None  # to the recorder: see ``_to_tell``
+        self._stops_at_looks = self._is_known = False
         self._calls: frozenset[int] = frozenset()
         self._deferred: list[Callable[[], None]] = []
-        self._sightings = Sightings(self._look_around)
+        self._account: Account = _NOTHING
+        words[OUTLETS] = 1
         self._reset()
 
     @property
     def has_written(self) -> bool:
-        return self._own.has_written
+        return self._own.has_written or self._account.has_log
 
     def minds_reads(self) -> object:
-        return (self.left.watched or self._guesses.files) and not self.left.is_concluding
+        return self.left.watched and not self.left.is_concluding
+
+    def start_batch(self, *, is_known: bool) -> None:
+        """Until it has other code than Dask's and its libraries', no call of its is stopped."""
+        if is_known or self._is_known:
+            self._words[OUTLETS] = 1
+        self.is_in_batch, self._is_known = True, is_known
+        if recording.is_on and not is_known:
+            stop_at(looks=False)
 
     def is_wary(self, edition: int) -> bool:
         """Whether the runs of a batch with this edition need ``start_run``."""
-        return edition != self._entered[0] or bool(self._watched or self._calls)
+        is_behind = edition != self._entered[0] or self._told != self._to_tell()
+        return is_behind or bool(self._watched or self._calls)
 
     def start_run(self, edition: int, *, is_heir: bool) -> None:
-        entered = edition, self._running().graph
-        if entered == self._entered and not (is_heir or self._calls):
+        """Raises if an earlier run has left files that this one cannot be trusted with."""
+        entered = edition, (run := self._running()).graph
+        is_told = self._told == self._to_tell()
+        if entered == self._entered and is_told and not (is_heir or self._calls):
             return
         with self._at_work():
-            if edition and entered != self._entered:
-                heard = self._teller.ask(Event.ENTERS)
-                self.left.watched = self._watched = frozenset(map(os.fsdecode, heard.watched))
-                self._calls = frozenset(heard.calls)
-            self._entered = entered
+            if entered != self._entered:
+                heard = self._teller.ask(Event.ENTERS) if edition else None
+                self._watched = frozenset(map(os.fsdecode, heard.watched if heard else ()))
+                self._filling = heard.filling if heard else Filling()
+                self._calls = frozenset(heard.calls if heard else ())
+                self.left.watched, self._entered = self._watched, entered
             call = self._call() if self._calls else 0
-            if is_heir or call in self._calls:
-                self.left.inherit(call)
+            if inherits := is_heir or call in self._calls:
+                self.left.inherit(self._inheritance.receive(call))
+            if not (recording.is_on or self._is_known):
+                self._inheritance.admit_blindness(run)
+            elif recording.is_on and (inherits or self._told != self._to_tell()):
+                self._tell_recorder(run)
             if self.left.watched:
-                system_uses.mind_readers()
+                file_uses.mind_listings()
                 store_uses.mind_readers(self._wrote_chunk)
 
-    def require_current(self) -> None:
-        """Raise if the scheduler has cancelled or replaced this run."""
-        with self._lock:
-            if not self.is_in_batch:
-                raise InterruptedError("this run has ended, so may begin no file")
-            with self._at_work():
-                self._teller.ask(Event.ASKS)
-
-    def signature(self) -> str:
-        return lost_drafts.signature(self._running())
+    def ask_leave(self, *, has_writers: bool) -> None:
+        """For a run that is about to start, if it could act without its recorder's knowing."""
+        if self._is_known and not has_writers:
+            self._words[OUTLETS] = 0
+        elif self._is_known or not recording.is_on or recording.ask(HasOutlets()):
+            self._teller.put(Event.ACTS)
 
     def use(self, path: str, use: Use) -> Finish | None:
         """The task is about to. Gives what to call once the file is closed."""
-        if (use in _CONCERN_ITS_OWN and not self.run) or (
-            use in PASSIVE and not self.minds_reads()
-        ):
+        if use in PASSIVE and not self.minds_reads():
             return None
         if self._channel.is_asking():  # a finaliser or a signal's handler has cut in
             return None
@@ -117,18 +149,9 @@ class BegunFiles:
             if not self.is_in_batch:
                 return None
             with self._at_work():
-                if use is Use.TRY:
-                    self._sightings.tries(path)
-                    return None
-                if use is Use.SURVEY:
-                    self._sightings.lists(*os.path.split(path))
-                    return None
-                if use is Use.RUN:
-                    lost_drafts.remove(self._running().graph, self._teller.is_over)
-                    return None
-                if self.left.watched and use not in (*_CONCERN_ITS_OWN, Use.ROOT):
+                if self.left.watched and use is not Use.ROOT:
                     self.left.use(path, use)
-                finish = self._write(path, use)
+                finish = self._own.begin(path, use)
                 left, unseen = self.left, self.left.take_unseen(path)
         for file in unseen:  # without the lock, which the storage's own thread may need
             remaining = remote_files.settle(file, path)
@@ -141,79 +164,82 @@ class BegunFiles:
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
         with self._at_work():
-            has_unclosed = self._own.has_unclosed()
+            has_unclosed = self._own.has_unclosed() or (
+                recording.is_on and recording.ask(HasUnclosed())
+            )
         if has_unclosed:  # it may be garbage, which a serial run would close as it exits
             gc.collect()
         with self._at_work():
-            self.left.conclude(self._own.was_temporary)
-            self._end(Event.DIED if self.is_stopped else Event.RETURNED)
+            account = self._take_account(has_returned=True)
+            if account.contested:
+                raise _contested(account)
+            self.left.conclude()
+            self._inheritance.conclude(account)
+            self._end(Event.RETURNED)
 
-    def fail(self, error: BaseException) -> None:
-        """It has raised this, which is yet to be sent to its user."""
-        if not self.run:
-            return
+    def fail(self, error: BaseException) -> BaseException:
+        """It has raised this. Gives the error to send to its user."""
+        if not self.run and self._words[NOTED] != self._running().assignment:
+            return error
         with self._at_work():
-            self.is_stopped |= not isinstance(error, Exception | SystemExit)
-            self._own.fail(error)
+            account = self._take_account(has_returned=False)
+            self._own.fail()
+            if not isinstance(error, UnfinishedFile | ContestedFile):  # the kernel had no words
+                if refusal := account.misread and UnfinishedFile(os.fsdecode(account.misread)):
+                    error = _caused_by(refusal, error)
+                elif account.contested:
+                    error = _caused_by(_contested(account), error)
+            if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+                if account.has_kept:
+                    error.add_note(_KEPT)
+                if self._inheritance.has_records:
+                    error.add_note(_SET_ASIDE)
+            unfinished = [*account.written, *(file.path for file in self._unfinished())]
             if isinstance(error, UnfinishedFile):
                 self.left.named(error)
-            elif paths := [os.fsdecode(file.path) for file in self._unfinished()]:
+            elif paths := [*map(os.fsdecode, dict.fromkeys(reversed(unfinished)))]:
                 with contextlib.suppress(Exception):
-                    error.add_note(f"The task had not finished writing {listed(sorted({*paths}))}.")
+                    error.add_note(f"The task may not have finished writing {listed(paths)}.")
+        return error
 
     def end_batch(self, *, has_raised: bool) -> None:
         with self._lock:
             if self.run:
                 with self._at_work():
-                    ending = Event.RAISED if has_raised else Event.RETURNED
-                    self._end(Event.DIED if self.is_stopped else ending)
-            self.is_in_batch = self.is_stopped = False
+                    self._end(Event.RAISED if has_raised else Event.RETURNED)
+            self.is_in_batch = False
 
-    def _write(self, path: str, use: Use) -> Finish | None:
-        own, guesses = self._own, self._guesses
-        if use not in PASSIVE and not (self.is_stopped or own.has_failed):
-            guesses.review_folders()
-        match use:
-            case _ if use in PASSIVE:
-                guesses.found(path)
-            case Use.REMOVE:
-                own.removes(path)
-            case Use.ARRIVE:
-                own.replaced(path)
-                guesses.withdraw(path, Event.FINISHED)
-            case Use.MOVE_ON:
-                if not (self.is_stopped or own.has_failed):
-                    own.move_on()
-                    guesses.move_on()
-            case Use.FAIL:
-                own.program_failed()
-                guesses.program_failed()
-            case Use.FOLDER:
-                guesses.makes_folder(path)
-            case Use.HOLD:
-                guesses.held(path)
-            case Use.SCRATCH:
-                guesses.added_to(path)
-            case Use.MISS | Use.PASS | Use.REDIRECT | Use.RAW:
-                if path.startswith("/") and not own.covers(path):
-                    guesses.note(path, use)
-                    if use is Use.MISS and path in guesses.files:
-                        self._sightings.watch()
-            case _:
-                guesses.fills_folders_of(path)
-                finish = own.begin(path, use)
-                guesses.withdraw(path) if own.covers(f"{path}/") else guesses.added_to(path)
-                return finish
-        return None
+    def _to_tell(self) -> tuple[frozenset[str], str, Filling]:
+        return self._watched, _cache(), Filling() if self._is_known else self._filling
+
+    def _tell_recorder(self, run: Run) -> None:
+        inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
+        self._told = *_, filling = self._to_tell()
+        if debts or filling.folders or any(path.startswith("/") for path in self.left.watched):
+            stop_at(looks=False)
+            stop_at(looks=True)
+            self._stops_at_looks = True
+        cache = os.fsencode(os.path.realpath(_cache()))
+        watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
+        recording.ask(Watch(run, cache, *watched, debts, filling))
+
+    def _take_account(self, *, has_returned: bool) -> Account:
+        assert self.run is not None
+        if recording.is_on:
+            is_connected = bool(self._inheritance.debts and psutil.Process().net_connections())
+            self._account = recording.ask(Report(self.run, has_returned, is_connected))
+            self.left.merge(self._account.met, os.fsdecode(self._account.misread))
+        elif has_returned and self._inheritance.debts:  # and all that it can do is look
+            (payments := Payments(self._inheritance.debts)).has_heard = True
+            self._account = Account(owed=payments.outstanding()[0])
+        return self._account
 
     def _from_any_thread(self, finish: Finish) -> Finish:
-        process, own, was_stopped = os.getpid(), self._own, self.is_stopped
+        process, own = os.getpid(), self._own
 
         def closed(closing: Closing) -> None:
             if os.getpid() != process:
                 return
-            if self.is_stopped and not was_stopped:
-                closing = closing._replace(is_cut=True)
             if file_watch.thread.is_ours or self._channel.is_asking():  # a finaliser has cut in
                 self._deferred.append(lambda: finish(closing))
                 return
@@ -224,22 +250,6 @@ class BegunFiles:
 
         return closed
 
-    def _look_around(self) -> None:
-        """For the thread of ``Sightings``."""
-        own, outputs = self._own, sightings.outputs()
-        with self._lock:
-            if own is not self._own:
-                return
-            goes_on = not (self.is_stopped or own.has_failed)
-            for path in outputs:
-                self._guesses.held(path)
-                if self._sightings.is_new(path) and not (own.covers(path) or path in own.created):
-                    if goes_on:
-                        self._guesses.move_on()
-                    self._guesses.sighted(path)
-            if goes_on:
-                self._guesses.review_folders(is_aside=True)
-
     def _wrote_chunk(
         self, address: str, key: Any, was_missing: bool, cells: set[Cell] | None
     ) -> None:
@@ -248,45 +258,39 @@ class BegunFiles:
 
     @contextlib.contextmanager
     def _at_work(self) -> Iterator[None]:
-        with self._lock:
-            was_ours, file_watch.thread.is_ours = file_watch.thread.is_ours, True
-            try:
-                if self.run and self.run != self._running() and not self._own.has_failed:
-                    self._end(Event.RETURNED)  # it used a file as its result was encoded
-                self.run = self.run or self._running()
-                yield
-                while self._deferred:
-                    self._deferred.pop()()
-            finally:
-                file_watch.thread.is_ours = was_ours
+        is_seen = self._stops_at_looks and self._words[RUNNING]
+        unseen = recording.unrecorded() if is_seen else contextlib.nullcontext()
+        with self._lock, file_watch.unwatched(), unseen:
+            if self.run and self.run != self._running() and not self._own.has_failed:
+                self._end(Event.RETURNED)  # it used a file as its result was encoded
+            self.run = self.run or self._running()
+            yield
+            while self._deferred:
+                self._deferred.pop()()
 
     def _unfinished(self) -> list[BegunFile]:
-        files = *self._own.files(), *self._guesses.files.values()
-        return [file for file in files if file.is_remote or half_files.is_left(file)]
+        return [x for x in self._own.files() if x.is_remote or half_files.is_left(x)]
 
     def _call(self) -> int:
         name = f"{client_of(self._running().graph)} {self._key()!a}"
         return xxh3_64_intdigest(name.encode()) >> 1 | 1
 
     def _end(self, event: Event) -> None:
-        if event is Event.RAISED and (unfinished := self._unfinished()):
-            self._leave(unfinished)
-        elif self._own.files() or self._guesses.files:
-            ending = Event.DIED if event is Event.DIED else Event.RETURNED
-            self._teller.tell(ending, waits=bool(self._own.files()))
+        account = self._account
+        has_records = self._own.files() or account.has_log or self._inheritance.has_records
+        if has_records and event is Event.RAISED:
+            self._leave()
+        elif has_records and not self._teller.put(event).is_superseded and account.has_kept:
+            recording.ask(Discard())
         self._reset()
 
-    def _leave(self, files: list[BegunFile]) -> None:
+    def _leave(self) -> None:
         """Say how they are, so that a retry can tell whether their user has mended them."""
-        if not open_files.paths().isdisjoint(os.fsdecode(file.path) for file in files):
+        if self._account.has_unclosed:
             gc.collect()
-        for file in files:
-            if not file.is_remote:
-                may_grow = not open_files.is_at_rest(os.fsdecode(file.path))
-                file = file._replace(left_as=half_files.sight_of(file.path), may_grow=may_grow)
-            self._teller.tell(Event.AMENDS, file)
-        for path in self._guesses.files.keys() - {os.fsdecode(file.path) for file in files}:
-            self._guesses.withdraw(path)
+        for file in self._unfinished():
+            left_as = None if file.is_remote else half_files.sight_of(file.path)
+            self._teller.tell(Event.AMENDS, file._replace(left_as=left_as))
         call = 0
         with contextlib.suppress(Exception):  # its graph has gone, and nothing will be retried
             call = self._call()
@@ -294,7 +298,22 @@ class BegunFiles:
 
     def _reset(self) -> None:
         self.run = None
+        self._account = _NOTHING
         self._deferred.clear()
-        self._own, self._guesses = OwnFiles(self._teller), Guesses(self._teller)
-        self._sightings.forget()
-        self.left = LeftFiles(self._teller, self._watched)
+        self._inheritance.forget()
+        self._own, self.left = OwnFiles(self._teller), LeftFiles(self._teller, self._watched)
+
+
+def _contested(account: Account) -> ContestedFile:
+    path = os.fsdecode(account.contested)
+    return ContestedFile(path, scratch_files.explained(path))
+
+
+def _cache() -> str:
+    """Where programs are to keep what they can make again, by the XDG specification."""
+    return os.getenv("XDG_CACHE_HOME") or f"{os.getenv('HOME', '')}/.cache"
+
+
+def _caused_by(error: BaseException, cause: BaseException) -> BaseException:
+    error.__cause__ = cause
+    return error.with_traceback(cause.__traceback__)

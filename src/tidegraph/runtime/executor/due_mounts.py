@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
-from tidegraph.runtime.confinement.paths import is_remote_kind, mount_table
+from tidegraph.graph.mounts import is_remote_kind, mount_table
 from tidegraph.runtime.executor.journal import clock
 
 _ENTRY: Final = re.compile(r"^[ \t]*[^#\s]\S*[ \t]+(/\S+)[ \t]+(\S+)[ \t]*(\S*)", re.MULTILINE)

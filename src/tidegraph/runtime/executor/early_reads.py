@@ -15,10 +15,10 @@ import time
 import traceback
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
-from tidegraph.graph.recipes import permits
+from tidegraph.graph.recipes import anchors
 from tidegraph.graph.recipes.chunk_keys import has_chunk
 from tidegraph.graph.recipes.environment import Unfinished
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
@@ -48,6 +48,7 @@ class EarlyReads:
         self.refused: str | None = None  # in this run, which may have caught the error
         self._by_target: dict[str, list[tuple[Unfinished, Box]]] = {}
         self._by_folder = defaultdict[str, list[str]](list)
+        _globs.activate(True)
 
     def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
         self.refused = None
@@ -61,6 +62,10 @@ class EarlyReads:
                 self._by_target.setdefault(target, []).append((write, regions.get(target, [])))
                 if target not in regions:  # or else this graph's own stores may open that folder
                     self._by_folder[posixpath.dirname(target)].append(target)
+
+    def install(self) -> None:
+        """Without waiting for a graph to need its hooks."""
+        self._hooks.activate(True)
 
     def check(self, address: str) -> None:
         """It is a file, a part of an array, or a folder that is read as one data set."""
@@ -122,6 +127,7 @@ class EarlyReads:
         looks: dict[str, dict[str, Callable[..., None]]] = {
             **{module: dict.fromkeys(names, opens) for module, names in OPENERS.items()},
             "os": {"listdir": lists, "scandir": lists, "system": runs},
+            "glob": {"_StringGlobber.scandir": lists},  # by which Python 3.13's pathlib searches
             "genericpath": {"exists": tests, "isfile": tests},
             "pathlib": {"Path.exists": tests, "Path.is_file": tests},
             "subprocess": {"Popen.__init__": runs},
@@ -142,21 +148,33 @@ def _after(look: Callable[..., None]) -> Hook:
 
 
 def _may_go_on(write: Unfinished, target: str) -> bool:
-    while target and not os.path.isdir(target):  # ``exists`` has a hook, which leads here
-        target = target.rpartition("/")[0]
-    if write.is_concealed and permits.are_unreadable(f"{target}/{write.fence}"):
-        return True
-    while target and not permits.stands(f"{target}/{write.fence}"):
-        target = target.rpartition("/")[0]
-    return bool(target) or not write.fence
+    names = list(map(os.fsdecode, write.fences))
+    pairs = zip(names[::2], names[1::2], strict=True)
+    over = (x for x in pairs if f"{target}/".startswith(os.path.realpath(x[0]).rstrip("/") + "/"))
+    if not names:
+        return not write.fence
+    return any(anchors.holds(fence, folder) for folder, fence in over)
 
 
 def sought() -> str | None:
     """The pattern of the names that a listing is made for. An import wants none of ours."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         module = str(frame.f_globals.get("__name__")).partition(".")[0]
-        if module in ("glob", "pathlib") and type(pattern := frame.f_locals.get("pattern")) is str:
+        is_search = module in ("glob", "pathlib") or frame.f_code is _searching.__code__
+        if is_search and type(pattern := frame.f_locals.get("pattern")) is str:
             return posixpath.basename(pattern)
         if module == "importlib":
             return None
     return "*"
+
+
+def _glob(original: Any, path: Any, pattern: Any, **named: Any) -> Iterator[Any]:
+    return _searching(original(path, pattern, **named), str(pattern))
+
+
+def _searching(found: Iterator[Any], pattern: str) -> Iterator[Any]:
+    """Since Python 3.13, no frame of pathlib's own has the pattern while it searches."""
+    yield from found
+
+
+_globs: Final = Hooks({"pathlib": {"Path.glob": _glob}})

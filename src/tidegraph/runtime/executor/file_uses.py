@@ -1,210 +1,217 @@
-"""See which files a task opens, and when it has finished with those that it writes.
+"""The few things about a task's use of local files that the kernel cannot say.
 
-Python's ``open`` serves most of pandas and NumPy too. Libraries that open files in C are met at
-their Python entrances. An audit hook would see no closing, and would slow every task's ``id()``.
+Those are which files are the ``logging`` module's, which it reads before it writes them, what a
+listing is made for, and which call of a library's reads a path. The last is for ``early_reads`` and
+``near_modules``, which raise in its place.
 """
 
 import _io
 import builtins
+import contextlib
 import functools
-import inspect
+import glob
 import io
+import logging
 import os
+import re
 import sys
-import tempfile
-import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import (
-    cut_uploads,
+    early_reads,
     file_watch,
-    lasting,
-    open_files,
+    near_modules,
+    recording,
+    scratch_files,
     store_uses,
-    system_uses,
     uploads,
 )
-from tidegraph.runtime.executor.file_watch import Closing, Finish, Use, opening, report
+from tidegraph.runtime.executor.file_watch import Finish, Use, report
+from tidegraph.runtime.executor.journal import RUNNING
 
-_BY_MODE: Final = {"w": Use.REPLACE, "x": Use.CREATE, "a": Use.UPDATE, "+": Use.UPDATE}
-_READERS: Final = "tidegraph", "pathlib", "gzip", "fsspec", "numpy", "pandas", "xarray"
+_MOST_READ: Final = 4096
+_WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
+_NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 
-_hdf5_closers: Final[dict[str, Callable[[], None]]] = {}  # by real path
+_read: Final[dict[str, int]] = {}  # the run that last read each name
+_words: Sequence[int] = ()  # as in ``Journal.run``
 
 
-def watch(watcher: Callable[[str, Use], Finish | None], minds_reads: Callable[[], object]) -> None:
+def watch(
+    watcher: Callable[[str, Use], Finish | None],
+    minds_reads: Callable[[], object],
+    words: Sequence[int],
+) -> None:
     """The watcher is given each real path before it is used, and may raise."""
+    global _words
+    _words = words
     file_watch.watcher, file_watch.minds_reads = watcher, minds_reads
     os.register_at_fork(after_in_child=_disown)
-    watched = functools.update_wrapper(_Open(), open)
+    watched = _Hooked(_opens, open)
     for module in (builtins, io, _io):
         vars(module)["open"] = watched
     for name, alias in (("bz2", "_builtin_open"), ("tarfile", "bltn_open")):
         if name in sys.modules:
             setattr(sys.modules[name], alias, watched)
-    system_uses.install()
-    for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS, cut_uploads.HOOKS):
+    for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS):
         Hooks(hooks, everywhere=False).activate(True)
 
 
+@functools.cache
+def mind_listings() -> None:
+    """These hooks are installed only once there is something to meet."""
+    for name in ("listdir", "scandir"):
+        _replace(os, name, _lists)
+    if hasattr(globber := getattr(glob, "_StringGlobber", None), "scandir"):
+        globber.scandir = os.scandir  # type: ignore[union-attr]  # for Python 3.13's pathlib
+
+
+@functools.cache
+def mind_looks() -> None:
+    mind_listings()
+    for module, name in ((os, "stat"), (os, "access"), (os.path, "lexists")):
+        _replace(module, name, _looks)
+    _replace(os, "lstat", _passes)
+    if hasattr(globber := getattr(glob, "_StringGlobber", None), "lstat"):
+        globber.lstat = os.lstat  # type: ignore[union-attr]
+    _replace(os, "system", _system)
+    Hooks({"subprocess": {"Popen.__init__": _starts}}, everywhere=False).activate(True)
+
+
 def _disown() -> None:
+    global _words
+    _words = [-1] * len(_words)  # since a fork has no journal
     file_watch.watcher, file_watch.minds_reads = None, bool
 
 
-def _use_in(mode: Any) -> Use:
-    letters = "x" if mode == "w-" else mode if isinstance(mode, str) else "r"
-    return next((use for letter, use in _BY_MODE.items() if letter in letters), Use.READ)
+def _replace(module: Any, name: str, hook: Hook) -> None:
+    """Wherever it has been imported to, and in its first home, which is where a pickle names it."""
+    wrapper = _Hooked(hook, original := getattr(module, name))
+    for abilities in (getattr(os, x) for x in dir(os) if x.startswith("supports_")):
+        if isinstance(abilities, set) and original in abilities:
+            abilities.add(wrapper)
+    for place in [x for x in sys.modules.values() if type(x) is type(sys)]:
+        if vars(place).get(name) is original:
+            setattr(place, name, wrapper)
 
 
-class _Open:
-    """Like the built-in function, it does not become a method in a class."""
+class _Hooked:
+    """Like a built-in function, it does not become a method in a class."""
 
-    __wrapped__: Any
+    __name__: str
 
-    def __call__(self, file: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
-        try:
-            if mode in ("r", "rb") and not file_watch.minds_reads():
-                return self.__wrapped__(file, mode, *args, **named)
-            return self._watched(file, mode, *args, **named)
-        except FileNotFoundError:
-            if "r" in mode and _is_a_test():
-                report(file, Use.TRY)
-            raise
+    def __init__(self, hook: Hook, original: Any) -> None:
+        functools.update_wrapper(self, original)
+        self._call = functools.partial(hook, original)
 
-    def _watched(self, file: Any, mode: Any, *args: Any, **named: Any) -> Any:
-        use, frame = _use_in(mode), sys._getframe(1).f_back
-        caller = str(frame and frame.f_globals.get("__name__"))
-        if use is not Use.READ and (caller == "tempfile" or type(file) is int):
-            opened = self.__wrapped__(file, mode, *args, **named)
-            finish = file_watch.report_address(open_files.path_of(opened.fileno()), Use.WRAP)
-            with opening(finish) as closed:
-                return _closing(opened, closed)
-        is_mapped = caller.endswith(".memmap")  # NumPy closes it at once, and writes it later
-        if use is not Use.READ and isinstance(file, str | bytes | os.PathLike):
-            is_new = (use is Use.UPDATE or is_mapped) and not os.path.exists(file)
-            if caller == "logging" or (is_new and use is Use.UPDATE):
-                use = Use.SCRATCH
-            elif is_new and is_mapped:
-                use = Use.FILL
-        with opening(report(file, use)) as closed:
-            opened = self.__wrapped__(file, mode, *args, **named)
-        return _closing(opened, None if is_mapped else closed)
+    def __call__(self, /, *args: Any, **named: Any) -> Any:
+        return self._call(*args, **named)
 
     def __reduce__(self) -> str:
-        return "open"
+        return self.__name__
 
 
-def _is_a_test() -> bool:
-    """Whether a read that fails is the task's own, which may then make the file."""
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
-    reader = next((x for x in frames if file_watch.package_of(x) not in _READERS), None)
-    return bool(reader and file_watch.is_own(reader) and next(file_watch.own_frames(), None))
+def _use_in(mode: Any) -> Use:
+    return Use.WRITE if isinstance(mode, str) and set(mode) & set("wxa+") else Use.READ
 
 
-def _closing(opened: Any, closed: Callable[[], None] | None) -> Any:
-    if closed is not None:
-        buffer = getattr(opened, "buffer", opened)
-        file_watch.after_close(raw := getattr(buffer, "raw", buffer), closed)
-        if raw is not opened:
-            _flush_first(opened, closed)
+def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
+    use = Use.READ if mode in ("r", "rb") else _use_in(mode)
+    if use is Use.READ and scratch_files.drawn and isinstance(file, str | os.PathLike):
+        scratch_files.note_read(os.fspath(file))
+    if use is Use.WRITE or file_watch.minds_reads():
+        report(file, use)
+    name = os.fspath(file) if isinstance(file, str | os.PathLike) else None
+    if use is Use.WRITE and name and recording.is_on and _read.get(name) == _words[RUNNING]:
+        recording.ask(recording.Updates(os.fsencode(os.path.realpath(name))))
+    if near_modules.told and use is Use.READ:
+        with near_modules.unseen(file, is_judged=False):
+            opened = original(file, mode, *args, **named)
+    else:
+        opened = original(file, mode, *args, **named)
+    if use is Use.READ and name:
+        if len(_read) > _MOST_READ:
+            _read.clear()
+        _read[name] = _words[RUNNING]
     return opened
 
 
-def _flush_first(opened: Any, closed: Callable[[], None]) -> None:
-    """If its last flush fails, as on a full disk, Python closes the raw file with no sign of it."""
-    held = lasting.Reference(opened)
-
-    def close() -> None:
-        if (own := held()) is None or own.closed:
-            return
-        try:
-            own.flush()
-        except OSError:
-            closed()
-            raise
-        finally:
-            type(own).close(own)
-
-    opened.close = close
+def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:
+    if named.get("dir_fd") is None:
+        report(path, Use.LOOK)
+    return _passes(original, path, *args, **named)
 
 
-def _opened_by(
-    args: tuple[Any, ...], named: dict[str, Any], parameter: str, default_mode: str = "r"
-) -> tuple[Any, Use]:
-    """By these arguments of a class of open files."""
-    mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode", default_mode)
-    path: Any = args[0] if args else named.get(parameter)
-    use = _use_in(mode)
-    is_path = isinstance(path, str | bytes | os.PathLike)
-    if use is Use.UPDATE and is_path and not os.path.exists(path):
-        return path, Use.FILL  # its task may count on what it has added so far
-    if use is Use.READ and is_path and _is_a_test() and not os.path.exists(path):
-        report(path, Use.TRY)
-    return path, use
+def _passes(original: Any, path: Any, *args: Any, **named: Any) -> Any:
+    if not near_modules.told:
+        return original(path, *args, **named)
+    with near_modules.unseen(path, is_judged=near_modules.is_resolving()):
+        return original(path, *args, **named)
 
 
-def _handle(parameter: str, default_mode: str) -> Hook:
+def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
+    _report_words(args[0] if args else named.get("args"), named.get("cwd"))
+    original(own, *args, **named)
+
+
+def _system(original: Any, command: Any) -> Any:
+    _report_words(command, None)
+    return original(command)
+
+
+def _report_words(command: Any, folder: Any) -> None:
+    """A program cannot be made to raise, so each argument, and each word of one, is a look."""
+    paths = []
+    with contextlib.suppress(TypeError):  # the library will say what is wrong with it
+        parts = command[1:] if isinstance(command, list | tuple) else [command]
+        words = {x for text in map(os.fsdecode, parts) for x in (text, *_WORD.findall(text))}
+        top = os.fsdecode(folder or "")
+        paths = [os.path.join(top, x) for x in sorted(words) if not _NO_PATH.fullmatch(x)]
+    for path in paths if near_modules.beside or near_modules.lacking else ():
+        near_modules.refuse_look(os.path.abspath(path), Use.LIST if "*" in path else Use.PASS)
+
+
+def _lists(original: Any, path: Any = None) -> Any:
+    is_named = path is None or isinstance(path, str | bytes | os.PathLike)
+    if is_named and file_watch.minds_reads() and (pattern := early_reads.sought()):
+        report(os.path.join(os.fsdecode(path or "."), pattern), Use.LIST)
+    with near_modules.unseen(path, is_judged=file_watch.watcher is not None):
+        return original(path)
+
+
+def _report_handle(args: tuple[Any, ...], named: dict[str, Any], parameter: str) -> None:
+    mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode")
+    report(args[0] if args else named.get(parameter), _use_in(mode))
+
+
+def _handle(parameter: str) -> Hook:
     """For the ``__init__`` of a class of open files."""
 
     def hook(original: Any, own: Any, *args: Any, **named: Any) -> None:
-        with opening(report(*_opened_by(args, named, parameter, default_mode))) as closed:
-            original(own, *args, **named)
-        if closed is not None:
-            own._tidegraph_closed = closed
+        _report_handle(args, named, parameter)
+        original(own, *args, **named)
 
     return hook
 
 
-def _close(original: Any, own: Any) -> None:
-    closed = vars(own).pop("_tidegraph_closed", bool)
-    original(own)
-    closed()
-
-
-def _open_hdf5(original: Any, own: Any, *args: Any, **named: Any) -> None:
-    """HDF5 closes a file with the last of its objects, whichever that is."""
-    path, use = _opened_by(args, named, "name")
-    with opening(report(path, use)) as closed:
-        original(own, *args, **named)
-    if closed is not None and (real := os.path.realpath(os.fsdecode(path))) in open_files.paths():
-        _hdf5_closers[real] = closed
-        own._tidegraph_last = _LastOfHdf5()
-    elif closed is not None:  # its driver keeps other files, or none
-        own._tidegraph_closed = closed
-
-
-def _make_hdf5_object(original: Any, own: Any, *args: Any, **named: Any) -> None:
-    original(own, *args, **named)
-    if _hdf5_closers:
-        own._tidegraph_last = _LastOfHdf5()
-
-
-def _close_hdf5(original: Any, own: Any) -> None:
-    _close(original, own)
-    _notice_hdf5_closings()
-
-
-def _notice_hdf5_closings() -> None:
-    for path in list(_hdf5_closers):
-        if not open_files.is_open(path):
-            _hdf5_closers.pop(path, bool)()
-
-
-class _LastOfHdf5:
-    """An attribute that is let go after its object's identifier, which came first."""
-
-    def __del__(self) -> None:
-        _notice_hdf5_closings()
+def _opens_hdf5(original: Any, own: Any, *args: Any, **named: Any) -> Any:
+    """HDF5 does not wait for its lock, so tasks that add to one file take turns at it."""
+    _report_handle(args, named, "name")
+    name, mode = (*args, named.get("name"))[0], (*args[1:], named.get("mode"))[0]
+    adds = mode in ("a", "r+") and recording.is_on and _words[RUNNING] > 0
+    if adds and isinstance(name, str | bytes | os.PathLike):
+        recording.ask(recording.Locks(os.fsencode(os.path.realpath(name))))
+        with contextlib.suppress(FileExistsError):  # another has made it since HDF5 looked
+            return original(own, *args, **named)
+    return original(own, *args, **named)
 
 
 def _stand_in(module: str, parameter: str) -> Hook:
     """A class of open files that is written in C cannot be changed, so a subclass passes for it."""
 
     def make(original: Any) -> type:
-        closers: dict[int, Callable[[], object]] = {}  # its own attributes may go into the file
-
         class Passing(type):
             def __instancecheck__(cls, instance: Any) -> bool:
                 return type.__instancecheck__(original if cls is File else cls, instance)
@@ -213,35 +220,12 @@ def _stand_in(module: str, parameter: str) -> Hook:
                 return type.__subclasscheck__(original if cls is File else cls, subclass)
 
             def __call__(cls, *args: Any, **named: Any) -> Any:
-                path, use = _opened_by(args, named, parameter)
-                with opening(report(path, use) if cls is File else None) as closed:
-                    own = super().__call__(*args, **named)
-                if closed is not None:
-                    closers[id(own)] = closed
-                return own
+                _report_handle(args, named, parameter)
+                return super().__call__(*args, **named)
 
         class File(original, metaclass=Passing):  # type: ignore[misc]
             __slots__ = ()
             __module__, __qualname__ = module, original.__name__
-
-            def __init__(self, *args: Any, **named: Any) -> None:
-                """A further subclass may take other arguments, so it is met only here."""
-                path, use = _opened_by(args, named, parameter)
-                with opening(None if type(self) is File else report(path, use)) as closed:
-                    if original.__init__ is not object.__init__:
-                        super().__init__(*args, **named)
-                if closed is not None:
-                    closers[id(self)] = closed
-
-            def close(self) -> Any:
-                closed = closers.pop(id(self), bool)
-                memory = super().close()
-                closed()
-                return memory
-
-            def __del__(self) -> None:
-                if id(self) in closers:
-                    self.close()
 
         File.__name__ = original.__name__
         return File
@@ -249,102 +233,20 @@ def _stand_in(module: str, parameter: str) -> Hook:
     return make
 
 
-def _saver(parameter: str, use_of: Callable[[dict[str, Any]], Use], inner: str = "") -> Hook:
-    """For a function that writes all of a file, or of the ``inner`` part of a store."""
-
-    def hook(original: Any, *args: Any, **named: Any) -> Any:
-        try:
-            given = inspect.signature(original).bind(*args, **named).arguments | named
-        except TypeError:
-            return original(*args, **named)
-        path, finish_root = store_uses.place_of(given.get(parameter)), None
-        if path and given.get(inner):
-            path, finish_root = f"{path}/{given[inner]}", report(path, Use.ROOT)
-        use, is_lazy = use_of(given), not given.get("compute", True)
-        if is_lazy and path and "://" not in path and not os.path.exists(path):
-            use = Use.FILL
-        finish = store_uses.report(path, use)
-        result = original(*args, **named)
-        for own in filter(None, () if is_lazy else (finish, finish_root)):
-            own(Closing())
-        return result
-
-    return hook
-
-
-def _use_of_netcdf(given: dict[str, Any]) -> Use:
-    return _use_in(given.get("mode", "w"))
-
-
-def _use_of_zarr(given: dict[str, Any]) -> Use:
-    if given.get("mode") == "w" or given.get("overwrite"):
-        return Use.REPLACE
-    return Use.UPDATE
-
-
-def _use_of_dataset(given: dict[str, Any]) -> Use:
-    """Whether a remote store is new can be told only from the call."""
-    adds = given.get("region") or given.get("append_dim") or given.get("mode") not in (None, "w-")
-    is_remote = "://" in (store_uses.place_of(given.get("store")) or "").removeprefix("file://")
-    return Use.CREATE if is_remote and not adds else _use_of_zarr(given)
-
-
-def _connects(original: Any, database: Any, *args: Any, **named: Any) -> Any:
-    report(database, Use.HOLD)
-    return original(database, *args, **named)
-
-
-def _opens_raster(original: Any, fp: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
-    if mode in ("w", "w+"):
-        report(fp, Use.HOLD)
-    return original(fp, mode, *args, **named)
-
-
-def _make_temporary(original: Any, *args: Any, **named: Any) -> Any:
-    """What is left among a user's own files may be taken for one of them."""
-    made = original(*args, **named)
-    path = os.fsdecode(made[1] if type(made) is tuple else made)
-    file_watch.note_temporary(path, is_systems=os.path.dirname(path) == tempfile.gettempdir())
-    if type(made) is tuple:
-        try:
-            report(path, Use.DRAFT)
-        except BaseException:
-            os.close(made[0])
-            os.unlink(path)
-            raise
-    return made
+def _logs_to(original: Any, handler: logging.FileHandler, *args: Any) -> Any:
+    """A log tells of the lost run too, so it is never undone, and many tasks may share it."""
+    with recording.unrecorded():
+        return original(handler, *args)
 
 
 _HOOKS: Final[dict[str, dict[str, Hook]]] = {
-    "tempfile": {"_mkstemp_inner": _make_temporary, "mkdtemp": _make_temporary},
-    "sqlite3": {"connect": _connects},
-    "rasterio": {"open": _opens_raster},
+    "logging": {"FileHandler._open": _logs_to},
+    "logging.handlers": {
+        "RotatingFileHandler.doRollover": _logs_to,
+        "TimedRotatingFileHandler.doRollover": _logs_to,
+    },
     "netCDF4": {"Dataset": _stand_in("netCDF4", "filename")},
-    "h5py": {
-        "File.__init__": _open_hdf5,
-        "File.close": _close_hdf5,
-        "HLObject.__init__": _make_hdf5_object,
-    },
-    "tables": {"File.__init__": _handle("filename", "r"), "File.close": _close},
+    "h5py": {"File.__init__": _opens_hdf5},
+    "tables": {"File.__init__": _handle("filename")},
     "pyarrow": {"OSFile": _stand_in("pyarrow", "path")},
-    "pyarrow.parquet": {
-        "ParquetWriter.__init__": _handle("where", "w"),
-        "ParquetWriter.close": _close,
-        "write_to_dataset": _saver("root_path", lambda _: Use.UPDATE),
-    },
-    "xarray": {
-        "Dataset.to_netcdf": _saver("path", _use_of_netcdf),
-        "DataArray.to_netcdf": _saver("path", _use_of_netcdf),
-        "DataTree.to_netcdf": _saver("filepath", _use_of_netcdf),
-        "Dataset.to_zarr": _saver("store", _use_of_dataset, "group"),
-        "DataArray.to_zarr": _saver("store", _use_of_dataset, "group"),
-        "DataTree.to_zarr": _saver("store", _use_of_dataset, "group"),
-    },
-    "rioxarray.raster_array": {
-        "RasterArray.to_raster": _saver("raster_path", lambda _: Use.REPLACE)
-    },
-    "zarr": {
-        "save": _saver("store", _use_of_zarr, "path"),
-        "save_array": _saver("store", _use_of_zarr, "path"),
-    },
 }

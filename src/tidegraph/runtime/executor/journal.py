@@ -37,7 +37,7 @@ MOST_RUNS: Final = 4096
 ROW: Final = struct.Struct("5Q")  # size, fingerprint, microseconds, end, spare's descriptor
 ROW_WORDS: Final = 5
 PASSED_ON: Final = 1 << 32  # in place of a spare
-ROWS_AT: Final = 256
+ROWS_AT: Final = 320
 DATA_AT: Final = ROWS_AT + MOST_RUNS * ROW.size
 MAPPED: Final = 1 << 20
 """A result may reach past this, through the descriptor. Only a divided unit's values follow it."""
@@ -47,6 +47,16 @@ _FINISHED_AT: Final = 64
 _LEASE_AT: Final = 128
 _NOTICE_AT: Final = 192
 _NOTICED_AT: Final = 200
+_RUN_AT: Final = 208
+
+GRAPH, TASK, RUNNING, CHANGING, ACTING, NOTED, STOPPING, LEAVE, OUTLETS, UNSEEN = range(10)
+"""The words of ``Journal.run``. From the third to the seventh they are assignments, or else 0.
+
+The executor says which run is under way. Its ``recorder`` says which was the last to change a path
+and to act in any way, each before that happens, and of which it has an account to give. The worker
+says which it is killing, and whether the batch has leave to act. See ``outlets`` and
+``unseen_paths`` for the last two.
+"""
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The time of cores and leases: the same in every process, and it counts while suspended."""
@@ -62,6 +72,7 @@ class Journal:
         self.lease = memoryview(self.memory)[_LEASE_AT : _LEASE_AT + 8].cast("d")
         self.notice = memoryview(self.memory)[_NOTICE_AT : _NOTICE_AT + 1]  # see ``notices``
         self.noticed_at = memoryview(self.memory)[_NOTICED_AT : _NOTICED_AT + 8].cast("d")
+        self.run = memoryview(self.memory)[_RUN_AT:ROWS_AT].cast("Q")
         self._rows = memoryview(self.memory)[ROWS_AT:DATA_AT].cast("Q")
         self._tickets = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _TICKETS_AT))
         self._finished = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _FINISHED_AT))
@@ -80,7 +91,7 @@ class Journal:
 
     def begin(self, runs: int) -> None:
         """Prepare for a batch, while the executor is idle."""
-        self._issued = runs
+        self._issued, self.run[LEAVE] = runs, 0
         _libc.sem_init(self._tickets, 1, runs)
         _libc.sem_init(self._finished, 1, 0)
 

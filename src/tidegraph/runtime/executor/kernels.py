@@ -32,6 +32,7 @@ import msgspec
 
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.runtime.confinement import NOWHERE, Policy, confine
+from tidegraph.runtime.executor.recording import unrecorded
 
 _CONFINE_SECONDS: Final = 20
 _SET_PARENT_DEATH_SIGNAL: Final = 1
@@ -106,6 +107,7 @@ def _compile_once(folder: Path, description: bytes) -> bytes:
     return _make_once(path, functools.partial(_compile, description))
 
 
+@unrecorded()
 def _make_once(path: Path, make: Callable[[], bytes], is_needed: bool = True) -> bytes:
     """Wait for whoever is making this file, however slowly, unless they die or are frozen.
 

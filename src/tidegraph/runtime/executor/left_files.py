@@ -7,7 +7,7 @@ import os
 import posixpath
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from tidegraph.protocol.begun import BegunFile, Event, Sight, Start
 from tidegraph.runtime import half_files
@@ -17,7 +17,7 @@ from tidegraph.runtime.executor.file_watch import Use
 from tidegraph.runtime.executor.shards import Cell, Layout
 
 _WRITES: Final = Use.REPLACE, Use.UPDATE, Use.FILL, Use.SCRATCH
-_PROGRAMS: Final = Use.PASS, Use.REDIRECT, Use.RAW
+_SPOILT: Final = Start.EMPTIED, Start.MADE
 _MOST_NAMED: Final = 20
 
 
@@ -34,15 +34,21 @@ class UnfinishedFile(RuntimeError):
         )
 
 
+class Meeting(NamedTuple):
+    """What the kernel saw of one of them."""
+
+    file: BegunFile
+    sight: Sight | None
+    is_written: bool
+    is_afresh: bool
+
+
 @dataclass
 class _Met:
     file: BegunFile
     sight: Sight | None  # as this run met it
-    is_only_inherited: bool = False
     is_written: bool = False
     is_afresh: bool = False
-    is_touched: bool = False  # so its date says nothing
-    is_passed: bool = False  # to a program, which may have written it
     chunks: dict[str, Any] = field(default_factory=dict)  # that Zarr wrote: ``StorePath`` by key
     patches: dict[str, set[Cell]] = field(default_factory=dict)  # of those that are shards
     has_filled_a_gap: bool = False
@@ -51,51 +57,58 @@ class _Met:
 
 
 class LeftFiles:
-    """Of one run."""
+    """Of one run. Its recorder has one for what the kernel sees, and its executor one for hooks."""
 
-    def __init__(self, teller: Teller, watched: frozenset[str]) -> None:
+    def __init__(self, teller: Teller, watched: frozenset[str], *, is_the_kernels: bool = False):
         self.watched = watched
         self.met: dict[str, _Met] = {}
         self.misread: str | None = None
         self.is_concluding = False  # Zarr's thread must not report our own looks, and wait for us
-        self._teller = teller
-        self._asked: set[str] = set()
+        self._teller, self._is_the_kernels = teller, is_the_kernels
+        self._asked: dict[str, list[BegunFile]] = {}  # with the answers that are not met yet
         self._inherited: set[bytes] = set()
+        self._folders: dict[str, BegunFile] = {}  # that were being filled, and are not met yet
 
-    def inherit(self, call: int) -> None:
-        """It answers for those that were surely begun, whether or not we see it meet them."""
-        files = self._teller.ask(Event.INHERITS, call=call).left
+    def inherit(self, files: list[BegunFile]) -> None:
         self.watched |= {os.fsdecode(file.path) for file in files}
         self._inherited = {file.path for file in files}
-        for file in files:
-            if not (file.start.is_guess or file.is_remote):
-                self._take(file, is_only_inherited=True)
 
     def use(self, path: str, use: Use) -> None:
-        """The task is about to. This may wait, until the file is whole or has been set aside."""
+        """The task is about to. This may wait, until the file is whole or has been left."""
         is_remote = not path.startswith("/")
         if use is Use.LIST:
             self._meet_within(*posixpath.split(path))
-        elif use in (Use.READ, Use.PASS) or (is_remote and use in (Use.LOOK, Use.MISS)):
+        elif use is Use.READ or (is_remote and use in (Use.LOOK, Use.MISS)):
             self._meet_within(path, "*")
         elif use is Use.REPLACE:
             self._meet_within(path, "*", only_watched=True)
         self._meet(path)
+        for own in list(around(path, self._folders)):  # to read its files is not to skip it
+            if (own == path and use is not Use.PASS) or use in _WRITES:
+                self._take(self._folders.pop(own), is_sought=True)
         if use is Use.REPLACE or (is_remote and use is Use.MISS):
             for own, met in self.met.items():
                 met.is_afresh |= f"{own}/".startswith(f"{path}/")
         for own in list(around(path, self.met)):
-            met = self.met[own]
-            met.is_only_inherited = False
+            start = (met := self.met[own]).file.start
             met.is_only_patched &= use is Use.MISS
             met.is_afresh |= use is Use.FILL and own == path
-            is_spoilt = met.file.start is Start.EMPTIED and use in (Use.READ, *_WRITES)
-            if is_spoilt and not self._is_mended(met):
+            if start in _SPOILT and use in (Use.READ, *_WRITES) and not self._is_mended(met):
                 self.misread = own
                 raise UnfinishedFile(own)
-            met.is_written |= use in _WRITES
-            met.is_touched |= use is Use.TOUCH
-            met.is_passed |= use in _PROGRAMS
+            # Only Zarr's hooks can tell what a write to a store mends.
+            is_in_store = self._is_the_kernels and start is Start.PARTIAL and os.path.isdir(own)
+            met.is_written |= use in _WRITES and not is_in_store
+
+    def summary(self) -> list[Meeting]:
+        return [Meeting(x.file, x.sight, x.is_written, x.is_afresh) for x in self.met.values()]
+
+    def merge(self, meetings: list[Meeting], misread: str) -> None:
+        self.misread = self.misread or misread or None
+        for file, sight, is_written, is_afresh in meetings:
+            met = self.met.setdefault(os.fsdecode(file.path), _Met(file, sight))
+            met.is_written |= is_written
+            met.is_afresh |= is_afresh
 
     def take_unseen(self, path: str) -> list[BegunFile]:
         """The remote ones that the use of this path has met, for ``saw``."""
@@ -123,14 +136,14 @@ class LeftFiles:
     ) -> None:
         if not posixpath.basename(address).startswith((".z", "zarr.json")):
             for own in around(address, self.met):
-                if (met := self.met[own]).file.start is Start.EMPTIED:
+                if (met := self.met[own]).file.start in (Start.EMPTIED, Start.FOLDER):
                     continue
                 met.chunks[name := address[len(own) + 1 :]], met.is_written = key, True
                 if cells:
                     met.patches.setdefault(name, set()).update(cells)
                 met.has_filled_a_gap |= was_missing and not met.is_only_patched
 
-    def conclude(self, was_temporary: Callable[[str], bool]) -> None:
+    def conclude(self) -> None:
         """The run has returned. Raises if its result cannot be trusted."""
         self.is_concluding = True
         unfinished = [self.misread] if self.misread else []  # whether or not it caught that error
@@ -138,9 +151,7 @@ class LeftFiles:
             if self._is_mended(met):
                 if not self.met.pop(path).file.may_return or os.path.lexists(path):
                     self._teller.tell(Event.CLEARS, met.file)
-            elif met.is_only_patched:  # its record stays, for whoever reads it
-                continue
-            elif not (met.is_only_inherited and (was_temporary(path) or _is_a_lock(met.file))):
+            elif not met.is_only_patched:  # or else its record stays, for whoever reads it
                 unfinished.append(path)
         if unfinished:
             raise UnfinishedFile(*dict.fromkeys(unfinished))
@@ -153,9 +164,9 @@ class LeftFiles:
     def _meet(self, path: str) -> None:
         """If many are left, their folders are watched in their place."""
         near = list(around(path, self.watched))
-        if path not in self._asked and not all(own in self.met for own in near):
-            self._asked.add(path)
-            self._ask(path, lambda own: f"{path}/".startswith(f"{own}/"))
+        if not all(x in self.met or x in self._folders for x in near):
+            about = path if path in self.watched else posixpath.dirname(path)
+            self._ask(about, lambda own: f"{path}/".startswith(f"{own}/"))
 
     def _meet_within(self, folder: str, pattern: str, *, only_watched: bool = False) -> None:
         def is_sought(path: str) -> bool:
@@ -169,21 +180,27 @@ class LeftFiles:
             self._ask(folder, is_sought)
 
     def _ask(self, path: str, is_met: Callable[[str], bool]) -> None:
-        for file in self._teller.ask(Event.MEETS, half_files.describe(path, Start.PARTIAL)).left:
-            if is_met(os.fsdecode(file.path)):
-                self._take(file)
+        """Once, for the records at that path, above it and directly in it."""
+        if path not in self._asked:
+            heard = self._teller.ask(Event.MEETS, half_files.describe(path, Start.PARTIAL))
+            self._asked[path] = heard.left
+        for file in [x for x in self._asked[path] if is_met(os.fsdecode(x.path))]:
+            self._asked[path].remove(file)
+            self._take(file)
 
-    def _take(self, file: BegunFile, *, is_only_inherited: bool = False) -> None:
+    def _take(self, file: BegunFile, *, is_sought: bool = False) -> None:
         if file.is_remote and file.before:  # its upload was never closed
             self.saw(file, None)
         elif file.is_remote:
             met = _Met(file, None, is_only_patched=file.path not in self._inherited, is_unseen=True)
             self.met.setdefault(os.fsdecode(file.path), met)
-        elif not half_files.is_in_sight(file):
+        elif not half_files.is_in_sight(file.path, file.place):
             return
+        elif file.start is Start.FOLDER and not is_sought:
+            if (path := os.fsdecode(file.path)) not in self.met:
+                self._folders[path] = file
         elif half_files.is_left(file) or file.may_return:
-            met = _Met(file, half_files.sight_of(file.path), is_only_inherited)
-            self.met.setdefault(os.fsdecode(file.path), met)
+            self.met.setdefault(os.fsdecode(file.path), _Met(file, half_files.sight_of(file.path)))
         else:
             self._teller.tell(Event.CLEARS, file)
 
@@ -195,12 +212,7 @@ class LeftFiles:
             return not met.chunks or _is_filled(met)
         if file.is_remote:
             return False
-        # A lost run may still be writing, so a change counts only if this one could have made it.
-        may_grow = file.may_grow and not (met.is_passed or file.start is Start.POSSIBLE)
-        may_grow |= met.is_touched and not met.is_passed
-        if file.start.is_guess and not may_grow and half_files.sight_of(file.path) != met.sight:
-            return True
-        return not half_files.is_left(file._replace(left_as=met.sight, may_grow=may_grow))
+        return not half_files.is_left(file._replace(left_as=met.sight, may_grow=True))
 
 
 def around(path: str, among: Container[str]) -> Iterator[str]:
@@ -214,11 +226,6 @@ def around(path: str, among: Container[str]) -> Iterator[str]:
 def listed(paths: tuple[str, ...] | list[str]) -> str:
     more = len(paths) - _MOST_NAMED
     return ", ".join(paths[:_MOST_NAMED]) + f" and {more} more" * (more > 0)
-
-
-def _is_a_lock(file: BegunFile) -> bool:
-    """It was empty before, and is empty still."""
-    return file.was_empty and os.path.getsize(file.path) == 0
 
 
 def _is_filled(met: _Met) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Final
 
 from tidegraph.graph.recipes.environment import Logs
+from tidegraph.values import image_logs
 
 _FIELDS: Final = "name levelno levelname pathname filename module lineno funcName created msecs"
 
@@ -16,6 +17,7 @@ class Forwarder(logging.Handler):
         self._say = say
         self._logs = Logs()
         self._former: dict[str, int] = {}  # levels
+        image_logs.is_forwarded = self._is_wanted
 
     def switch(self, logs: Logs) -> None:
         if logs == self._logs:

@@ -1,6 +1,7 @@
 """What a worker and its executor say over their socket. Results go by the ``journal`` instead."""
 
 import math
+import os
 import struct
 from typing import Final, NamedTuple
 
@@ -51,6 +52,10 @@ class Start(Record):
     variant: Variant = USUAL
     installed: Installed = msgspec.field(default_factory=installed)  # as the worker reported it
     shipped: str = ""  # a folder that it may make if it is not confined, and the worker removes
+    ready: "Ready | None" = None  # which it fills in
+    variables: dict[bytes, bytes] = msgspec.field(default_factory=lambda: dict(os.environb))
+    machine_variables: tuple[str, ...] = ()  # as in ``WorkerConfig``
+    memory_limit: int = 0  # the worker's
 
 
 class Descriptors(NamedTuple):
@@ -59,6 +64,7 @@ class Descriptors(NamedTuple):
     lifeline: int
     stdout: int
     stderr: int
+    recorder: int  # a second socket, over which that sends ``FileNews``
 
 
 class Attached(Record):
@@ -71,6 +77,8 @@ class OpenGraph(Record):
     graph: int
     preamble: bytes
     owner: str = ""  # as in ``Preamble``
+    view: dict[str, str] = {}  # the worker's, if it is to be compared with the client's
+    former: dict[str, str] = {}  # that as this executor began, if it has changed since
 
 
 class CloseGraph(Record):
@@ -93,8 +101,8 @@ class Batch(Record):
     heirs: list[int] = []  # as in ``Heirs``
     submitted: float = math.inf  # when its graph was, by the journal's clock
     retried: bool = False  # as in ``Assign``
-    doubts: list[str] = []  # as in ``Doubts``
     edition: int = 0  # as in ``Heirs``
+    is_known: bool = False  # as in ``Preamble``
 
 
 class Blob(Record):
@@ -113,17 +121,21 @@ class Rest(Record):
 class Ready(Record):
     """The executor has started, and is about to read. No user code has run yet."""
 
+    recorder: int = 0  # its pid
+    unwatched: str = ""  # or else why it has none
+
 
 class Raised(Record):
     """The batch has ended, because the run after the last finished one raised this."""
 
     failure: bytes  # or what it lists, after a ``Look``, or the answer to ``SetAside``
     unseen: int = 0  # see ``mounts``
+    has_written: bool = False  # so a retry may undo files that this process counts on
 
 
 class WantBlob(Record):
     graph: int
-    blob: int
+    blob: int | bytes  # or the digest of a stored one
 
 
 class WantDraw(Record):

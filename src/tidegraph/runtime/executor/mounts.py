@@ -6,7 +6,6 @@ look for the path instead, which takes none of their slots.
 
 import contextlib
 import errno
-import itertools
 import os
 import re
 import sys
@@ -14,6 +13,10 @@ import traceback
 from collections.abc import Callable
 from typing import Final
 
+from tidegraph.errors import PythonMismatch
+from tidegraph.graph import views
+from tidegraph.graph.recipes.anchors import HOME
+from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.wire import Look
@@ -22,7 +25,6 @@ from tidegraph.runtime.executor.absent_arrays import is_absent
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
 _MOST_CAUSES: Final = 8
-_MOST_LISTED: Final = 10_000
 _PATH: Final = re.compile(
     r"""(?<=['"])/[^'"]+|(?:(?<!\S)|(?<=file://))/(?:\S+(?=\)>)|\S*[^\s.,:;])"""
 )
@@ -36,13 +38,26 @@ _LIBRARIES: Final = sys.stdlib_module_names.union(
 )
 
 
+def require(ours: views.View, clients: views.View) -> None:
+    """Raise unless this worker has every mount of a graph's client."""
+    if lacking := views.lacking_for_client(ours, clients, _is_bare):
+        raise RuntimeError(
+            f"this worker lacks the mount {lacking[0]}, which the client has, so tasks could take "
+            f"it for an empty folder. {views.ADVICE}"
+        )
+
+
+def is_too_old(former: views.View, preamble: bytes) -> bool:
+    """Whether this executor began without a mount of that graph's client."""
+    with contextlib.suppress(PythonMismatch):
+        clients = dict(unpack_preamble(preamble)[1].mounts)
+        return bool(views.lacking_for_client(former, clients, lambda _: True))
+    return False
+
+
 def look(question: Look) -> bytes:
     """For another worker. Nothing if it is not seen."""
-    if question.before is None:
-        return b"/" * os.path.exists(question.path)
-    with contextlib.suppress(OSError, ValueError), os.scandir(question.path) as entries:
-        return b"/".join(entry.name for entry in itertools.islice(entries, _MOST_LISTED))
-    return b""
+    return b"/" * os.path.exists(question.path)
 
 
 def ask(
@@ -107,6 +122,6 @@ def _lacking_path(raised: BaseException, lacking_cwd: str) -> str:
 def _is_bare(folder: str) -> bool:
     try:
         with os.scandir(folder) as entries:
-            return not any(entries)
+            return all(entry.name == HOME for entry in entries)
     except (OSError, ValueError) as trouble:
         return isinstance(trouble, OSError) and trouble.errno in (errno.ENOENT, *_UNMOUNTED)

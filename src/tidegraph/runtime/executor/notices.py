@@ -11,7 +11,6 @@ import resource
 import time
 from typing import Final
 
-from tidegraph.runtime.executor import unwinding
 from tidegraph.runtime.executor.journal import Journal, clock
 
 BRIEF_SECONDS: Final = 0.0005
@@ -39,7 +38,6 @@ class Notices:
 
     def after_success(self, seconds: float, journal: Journal) -> None:
         """Raises if the run's result cannot be trusted."""
-        unwinding.end_if_begun()
         if not self._had_subprocess():
             return
         time.sleep(min(_MOST_DELAY * seconds, SPREAD_SECONDS))
@@ -53,7 +51,6 @@ class Notices:
 
     def after_failure(self) -> None:
         """Let the worker get its own notice first. It hands back what fails as it drains."""
-        unwinding.end_if_begun()
         if self._had_subprocess() or self.signal:
             time.sleep(SPREAD_SECONDS)
 

@@ -1,4 +1,4 @@
-"""See which paths a task looks for, lists, or gives to a program, and what came of it."""
+"""See which paths a task looks for or lists, and what came of it."""
 
 import builtins
 import contextlib
@@ -32,10 +32,12 @@ _TOP: Final = re.compile(r"/\w+/?")
 _LISTERS: Final = frozenset({"ls", "find", "du"})
 _SEARCHERS: Final = (
     *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
-    *(f"{__package__}.{name}" for name in ("foresight", "mounts", "module")),
+    *(f"{__package__}.{name}" for name in ("mounts", "module")),
     "tidegraph.graph.recipes.sources",
 )
 _GO_BETWEENS: Final = sys.stdlib_module_names | {"tidegraph", "zipp"}
+
+_LISTDIR: Final = posix.listdir
 
 _busy: Final = threading.local()
 
@@ -46,6 +48,10 @@ def watch(watcher: Watcher) -> None:
     _replace("open", watcher, lambda flags=0, *_, **__: flags & os.O_ACCMODE)
     for name in ("listdir", "access"):
         _replace(name, watcher)
+
+
+def watch_commands(watcher: Watcher) -> None:
+    """Where no recorder sees what programs open, their words are all that there is to go by."""
     start, system = subprocess.Popen.__init__, os.system
 
     @functools.wraps(start)
@@ -62,6 +68,12 @@ def watch(watcher: Watcher) -> None:
 
     running.__module__ = "os"
     subprocess.Popen.__init__, os.system = starting, running  # type: ignore[method-assign, assignment]
+
+
+def watch_imports(watcher: Watcher) -> None:
+    """They list folders by this name."""
+    if posix.listdir is _LISTDIR:
+        posix.listdir = _wrapped(_LISTDIR, watcher, None)
 
 
 def watch_closely(watcher: Watcher) -> None:

@@ -9,6 +9,7 @@ from typing import Any, Final
 
 from tidegraph.protocol.wire import Printed
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.values import hot_keys
 
 _BURST: Final = 200.0
 _PER_SECOND: Final = 20.0
@@ -84,6 +85,13 @@ class Printer:
             notice = "[tasks are printing too fast, so some of their output is left out]\n"
             self._send(Printed(graph, task, "stderr", notice))
         return True
+
+    def report_hot_key(self, key: str, rows: int) -> None:
+        """A split says this once at most, so it takes nothing of the allowance."""
+        if self._forwarding:
+            graph, task, _ = self._speaker()
+            text = _sendable(key[:_MOST_CHARACTERS])
+            self._send(Printed(graph, task, hot_keys.STREAM, text, str(rows)))
 
     def _open(self, name: str) -> io.TextIOWrapper:
         raw = _Forwarder(self, name, self._originals[name])

@@ -9,27 +9,31 @@ unpickles something other than plain arithmetic and data, which have no way to r
 """
 
 import contextlib
+import ctypes
 import functools
 import importlib
 import pickle
 import sys
+import threading
 import warnings
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec
 from types import ModuleType
-from typing import Any
+from typing import Any, Final
 
+from tidegraph.graph.recipes import settings
 from tidegraph.graph.recipes.known_code import is_self_contained
-from tidegraph.graph.recipes.settings import LIBRARIES, Values
 from tidegraph.values import codec
+
+_callbacks: Final[list[Any]] = []  # which C code holds no reference to
 
 
 class Settings:
     def __init__(self) -> None:
         self._in_force: tuple[bytes, object] | None = None
-        self._awaiting_import: dict[str, Values] = {}
+        self._awaiting_import: dict[str, dict[str, Any]] = {}  # by module, and then by key
         self._refusing: dict[str, ModuleType] = {}  # imported, but would not take their settings
-        self._undo = contextlib.ExitStack()
+        self._undo, self._undo_filters = contextlib.ExitStack(), contextlib.ExitStack()
         self._is_fresh = True  # no task has run
         sys.meta_path.insert(0, self)
 
@@ -45,16 +49,19 @@ class Settings:
         self._is_fresh, codec.before_lookup = False, None
         while self._refusing:  # Python forgot them, but cannot import them a second time
             sys.modules.setdefault(*self._refusing.popitem())
+        self._undo_filters.close()
         with warnings.catch_warnings(action="ignore"):
             self._undo.close()
-        for name, values in (pickle.loads(captured) if captured else {}).items():
-            if name == "pint" and name in sys.modules and is_plain_so_far:
+        for key, values in (pickle.loads(captured) if captured else {}).items():
+            name, library = settings.module_of(key), settings.LIBRARIES.get(key)
+            if key == "pint" and name in sys.modules and is_plain_so_far:
                 codec.before_lookup = functools.partial(self._before_lookup, values)
-            # A task might import the library in a thread of its own, too late for this one.
-            elif name in sys.modules or LIBRARIES[name].per_thread:
-                self._apply(name, importlib.import_module(name), values)
+            elif key == "warnings":
+                self._undo_filters.enter_context(settings.applied(key, warnings, values))
+            elif name in sys.modules or (library and library.per_thread):
+                self._apply(importlib.import_module(name), {key: values})
             else:
-                self._awaiting_import[name] = values
+                self._awaiting_import.setdefault(name, {})[key] = values
         self._in_force = captured, modules
 
     def find_spec(
@@ -73,25 +80,40 @@ class Settings:
                 execute(module)
                 if module.__name__ == name and name in self._awaiting_import:
                     try:
-                        self._apply(name, module, self._awaiting_import[name])
+                        self._apply(module, self._awaiting_import[name])
                     except Exception:
                         self._in_force, self._refusing[name] = None, module
                         raise
+                    if threading.current_thread() is not threading.main_thread():
+                        self._repeat_in_main_thread(module, self._awaiting_import[name])
 
             loader.exec_module = execute_and_apply
         return spec
 
-    def _before_lookup(self, units: Values, module: str, name: str) -> None:
+    def _before_lookup(self, units: Any, module: str, name: str) -> None:
         if is_self_contained(module, name):
             return
         waiting, codec.before_lookup = codec.before_lookup, None
         try:
-            self._apply("pint", sys.modules["pint"], units)
+            self._apply(sys.modules["pint"], {"pint": units})
         except BaseException:
             codec.before_lookup = waiting
             raise
 
-    def _apply(self, name: str, module: ModuleType, values: Values) -> None:
-        quiet = warnings.catch_warnings(action="ignore")  # the client was told of any deprecation
-        with contextlib.nullcontext() if module is warnings else quiet:  # which restores filters
-            self._undo.enter_context(LIBRARIES[name].applied(module, values))
+    def _apply(self, module: ModuleType, by_key: dict[str, Any]) -> None:
+        with warnings.catch_warnings(action="ignore"):  # the client was told of any deprecation
+            for key, values in by_key.items():
+                self._undo.enter_context(settings.applied(key, module, values))
+
+    def _repeat_in_main_thread(self, module: ModuleType, by_key: dict[str, Any]) -> None:
+        """Options may be each thread's own, as scikit-learn's are. Python calls this back there."""
+
+        def repeat(_: object) -> int:
+            in_force, self._in_force = self._in_force, None
+            with contextlib.suppress(Exception):  # or else the next task will try, and raise
+                self._apply(module, by_key)
+                self._in_force = in_force
+            return 0
+
+        _callbacks.append(ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(repeat))
+        ctypes.pythonapi.Py_AddPendingCall(_callbacks[-1], None)

@@ -2,6 +2,8 @@
 
 import contextvars
 import functools
+import inspect
+import json
 import os
 import posixpath
 from collections.abc import Callable
@@ -9,7 +11,7 @@ from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import file_watch, remote_files, uploads
-from tidegraph.runtime.executor.file_watch import Finish, Use
+from tidegraph.runtime.executor.file_watch import Closing, Finish, Use
 from tidegraph.runtime.executor.shards import Cell
 
 _BY_METHOD: Final = {
@@ -147,8 +149,12 @@ def _report_key(key: Any, place: str, use: Use) -> None:
 def _opens(original: Any, own: Any, path: Any, mode: Any = "rb", *args: Any, **named: Any) -> Any:
     """A text file comes here again in binary."""
     finish = _begin_upload(path, own) if mode in ("wb", "xb") else None
-    with file_watch.opening(finish):
+    try:
         opened = original(own, path, mode, *args, **named)
+    except Exception:
+        if finish is not None:
+            finish(Closing())
+        raise
     if finish is not None:
         uploads.watch(opened, finish)
     elif mode == "rb" and file_watch.minds_reads():
@@ -172,8 +178,7 @@ def _opens_many(original: Any, own: Any) -> Any:
 
 def _begin_upload(path: Any, file_system: Any) -> Finish | None:
     """Dask's own writers have their own safeguards."""
-    is_own = next(file_watch.own_frames(), None)
-    return _report_remote(path, file_system, Use.REPLACE) if is_own else None
+    return _report_remote(path, file_system, Use.REPLACE) if file_watch.is_in_own_code() else None
 
 
 async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> None:
@@ -185,19 +190,75 @@ async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> No
 
 async def _save_metadata(original: Any, node: Any, *args: Any, **named: Any) -> None:
     """Zarr makes the parents of an array or a group only when it creates it."""
-    if named.get("ensure_parents") and (root := place_of(node.store)):
-        if hasattr(node, "shape"):
+    if named.get("ensure_parents"):
+        _report_new(node, is_array=hasattr(node, "shape"))
+    await original(node, *args, **named)
+
+
+async def _write_metadata(original: Any, place: Any, files: Any, *args: Any, **named: Any) -> None:
+    """Newer releases create one without that method. They come here once its name is free."""
+    if named.get("ensure_parents"):
+        described = json.loads(files["zarr.json"].to_bytes()) if "zarr.json" in files else {}
+        _report_new(place, is_array=".zarray" in files or "shape" in described)
+    await original(place, files, *args, **named)
+
+
+def _report_new(node: Any, *, is_array: bool) -> None:
+    if root := place_of(node.store):
+        if is_array:
             report(f"{root}/{node.path}", Use.FILL)
         else:
             report(posixpath.join(root, node.path), Use.SCRATCH)
-    await original(node, *args, **named)
+
+
+def _saver(parameter: str, use_of: Callable[[dict[str, Any]], Use], inner: str = "") -> Hook:
+    """For a function that writes all of a store, or of its ``inner`` part."""
+
+    def hook(original: Any, *args: Any, **named: Any) -> Any:
+        try:
+            given = inspect.signature(original).bind(*args, **named).arguments | named
+        except TypeError:
+            return original(*args, **named)
+        path, finish_root = place_of(given.get(parameter)), None
+        if path and given.get(inner):
+            path, finish_root = f"{path}/{given[inner]}", file_watch.report(path, Use.ROOT)
+        use, is_lazy = use_of(given), not given.get("compute", True)
+        if is_lazy and path and "://" not in path and not os.path.exists(path):
+            use = Use.FILL
+        finish = report(path, use)
+        result = original(*args, **named)
+        for own in filter(None, () if is_lazy else (finish, finish_root)):
+            own(Closing())
+        return result
+
+    return hook
+
+
+def _use_of_zarr(given: dict[str, Any]) -> Use:
+    if given.get("mode") == "w" or given.get("overwrite"):
+        return Use.REPLACE
+    return Use.UPDATE
+
+
+def _use_of_dataset(given: dict[str, Any]) -> Use:
+    """Whether a remote store is new can be told only from the call."""
+    adds = given.get("region") or given.get("append_dim") or given.get("mode") not in (None, "w-")
+    is_remote = "://" in (place_of(given.get("store")) or "").removeprefix("file://")
+    return Use.CREATE if is_remote and not adds else _use_of_zarr(given)
 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "fsspec.spec": {"AbstractFileSystem.open": _opens},
     "fsspec.core": {"OpenFiles.__enter__": _opens_many},
     "zarr.storage": {"LocalStore._open": _open_store},
-    "zarr": dict.fromkeys(
-        ("AsyncArray._save_metadata", "AsyncGroup._save_metadata"), _save_metadata
-    ),
+    "zarr.core.metadata.io": {"_write_metadata": _write_metadata},
+    "zarr": {
+        **dict.fromkeys(("AsyncArray._save_metadata", "AsyncGroup._save_metadata"), _save_metadata),
+        **dict.fromkeys(("save", "save_array"), _saver("store", _use_of_zarr, "path")),
+    },
+    "xarray": {
+        f"{kind}.to_zarr": _saver("store", _use_of_dataset, "group")
+        for kind in ("Dataset", "DataArray", "DataTree")
+    },
+    "pyarrow.parquet": {"write_to_dataset": _saver("root_path", lambda _: Use.UPDATE)},
 }

@@ -8,7 +8,7 @@ import sys
 from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook
-from tidegraph.runtime.executor import file_watch, lasting
+from tidegraph.runtime.executor import lasting
 from tidegraph.runtime.executor.file_watch import Closing, Finish
 
 
@@ -18,7 +18,7 @@ def watch(file: Any, finish: Finish) -> None:
 
     def sending() -> None:
         if (error := sys.exception()) is not None and id(error) != handled:
-            finish(Closing(error, file_watch.site()))
+            finish(Closing(error))
 
     def dropped(_: object = None) -> None:
         finish(Closing(is_cut=True))
@@ -30,7 +30,7 @@ def watch(file: Any, finish: Finish) -> None:
             dropped() if sys._getframe(1).f_code.co_name == "__del__" else sending()
         type(own).close(own)
         if was_open:
-            finish(Closing(None, file_watch.site()))
+            finish(Closing())
 
     file.close, file._tidegraph_sending = close, sending
     file._dealloc_warn = dropped  # which a text file calls as it is let go, before it closes this

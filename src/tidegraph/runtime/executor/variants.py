@@ -54,7 +54,7 @@ def become(start: Start, descriptors: Descriptors) -> NoReturn:
         file.write(msgspec.msgpack.encode((start, descriptors)))
     for fd in (order, descriptors.socket, descriptors.journal, descriptors.lifeline):
         os.set_inheritable(fd, True)
-    os.write(descriptors.socket, MARK + pack(msgspec.msgpack.Encoder(), Ready()))
+    os.write(descriptors.socket, MARK + pack(msgspec.msgpack.Encoder(), start.ready or Ready()))
     prefix, cores, _ = start.variant
     if cores > 1:
         os.environ.update(dict.fromkeys(THREAD_LIMITS, str(cores)), MKL_DYNAMIC="FALSE")

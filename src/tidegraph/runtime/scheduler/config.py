@@ -19,10 +19,14 @@ class SchedulerConfig:
     spool_dir: Path | None = None  # for nameless files; the system's temporary folder by default
     spool_memory: int = 1 << 30  # for what a full spool disk will not take
     checkpoint_dir: Path | None = None  # on storage that every worker sees at the same path
+    checkpoint_bucket: str = ""  # a URL of fsspec's, in place of that
     state_dir: Path | None = None  # without one, no graph survives a restart
+    drain_space: int = 4 << 30  # of the state's disk: see ``SchedulerSettings.refuge``
     state_mirror: Path | None = None  # for a second copy of that, on other storage
     copies: Sequence[str] = ()  # set at the start: the real paths of mirrors and former states
     client_wait: float = 3600.0  # seconds, for one that may be cut off or asleep
+    shared: Sequence[str] = ()  # folders without which a worker takes no task
+    compares_mounts: bool = False  # as in ``Welcome``
     standby: bool = False  # wait for the scheduler that has the state, rather than refuse to start
     direct_connections: int = 64  # with more workers than this, new ones go to the multiplexer
 

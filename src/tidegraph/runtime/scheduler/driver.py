@@ -49,8 +49,11 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, Uploaded
 from tidegraph.runtime.checkpoints.bequests import Bequests
+from tidegraph.runtime.checkpoints.buckets import Bucket, root_in
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.packs import PackName
+from tidegraph.runtime.checkpoints.places import Place, SharedFolder
+from tidegraph.runtime.checkpoints.sweeper import Sweeper
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.record import shown_name
@@ -61,8 +64,10 @@ from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.members import Members
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox
 from tidegraph.runtime.scheduler.sessions.postponing import Postponer
+from tidegraph.runtime.scheduler.sessions.refuge import Refuge
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
+from tidegraph.runtime.scheduler.sessions.stored import StoredBlobs
 from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
@@ -122,15 +127,11 @@ class Driver:
         self._clock_offset = self.core.now - time.monotonic() if recovered else 0.0
         self.dashboard = self.dashboard_certificate = ""  # set by the service that serves it
         self.checkpoint_error = ""  # why there are no ``folders``, though some were asked for
-        self._folders = folders
-        self._bequests: Bequests | None = None
-        if folders and state_folder:
-            keys, lease = cluster.seals.packs, config.settings.lease
-            self._bequests = Bequests(folders.root, self.origin, keys, lease, self._turn_soon)
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
         self.graphs = Graphs(self.disk, self._do_without, folders)
+        self.stored = StoredBlobs(self.graphs, cluster.epoch, self.inbox.note, self._once_durable)
         self.state = NoState()
         if state_folder is not None:
             self.state = StateWriter(
@@ -145,6 +146,17 @@ class Driver:
                 self._fail,
             )
             self.logged.also_to = lambda *step: self.state.append(self._notes, *step)
+        self._keeper: Folders | Sweeper | None = folders  # of the packs
+        place: Place | None = SharedFolder(folders.root) if folders else None
+        if config.checkpoint_bucket:
+            place = bucket = Bucket(root_in(config.checkpoint_bucket, cluster.seals))
+            self._keeper = Sweeper(
+                bucket, self.origin, recovered.ledger.graphs if recovered else ()
+            )
+        self._bequests: Bequests | None = None
+        if place and state_folder:
+            keys, lease = cluster.seals.packs, config.settings.lease
+            self._bequests = Bequests(place, self.origin, keys, lease, self._turn_soon)
         self._notes: list[Note] = []  # of the step that is being taken
         self._paused = state_folder is not None  # until it is open
 
@@ -163,6 +175,7 @@ class Driver:
             kept_in,
             mirror,
         )
+        self._refuge = Refuge(self.core, self.origin, cluster.seals.shelves, self.relay, kept_in)
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
@@ -176,7 +189,13 @@ class Driver:
             self.graphs,
         )
         self.files = BegunFiles(
-            self.core, self.inbox, self.state, workers, lambda n: self.members.clients.get(n)
+            self.core,
+            self.inbox,
+            self.state,
+            workers,
+            lambda n: self.members.clients.get(n),
+            cluster.epoch,
+            config.log,
         )
         self._context = Context(
             cluster,
@@ -187,9 +206,11 @@ class Driver:
             self.outbox,
             self.disk,
             self.graphs,
+            self.stored,
             self.jobs,
             self.relay,
             self._shelves,
+            self._refuge,
             self.turns,
             self.files,
             CacheLogs(self.inbox.note),
@@ -252,24 +273,38 @@ class Driver:
         if self.stopped.done():
             self.stopped.result()
         self._shelves.remove_leftovers()
+        self._refuge.remove_leftovers()
         self._shelves.check_copies()
 
     async def _restore_graphs(self, recovered: Recovered) -> None:
-        entries = list(recovered.ledger.graphs.values())
+        entries = recovered.ledger.jobs()
         graphs = {g.id: self.graphs.create(g.id, g.tasks, g.owner, g.user) for g in entries}
+        stored = [entry for entry in recovered.ledger.graphs.values() if entry.digest]
+        # A client may have been told of one, and have yet to repeat the graph that names it.
+        graphs |= {x.id: self.stored.begin(x, self.config.client_wait) for x in stored}
         for message in recovered.user_data():
             graphs[message.graph].add(message)
             if isinstance(message, BlobPiece) and message.key_names:
                 self.logged.save_names(message.graph, message.blob, message.data)
+            elif isinstance(message, BlobPiece):
+                self.stored.added(message)
             await self.disk.keep_up()
         await self.disk.keep_up(fully=True)
+        for entry in stored:
+            if not entry.whole:
+                self.stored.spool_failed(entry.id, OSError("the state folder lacks its data"))
         for entry in entries:
+            self.stored.name(graphs[entry.id])
             if entry.whole:
                 self.jobs.resume(graphs[entry.id])
             elif stakes.has_kept_values(self.core, entry.id):
                 self._leave_bare(graphs[entry.id], stakes.unkept_calls(self.core, entry.id))
             else:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
+
+    def _once_durable(self, action: Callable[[], None]) -> None:
+        """Do this when all that is in the inbox is."""
+        self.inbox.post(lambda: self.state.once_synced(action))
 
     def _do_without(self, data: GraphData) -> None:
         """Its spool has failed."""
@@ -288,6 +323,8 @@ class Driver:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.
         resumed = self.origin != self.cluster.epoch
         self._ticker = self._loop.create_task(self._tick(_WITNESS_SECONDS if resumed else 0.0))
+        if isinstance(self._keeper, Sweeper):
+            self._keeper.start(lambda graph: graph in self.core.graphs, self._if_in_charge)
         tls, address = self.cluster.tls, self.cluster.address
         door = Door(
             self.members.key_of,
@@ -297,6 +334,10 @@ class Driver:
         )
         greet, divert = self._sessions.greet, self._multiplexer.adopt
         self._listener = Listener(self._sock, door, greet, divert=divert)
+
+    def _if_in_charge(self, action: Callable[[], None]) -> None:
+        """Do this once all steps are durable, unless there is a successor, who knows more."""
+        self.state.once_synced(lambda: None if self.state.is_superseded() else action())
 
     def _needs_multiplexer(self) -> bool:
         arriving = self._listener.strangers if self._listener else 0
@@ -350,6 +391,7 @@ class Driver:
         self._hang_up()
         self.state.close()
         self._shelves.close()
+        self._refuge.close()
         if self._bequests is not None:
             self._bequests.close()
         self.turns.close()
@@ -360,10 +402,13 @@ class Driver:
         self.jobs.close(lost=self.config.state_dir is None)
         for data in self.graphs:
             self.graphs.forget(data.id)
-            if self._folders is not None and self.config.state_dir is None:
-                self._folders.remove(data.id)
+            if self._keeper is not None and self.config.state_dir is None:
+                self._keeper.remove(data.id)
+        if isinstance(self._keeper, Sweeper):
+            self._keeper.close()
         self.outbox.deliveries.clear()
         self.logged.close()
+        self.files.close()
         self.disk.close()
 
     def weigh(self) -> int:
@@ -380,6 +425,7 @@ class Driver:
             uptime=time.monotonic() - self._started,
             memory=psutil.Process().memory_info().rss,
             spooled=sum(data.size for data in self.graphs),
+            stored=self.stored.size,
             longest_stall=self._stalls.longest,
             recent_stall=self._stalls.recent,
             steps=self._steps,
@@ -390,8 +436,10 @@ class Driver:
             worker_counters=dict(self._context.worker_counters),
             stranded=self.disk.stranded,
             unconfined=self.members.unconfined(),
+            unwatched=self.members.unwatched(),
+            lacking=self._context.mounts.sentences(),
             multiplexer_pid=self._multiplexer.pid,
-            checkpoint_error=self._folders.problem if self._folders else self.checkpoint_error,
+            checkpoint_error=self._keeper.problem if self._keeper else self.checkpoint_error,
             dashboard=self.dashboard,
             dashboard_certificate=self.dashboard_certificate,
             origin=self.origin,
@@ -486,10 +534,10 @@ class Driver:
         return has_lost or bool(core.silent) or any(g.copies.missing for g in core.graphs.values())
 
     def _close_bequest(self, name: PackName) -> None:
-        assert self._folders is not None and self._bequests is not None
-        self._folders.adopt(name.graph)
+        assert self._keeper is not None and self._bequests is not None
+        self._keeper.adopt(name.graph)
         if views.owner(self.core, name.graph) is None:
-            self.state.once_synced(partial(self._folders.remove, name.graph))
+            self.state.once_synced(partial(self._keeper.remove, name.graph))
         self.state.once_synced(partial(self._bequests.remove_note, name))
 
     def _has_drains(self) -> bool:
@@ -552,9 +600,8 @@ class Driver:
                     self._forget(instruction.graph)
                 case DeleteFiles():
                     self._delete_files(instruction.graph)
-                case DeletePacks() if self._folders is not None:
-                    delete = self._folders.delete_packs
-                    self.state.once_synced(partial(delete, instruction.graph, instruction.packs))
+                case DeletePacks():
+                    self.state.once_synced(partial(self._delete_packs, instruction))
                 case Shelve():
                     self._shelves.save(instruction)
                 case Probe() if instruction.worker in workers:
@@ -565,13 +612,20 @@ class Driver:
                     clients[instruction.client].end(instruction.reason)
 
     def _prepare_storage(self, order: ToWorker) -> None:
-        if self._folders is not None:
+        if self._keeper is not None:
             for message in order.messages:
                 if type(message) is Save:
-                    self._folders.hurry(message.graph)
+                    self._keeper.hurry(message.graph)
+
+    def _delete_packs(self, order: DeletePacks) -> None:
+        self._refuge.delete(order.packs)
+        if self._keeper is not None:
+            self._keeper.delete_packs(order.graph, order.packs)
 
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
+        if data := self.graphs.get(graph):
+            self.stored.release(data)
         self.graphs.forget(graph)
         self._delete_files(graph)
         self.outbox.deliveries.pop(graph, None)
@@ -580,8 +634,9 @@ class Driver:
 
     def _delete_files(self, graph: int) -> None:
         self.state.once_synced(partial(self._shelves.remove, graph))
-        if self._folders is not None:
-            self.state.once_synced(partial(self._folders.remove, graph))
+        self.state.once_synced(partial(self._refuge.remove, graph))
+        if self._keeper is not None:
+            self.state.once_synced(partial(self._keeper.remove, graph))
 
     def _announce_if_ended(self, client: int) -> None:
         if client not in self.members.clients and not self.graphs.has_any_of(client):
@@ -616,6 +671,7 @@ class Driver:
             self.relay.tick()
             self.turns.tick(seconds)
             self.files.survey()
+            self.stored.sweep(self.members.clients)
             self.state.tick()
             if self.disk.stranded or self.state.shortage():
                 self._context.free_disk()

@@ -69,7 +69,7 @@ async def scheduler(
         sock = stack.enter_context(_listen(config, previous))
         claimed = state_folder.latest() if state_folder else None
         cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)
-        cluster = renewal.inherit(config.cluster_file, cluster, is_new=previous is None)
+        cluster = renewal.inherit(config.cluster_file, cluster, state_folder, is_new=not previous)
         roll = RollCall(config, cluster, has_run=bool(previous and previous.epoch))
         cluster = await roll.look()
         roll.before_reading()
@@ -85,6 +85,7 @@ async def scheduler(
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
             config = _with_settings(config, durable=True, overtaking=True, lease=lease)
+            config = _with_settings(config, refuge=config.drain_space)
         folders, problem = None, ""
         try:
             folders = await _checkpoint_folders(config, cluster, recovered, roll)
@@ -97,8 +98,10 @@ async def scheduler(
             config = _with_settings(config, storage=True)
             if mirror.root is None:
                 (mirror := roll.mirror(is_storage_made=True)).claim()
+        if config.checkpoint_bucket:
+            config = _with_settings(config, storage=True)
         await roll.record(has_storage=folders is not None)
-        owners = [graph.owner for graph in recovered.ledger.graphs.values()] if recovered else []
+        owners = [graph.owner for graph in recovered.ledger.jobs()] if recovered else []
         prepare_list(config.cluster_file, owners)
         if mirror.root is not None:
             following = roster.follow(config.cluster_file, mirror.root)
@@ -179,7 +182,7 @@ def _recover(
             raise
         if mirror.root is not None:
             roster.recover(cluster_file, mirror.root)
-    if state is not None and state.ledger.graphs and previous and previous.tls != cluster.tls:
+    if state is not None and state.ledger.jobs() and previous and previous.tls != cluster.tls:
         was, flag = ("", "--tls") if previous.tls else ("not ", "--no-tls")
         raise StateError(
             f"the cluster was {was}encrypted, and changing that would shut out the workers and "
@@ -193,7 +196,7 @@ def _recover(
         roll.before_resuming(stakes.detached_jobs(state.core), lacking)
         logger.info(
             "resuming %d graphs and %d workers, which took %.1f s to read from %s",
-            len(state.ledger.graphs),
+            len(state.ledger.jobs()),
             len(state.ledger.workers),
             time.monotonic() - began,
             folder.root,

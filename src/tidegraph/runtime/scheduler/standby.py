@@ -1,4 +1,4 @@
-"""Wait until the scheduler that has a state folder has ended or frozen."""
+"""Wait until the scheduler that has a state folder has ended, frozen or been cut off."""
 
 import asyncio
 import logging
@@ -9,6 +9,7 @@ from typing import Final
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.connections import identify
 from tidegraph.runtime.scheduler.state.folder import PULSE_SECONDS, StateFolder
+from tidegraph.runtime.scheduler.state.hearing import SecondOpinion
 
 logger = logging.getLogger(__name__)
 
@@ -30,13 +31,19 @@ async def await_turn(folder: StateFolder, cluster_file: Path, lease: float) -> N
     Only the claim that was seen to be silent may be taken, and not another standby's since.
     """
     logger.info("standing by for the scheduler of %s", folder.root)
-    pulse, quiet = folder.pulse(), 0.0
+    pulse, quiet, opinion = folder.pulse(), 0.0, SecondOpinion(cluster_file, lease)
     while True:
         began = time.monotonic()
         await asyncio.sleep(PULSE_SECONDS)
         before, pulse, claim = pulse, folder.pulse(), folder.expect_claim()
         # A stall of our own counts for little.
         quiet = quiet + min(time.monotonic() - began, 2 * PULSE_SECONDS) if pulse == before else 0.0
+        is_cut_off = not quiet and await opinion.finds_cut_off(claim, pulse)
+        if is_cut_off and folder.expect_claim() == claim:
+            logger.warning("taking over from a scheduler that most workers cannot reach")
+            folder.break_lock()
+            if folder.try_lock():
+                return
         if quiet < _UNLOCKED_SECONDS or not (folder.try_lock() or quiet >= lease):
             continue
         if cluster_file.exists() and await is_answering(ClusterFile.read(cluster_file)):

@@ -15,9 +15,17 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
+from tidegraph.graph.mounts import mount_table
 from tidegraph.net.spawn import working_folder
 from tidegraph.runtime.confinement import TEMPORARY, Policy
-from tidegraph.runtime.confinement.paths import all_but, is_within, links_in, mount_table, real_path
+from tidegraph.runtime.confinement.paths import (
+    all_but,
+    folders_above,
+    is_within,
+    links_in,
+    real_path,
+    seeming_names,
+)
 from tidegraph.runtime.worker.config import WorkerConfig
 
 logger = logging.getLogger(__name__)
@@ -32,6 +40,7 @@ _SYSTEM: Final = (
     *("/etc/resolv.conf", "/var/lib/sss/mc", "/var/cache/fontconfig"),
     *("/proc/sys", "/proc/sysrq-trigger", "~/.config/dask", "~/.config/fsspec", "~/.config/zarr"),
 )
+_MOST_PARTS: Final = 256  # mounts that show only a part of their disk
 _OTHERS: Final = "tidegraph-cache-", "tidegraph-sources-"  # of which there can be thousands
 _SEARCH_PATHS: Final = "PATH", "LD_LIBRARY_PATH", "CONDA_PREFIX", "DASK_CONFIG"
 
@@ -86,6 +95,26 @@ def allow(means: Policy, config: WorkerConfig) -> Allowance:
         settings = all_but(home, [x for x in software | data if x != home])
         policy = replace(policy, withheld=tuple(x for x in settings if x.startswith(f"{home}/.")))
     return Allowance(policy, needed, sorted(filter(os.path.exists, exposed | sealed & declared)))
+
+
+def tops(policy: Policy) -> tuple[str, ...]:
+    """The folders that tasks cannot rename a file out of, here or by another mount of them.
+
+    A name that ends in a slash stands for each folder in it. No storage is touched: it may hang.
+    """
+    parts = [x.point for x in mount_table() if x.exported != "/"][:_MOST_PARTS]
+    found = {name for _, name, _ in seeming_names(parts)}
+    is_open = dict.fromkeys(policy.read_only, False) | dict.fromkeys(policy.data, True)
+
+    def is_in_data(path: str) -> bool:  # ``can_write`` would go through thousands for each
+        return next((is_open[x] for x in folders_above(path) if x in is_open), False)
+
+    if policy.protects_paths:
+        found |= {x for x in policy.data if not is_in_data(x)}
+    if policy.protects_paths and not policy.mounts:  # no folder above these then takes new files
+        closed = filter(is_in_data, (*policy.read_only, *policy.hidden, *policy.storage))
+        found |= {f"{x}/" for own in closed for x in folders_above(own)}
+    return tuple(sorted(filter(str.isprintable, found)))
 
 
 def busiest() -> tuple[str, str]:

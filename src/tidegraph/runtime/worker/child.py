@@ -58,6 +58,7 @@ class Child:
     def __init__(
         self,
         journal: int,
+        recorder: int,
         fork: Callable[[Descriptors], None],
         received: Callable[[bytes], None],
         wrote: Callable[[bytes], None],
@@ -73,6 +74,7 @@ class Child:
         self.garbled = False
         self.queued = self.sent = 0  # bytes, so far
         self.pid = 0  # until it has said
+        self.recorder = 0  # likewise
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             self._socket, far_end = socket.socketpair()
             ours.callback(self._socket.close)
@@ -83,7 +85,7 @@ class Child:
             ours.callback(self._output.close)
             theirs.callback(os.close, stdout := self._output.open(1))
             theirs.callback(os.close, stderr := self._output.open(2))
-            fork(Descriptors(far_end.fileno(), journal, lifeline, stdout, stderr))
+            fork(Descriptors(far_end.fileno(), journal, lifeline, stdout, stderr, recorder))
             ours.pop_all()
         self._socket.setblocking(False)
         self._loop.add_reader(self._socket.fileno(), self._readable)
@@ -145,6 +147,11 @@ class Child:
                 return os.EX_OSERR  # it was never forked
             self._signal()
             return None
+        # Programs that have left the group are killed only as the recorder ends. Until then they
+        # may write, and that would pass for somebody else's work.
+        with contextlib.suppress(ChildProcessError):
+            if self.recorder and not os.waitid(os.P_PID, self.recorder, _PEEK):
+                return None
         try:
             pid, status = os.waitpid(self.pid, os.WNOHANG)
         except ChildProcessError:  # not adopted yet, or reaped before we knew that it was ours
@@ -195,7 +202,7 @@ class Child:
             del unread[: PID.size]
             _awaited.add(self.pid)
         try:
-            while self.pid and not self.garbled and (message := self._next()) is not None:
+            while self.pid and not self.garbled and (message := next_message(unread)) is not None:
                 self._received(message)
         except Exception as error:
             logger.warning("An executor is ended for what it sent: %.200r", error)
@@ -203,20 +210,21 @@ class Child:
             self.kill()
         return bool(data)
 
-    def _next(self) -> bytes | None:
-        unread = self._unread
-        if not MARK.startswith(unread[: len(MARK)]):
-            raise ValueError("a task has written to a descriptor that is not its own")
-        if len(unread) < _HEAD_BYTES:
-            return None
-        (length,) = LENGTH.unpack_from(unread, len(MARK))
-        if length > LONGEST_MESSAGE:
-            raise ValueError(f"a message of {length} bytes")
-        if len(unread) < (end := _HEAD_BYTES + length):
-            return None
-        message = bytes(unread[_HEAD_BYTES:end])
-        del unread[:end]
-        return message
+
+def next_message(unread: bytearray) -> bytes | None:
+    """Takes it off the front, if it is whole."""
+    if not MARK.startswith(unread[: len(MARK)]):
+        raise ValueError("a task has written to a descriptor that is not its own")
+    if len(unread) < _HEAD_BYTES:
+        return None
+    (length,) = LENGTH.unpack_from(unread, len(MARK))
+    if length > LONGEST_MESSAGE:
+        raise ValueError(f"a message of {length} bytes")
+    if len(unread) < (end := _HEAD_BYTES + length):
+        return None
+    message = bytes(unread[_HEAD_BYTES:end])
+    del unread[:end]
+    return message
 
 
 def _close(fds: list[int]) -> None:

@@ -19,6 +19,7 @@ class WorkerConfig:
     machine: str = ""  # equal for workers that fail together; by default the host name
     label: str = ""  # shown in status reports
     resources: dict[str, float] = field(default_factory=dict)  # of each worker
+    machine_variables: tuple[str, ...] = ()  # patterns for those that tasks take from the worker
     spill_dir: Path | None = None  # by default the system's folder for temporary files
     share_memory: bool = True  # False, like TIDEGRAPH_SHARE_MEMORY=0, forces the network path
     drain_grace: float = 30.0  # seconds from SIGTERM to exit

@@ -20,21 +20,14 @@ from typing import Any, Final, Protocol
 import msgspec
 
 from tidegraph.errors import PythonMismatch
+from tidegraph.graph import views
 from tidegraph.graph.recipes.environment import unpack_preamble
-from tidegraph.protocol.begun import (
-    LONGEST_PATH,
-    MOST_UNAWAITED,
-    Event,
-    FileNews,
-    FileNewsHeard,
-    Run,
-    SetAside,
-)
+from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.wire import CacheWrites, Draw, Look, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor import shipped
-from tidegraph.runtime.executor.journal import Journal, clock
+from tidegraph.runtime.executor.journal import LEAVE, Journal, clock
 from tidegraph.runtime.executor.messages import (
     USUAL,
     Attached,
@@ -59,6 +52,7 @@ from tidegraph.runtime.executor.messages import (
 )
 from tidegraph.runtime.executor.printing import Allowance
 from tidegraph.runtime.worker import descriptors
+from tidegraph.runtime.worker.begun import NewsSource, Waiter
 from tidegraph.runtime.worker.child import Child
 from tidegraph.runtime.worker.descendants import Descendants
 from tidegraph.runtime.worker.forking import ForkServer
@@ -66,8 +60,11 @@ from tidegraph.runtime.worker.graphs import Blobs, TooBig
 from tidegraph.runtime.worker.handover import Handover
 from tidegraph.runtime.worker.kernels import Kernels
 from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
+from tidegraph.runtime.worker.own_mounts import Comparison
+from tidegraph.runtime.worker.recorders import RecorderLink
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
 from tidegraph.runtime.worker.warming import Script
+from tidegraph.values import hot_keys
 from tidegraph.values.segments import HUGE, Segment, SegmentPool, Stored
 
 NO_CLIENT: Final = -1
@@ -84,10 +81,11 @@ PRELOAD_FROM: Final = 1_000_000_000
 
 _FEW_SLOTS: Final = 4
 _IMPORTED_BYTES: Final = 500_000_000  # twice an executor that has imported xarray and numba
+_RECORDER_BYTES: Final = 4 << 20  # of its own, whereas its size counts the fork server's too
 _MOST_OUTPUT: Final = 2000
 _LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and within the next
 _PRINTS: Final = 20_000, 2000  # at once, and then each second
-_STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log"})
+_STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log", hot_keys.STREAM})
 _REST_SECONDS: Final = 0.25
 _TURN_SECONDS: Final = 5.0  # instead, while it has a graph open and memory is plentiful
 _STALE_SECONDS: Final = 2.0
@@ -103,6 +101,7 @@ _MEASURE_BELOW: Final = 512 << 20  # in a larger process it takes too long, and 
 _ORPHANS_SHARE: Final = 0.1  # of the limit: what an executor's subprocesses may keep after it
 
 _decode: Final = msgspec.msgpack.Decoder(FromExecutor).decode
+_decode_news: Final = msgspec.msgpack.Decoder(FileNews).decode
 
 
 class Holder(Protocol):
@@ -111,6 +110,9 @@ class Holder(Protocol):
     def batch_ended(self, error: Raised | None) -> None: ...
 
     def stop_for_argument(self, size: int) -> bool: ...
+
+    def wants_leave(self, assignment: int) -> bool:
+        """False if there is no batch to have it."""
 
     def executor_gone(self, executor: "Executor", status: int) -> None: ...
 
@@ -121,9 +123,10 @@ class Executor:
     def __init__(self, pool: "ExecutorPool", holder: Holder, variant: Variant = USUAL) -> None:
         self.client = NO_CLIENT
         self.variant = variant
+        self._view = pool.mounts.now()  # a confined one keeps the mounts that it began with
         self.graph = 0  # of its latest batch
         self.holder = holder
-        self.retired = False  # its client has ended, and so will it once it is idle
+        self.retired = False  # it will end once it is idle, as when its client has
         self.worked_at = self.measured_at = clock()
         self.resting = True
         self.ready = False  # it has started, so its end is not the machine's fault
@@ -136,8 +139,9 @@ class Executor:
         self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
-        self._unawaited = 0  # pieces of news of files, since the last that awaited an answer
         self._writer: Run | None = None  # the latest run of its batch to have had files
+        self._sources = NewsSource(), NewsSource()  # itself and its recorder
+        self._acts: list[Waiter] = []  # that await leave
         self.handover = Handover(pool.segments)
         self._pool = pool
         self._graphs: set[int] = set()
@@ -149,13 +153,15 @@ class Executor:
         self.journal = Journal.create()
         name = f"{pool.folder}/tidegraph-shipped-{secrets.token_hex(8)}"
         self._shipped = "" if pool.start.policy.protects_paths else name
-        try:
+        with contextlib.ExitStack() as undoing:
+            undoing.callback(os.close, self.journal.fd)
+            self._link = link = RecorderLink(self._recorded, lambda: self.child.kill())
+            undoing.callback(link.close)
             start = msgspec.structs.replace(pool.start, variant=variant, shipped=self._shipped)
-            fork = functools.partial(pool.server.fork, start)
-            self.child = Child(self.journal.fd, fork, self._received, self._wrote, self._gone)
-        except OSError:
-            os.close(self.journal.fd)
-            raise
+            fork, ends = functools.partial(pool.server.fork, start), link.far_end.fileno()
+            self.child = Child(self.journal.fd, ends, fork, self._received, self._wrote, self._gone)
+            undoing.pop_all()
+        link.far_end.close()
 
     @property
     def has_graphs(self) -> bool:
@@ -177,7 +183,9 @@ class Executor:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
             self._graphs.add(graph)
-            self.send(OpenGraph(graph, preamble, owner))
+            view = self._pool.mounts.view
+            former = self._view if view and views.used(view) != views.used(self._view) else {}
+            self.send(OpenGraph(graph, preamble, owner, view, former))
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:
@@ -185,9 +193,18 @@ class Executor:
             self.send(CloseGraph(graph))
 
     def end_batch(self) -> None:
+        self._answer_acts()
         self.handover.end_batch()
         self.worked_at, self.resting, self.used = clock(), False, True
         self.is_busy = False
+
+    def give_leave(self) -> None:
+        self.journal.run[LEAVE] = 1
+        self._answer_acts()
+
+    def _answer_acts(self) -> None:
+        while self._acts and not self.child.dying:
+            self._acts.pop()(FileNewsHeard(0))
 
     def rest_if_due(self, now: float) -> None:
         """Resting gives back its heap, which its graph's next turn would have to get again."""
@@ -205,6 +222,7 @@ class Executor:
             self._inherited = min(resident, self._pool.server.private_bytes())
         is_active = self.is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
+        others += _RECORDER_BYTES * bool(self.child.recorder)
         return max(resident - self._inherited, 0) + others
 
     def idle_bytes(self, now: float) -> int:
@@ -238,11 +256,17 @@ class Executor:
             raise ValueError("it asks again without waiting for the answer")
         if message is None or isinstance(message, Raised):
             self._writer = None
+            self.retired |= bool(message and message.has_written)
             self.holder.batch_ended(message)
         elif isinstance(message, FileNews):
-            self._tell_of_file(message, unanswered)
+            self._link.read()
+            self._tell_of_file(message, self._sources[0], unanswered, self._pass_on)
+            self.awaits_blob |= self._sources[0].is_waiting
         elif isinstance(message, Ready):
+            if not self.ready:  # so no task has had a say
+                self.child.recorder = message.recorder
             self.is_entering, self.ready = not self.ready and self.variant != USUAL, True
+            self._pool.note_watching(message.unwatched)
         elif isinstance(message, Imported):
             self._pool.note_imports(self, message)
         elif isinstance(message, WantSegment):
@@ -282,26 +306,35 @@ class Executor:
         )
 
     def _ask_others(self, look: Look) -> None:
-        graph, task = look.before or (self.graph, 0)
-        if len(look.path) > LONGEST_PATH or graph != self.graph or task >> 31:
+        if len(look.path) > LONGEST_PATH:
             raise ValueError("an impossible look")
         self.awaits_blob = True
         self._pool.blobs.looks.ask(look, lambda names: self._give(names or "no"))
 
-    def _tell_of_file(self, news: FileNews, unanswered: bool) -> None:
-        run, file = news.run, news.file
-        is_own = client_of(run.graph) == self.client and not (
-            run.task >> 31 or run.assignment >> 62
-        )
-        is_long = file and max(map(len, (file.path, *file.place))) > LONGEST_PATH
-        self._unawaited = 0 if news.is_awaited else self._unawaited + 1
-        is_hasty = unanswered if news.is_awaited else self._unawaited > MOST_UNAWAITED
-        if not is_own or is_long or is_hasty:
-            raise ValueError("impossible news of a file")
-        if news.event in (Event.BEGINS, Event.AMENDS):
-            self._writer = run
-        self.awaits_blob |= news.is_awaited
-        self._pool.blobs.files.tell(news, self._pass_on if news.is_awaited else bool)
+    def _recorded(self, data: bytes) -> None:
+        def pass_on(heard: FileNewsHeard) -> None:
+            self._link.send(pack(self._encoder, heard))
+
+        if not self._pool.closed:
+            self._tell_of_file(_decode_news(data), self._sources[1], False, pass_on)
+
+    def _tell_of_file(
+        self, news: FileNews, source: NewsSource, unanswered: bool, pass_on: Waiter
+    ) -> None:
+        source.check(news, self.client, unanswered)
+        if news.event is Event.ACTS:
+            self._acts.append(source.waiter(news, pass_on))
+            if not self.holder.wants_leave(news.run.assignment):
+                self._answer_acts()
+            return
+        if news.event in (Event.BEGINS, Event.AMENDS, Event.CHANGES, Event.UNDOES):
+            self._writer = news.run
+        self._pool.blobs.files.tell(news, source.waiter(news, pass_on))
+
+    @property
+    def is_held_up(self) -> bool:
+        """By no fault of its task's."""
+        return self.awaits_blob or self._sources[1].is_waiting
 
     def _pass_on(self, heard: FileNewsHeard) -> None:
         self.awaits_blob = False
@@ -343,6 +376,8 @@ class Executor:
         self._answered = self.child.queued
 
     def _gone(self, status: int) -> None:
+        self._link.read()
+        self._link.close()
         if self._writer and not self._pool.closed:
             self._pool.blobs.files.died(self._writer)
         if self._shipped:
@@ -373,6 +408,9 @@ class _Errand:
     def stop_for_argument(self, size: int) -> bool:
         return False
 
+    def wants_leave(self, assignment: int) -> bool:
+        return False
+
     def executor_gone(self, executor: Executor, status: int) -> None:
         if not self._pool.closed:
             self._done(self._remaining)
@@ -391,10 +429,13 @@ class ExecutorPool:
         popular: Iterable[str] = (),
         spill_dir: Path | None = None,
         slots: int = 1,
+        machine_variables: tuple[str, ...] = (),
     ) -> None:
         self._slots = slots
         self.folder = os.path.realpath(spill_dir or tempfile.gettempdir())
-        self.start = Start(segments.epoch, policy)
+        self.start = Start(
+            segments.epoch, policy, machine_variables=machine_variables, memory_limit=memory_limit
+        )
         self.segments = segments
         self.blobs = blobs
         self.printed = printed
@@ -405,14 +446,17 @@ class ExecutorPool:
         self._scripts: dict[int, Script] = {}  # by client
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
-        self.doubts: list[str] = []  # as in ``Doubts``
+        self.mounts = Comparison(spill_dir, lambda _: None)
+        self.has_folders: Callable[[], bool] = lambda: True  # as in ``SharedFolders.check``
         self.is_roomy = False  # idle executors take well under what they may
         self.closed = False
         self.hopeless = False  # none will start, so the worker is leaving
         self._living: set[Executor] = set()
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
-        self._census = Census(lambda: [self.server.pid, *self.pids()])
+        self._census = Census(
+            lambda: [self.server.pid, *self.pids(), *(x.child.recorder for x in self._living)]
+        )
         self.descendants = Descendants(lambda: [executor.child.pid for executor in self._living])
         self._orphans_bytes = int(_ORPHANS_SHARE * memory_limit)
 
@@ -457,6 +501,9 @@ class ExecutorPool:
             script.note(news)
         elif executor.client == NEXT_SCRIPT:
             executor.end_batch()  # so it rests, and is measured
+
+    def note_watching(self, unwatched: str) -> None:
+        self.blobs.files.note_watching(unwatched[:_MOST_OUTPUT])
 
     def put_back(self, executor: Executor) -> None:
         executor.holder = self
@@ -629,6 +676,9 @@ class ExecutorPool:
         """An idle executor has no batch, whatever it says."""
 
     def stop_for_argument(self, size: int) -> bool:
+        return False
+
+    def wants_leave(self, assignment: int) -> bool:
         return False
 
     def executor_gone(self, executor: Executor, status: int) -> None:

@@ -1,6 +1,8 @@
 """What a worker keeps for each graph besides values: its preamble, its owner and its blobs."""
 
 import contextlib
+import itertools
+import math
 import os
 import weakref
 from array import array
@@ -13,7 +15,8 @@ import msgspec
 from tidegraph.errors import PythonMismatch
 from tidegraph.graph.recipes import surroundings
 from tidegraph.graph.recipes.environment import unpack_preamble
-from tidegraph.protocol.begun import FileNews
+from tidegraph.protocol.begun import FileNews, Unwatched
+from tidegraph.protocol.names import FIRST_STORED
 from tidegraph.protocol.wire import (
     MISSING,
     PIECE_BYTES,
@@ -35,6 +38,7 @@ from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them
 _OVERSIZE_SECONDS: Final = 30.0
+_STORED_SECONDS: Final = 600.0
 
 Waiter = Callable[[Stored | str], None]
 """Is given a blob, or the reason why it cannot be had."""
@@ -61,6 +65,7 @@ class Graph:
         self.prefix, self.is_kept = preamble.prefix, preamble.is_kept
         self.is_bare = not self.prefix and _configures_imports(preamble)  # as in ``Variant``
         self.submitted = clock() - preamble.age
+        self.is_known = preamble.is_known
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``
         self.replicas: set[int] = set()
         self._bounds = array("q")  # the start and end of each run of assignments, ascending
@@ -80,16 +85,41 @@ class _Pull:
         self.room: tuple[Stored, memoryview] | None = None
 
 
+class _Cache:
+    def __init__(self, budget: int) -> None:
+        self.budget = budget
+        self.used_at: dict[tuple[int, int], float] = {}  # the earliest first
+        self._blobs: dict[tuple[int, int], Stored] = {}
+        self._bytes = 0
+
+    def add(self, name: tuple[int, int], stored: Stored) -> None:
+        self._blobs[name], self.used_at[name] = stored, clock()
+        self._bytes += len(stored)
+        while self._bytes > self.budget:
+            self.pop(next(iter(self.used_at)))
+
+    def pop(self, name: tuple[int, int]) -> Stored | None:
+        if (stored := self._blobs.pop(name, None)) is not None:
+            del self.used_at[name]
+            self._bytes -= len(stored)
+        return stored
+
+    def drop_until(self, time: float) -> None:
+        for name in list(itertools.takewhile(lambda x: self.used_at[x] < time, self.used_at)):
+            self.pop(name)
+
+
 class Blobs:
     """Pulls blobs from the scheduler when an executor wants them, and caches the recent ones.
 
     Executors map a large blob instead of copying it, so this is its only copy on the worker. One
     blob that is too large for the cache is kept beside it, for as long as tasks keep asking.
+    Stored blobs outlast their graphs, in a larger cache of their own.
     """
 
     def __init__(
         self,
-        send: Callable[[PullBlob | Draw | CacheWrites | FileNews | Look], None],
+        send: Callable[[PullBlob | Draw | CacheWrites | FileNews | Unwatched | Look], None],
         pool: SegmentPool,
         limit: int,
     ) -> None:
@@ -101,16 +131,24 @@ class Blobs:
         self._send = send
         self._pool = pool
         self._limit = limit
-        self._budget = limit // 16
-        self._cached: dict[tuple[int, int], Stored] = {}  # least recently used first
-        self._cached_bytes = 0
+        self._own, self._stored = _Cache(limit // 16), _Cache(limit // 4)
+        self._numbers: dict[int, dict[bytes, int]] = {}  # by graph: as in ``Preamble.stored``
         self._oversize: dict[tuple[int, int], Stored] = {}  # one at most
         self._oversize_used_at = 0.0
         # Whether they are cached, being pulled, or pinned for an executor.
         self._segments = weakref.WeakValueDictionary[tuple[int, int], Segment]()
         self._pulls: dict[tuple[int, int], _Pull] = {}
 
-    def get(self, graph: int, blob: int, waiter: Waiter) -> None:
+    def name(self, preamble: Preamble) -> None:
+        if preamble.stored:
+            self._numbers[preamble.graph] = preamble.stored
+
+    def get(self, graph: int, blob: int | bytes, waiter: Waiter) -> None:
+        if isinstance(blob, bytes):
+            if not (number := self._numbers.get(graph, {}).get(blob)):
+                waiter("its graph has no stored blob with this digest")
+                return
+            graph, blob = number, 0
         name = graph, blob
         if name in self._pulls:
             self._pulls[name].waiters.append(waiter)
@@ -128,7 +166,8 @@ class Blobs:
             return  # it answers a pull that has already failed
         if piece.size == MISSING:
             self._segments.pop(name, None)
-            self._finish(name, f"the scheduler does not have blob {piece.blob} of this graph")
+            which = "a stored blob" if piece.graph >= FIRST_STORED else f"blob {piece.blob}"
+            self._finish(name, f"the scheduler does not have {which} of this graph")
             return
         if piece.size > self._limit:
             reason = TooBig(f"an argument of {piece.size:,} bytes is over the memory limit")
@@ -157,18 +196,20 @@ class Blobs:
 
     def drop(self, graph: int) -> None:
         self.files.heirs.pop(graph, None)
-        for name in [name for name in self._cached if name[0] == graph]:
-            self._uncache(name)
+        self._numbers.pop(graph, None)
+        for name in [name for name in self._own.used_at if name[0] == graph]:
+            self._own.pop(name)
         if any(name[0] == graph for name in self._oversize):
             self._oversize.clear()
 
     def shed(self) -> None:
         """Memory is short, and no task must be stopped for arguments that nobody is using."""
         self._oversize.clear()
-        self._cached.clear()
-        self._cached_bytes = 0
+        self._own.drop_until(math.inf)
+        self._stored.drop_until(math.inf)
 
     def tick(self, now: float) -> None:
+        self._stored.drop_until(now - _STORED_SECONDS)
         if now - self._oversize_used_at > _OVERSIZE_SECONDS:
             self._oversize.clear()
 
@@ -176,7 +217,7 @@ class Blobs:
         return sum(map(len, self._segments.values()))
 
     def _allocate(self, name: tuple[int, int], size: int) -> tuple[Stored, memoryview]:
-        if size > self._budget:
+        if size > self._cache_for(name).budget:
             self._oversize.clear()
         stored, view = self._pool.allocate(BLOB_STAMP, size)
         if isinstance(stored, Segment):
@@ -188,16 +229,13 @@ class Blobs:
             waiter(stored)
 
     def _cache(self, name: tuple[int, int], stored: Stored) -> None:
-        if len(stored) > self._budget:
+        if len(stored) > (cache := self._cache_for(name)).budget:
             self._oversize, self._oversize_used_at = {name: stored}, clock()
-            return
-        self._cached[name] = stored
-        self._cached_bytes += len(stored)
-        while self._cached_bytes > self._budget:
-            self._uncache(next(iter(self._cached)))
+        else:
+            cache.add(name, stored)
+
+    def _cache_for(self, name: tuple[int, int]) -> _Cache:
+        return self._stored if name[0] >= FIRST_STORED else self._own
 
     def _uncache(self, name: tuple[int, int]) -> Stored | None:
-        if (stored := self._cached.pop(name, None)) is not None:
-            self._cached_bytes -= len(stored)
-            return stored
-        return self._oversize.pop(name, None)
+        return self._cache_for(name).pop(name) or self._oversize.pop(name, None)

@@ -11,6 +11,7 @@ from typing import Final
 import msgspec
 import psutil
 
+from tidegraph.graph.mounts import mount_table
 from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement import Policy, paths, privileges
@@ -36,7 +37,7 @@ async def watch(look: Callable[[], set[object]], changed: Callable[[], None]) ->
 
 def identities(names: Iterable[str]) -> set[object]:
     """A mount or a rule lasts only as long as what it is on, and none is on what is not there."""
-    tops = {mount.point: mount for mount in paths.mount_table()}  # which may hang
+    tops = {mount.point: mount for mount in mount_table()}  # which may hang
     return {(name, found) for name in names if (found := tops.get(name) or paths.identity(name))}
 
 

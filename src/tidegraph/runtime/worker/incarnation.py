@@ -5,6 +5,7 @@ incarnation ends, so do its executors, connections and operations. Its values be
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import math
@@ -13,6 +14,8 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from pathlib import Path
 from typing import Any, Final
+
+from msgspec.structs import replace
 
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.memory import graph_of, room_before_spilling
@@ -38,10 +41,13 @@ from tidegraph.protocol.names import (
 )
 from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.checkpoints.bequests import first_pack_of
+from tidegraph.runtime.checkpoints.buckets import Bucket
+from tidegraph.runtime.checkpoints.places import Place, SharedFolder
+from tidegraph.runtime.checkpoints.refuge import RefugeRequests
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.executor.messages import Start, Variant
+from tidegraph.runtime.executor.messages import Variant
 from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
 from tidegraph.runtime.worker.bequeathing import Bequeather
@@ -51,8 +57,10 @@ from tidegraph.runtime.worker.executors import ExecutorPool
 from tidegraph.runtime.worker.graphs import Blobs, Graph
 from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
+from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.profiler import profile
 from tidegraph.runtime.worker.remains import Remains
+from tidegraph.runtime.worker.shared_folders import SharedFolders
 from tidegraph.runtime.worker.slicing import Slicer, size_claimed
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
@@ -61,7 +69,7 @@ from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 _FRESH_LEASE: Final = 0.7  # the least that is left of one that is being renewed
 LAST_SAVE_SECONDS: Final = 3.0  # after the grace
 _TICK_SECONDS: Final = 0.2
-_UNWOUND_SECONDS: Final = 0.01  # between looks at whether runs have
+
 _COUNTERS_SECONDS: Final = 1.0
 _COUNTERS_A_SECOND: Final = 300  # from all the workers together
 _MOUNTS_SECONDS: Final = 0.9
@@ -75,6 +83,11 @@ _CHECKS_PER_TURN: Final = 4096
 
 def _storage_in(welcome: wire.Welcome) -> set[str]:
     return {welcome.checkpoint_dir, welcome.storage_setting, *welcome.former_storage} - {""}
+
+
+def _place_in(welcome: wire.Welcome) -> Place:
+    url = welcome.checkpoint_bucket
+    return Bucket(url) if url else SharedFolder(Path(welcome.checkpoint_dir))
 
 
 class Incarnation:
@@ -143,6 +156,7 @@ class Incarnation:
             welcome.libraries,
             config.spill_dir,
             config.slots,
+            config.machine_variables,
         )
         self._lookout = Lookout(self.worker, self._executors, self._send)
         self._preloaded = self._executors.server.libraries
@@ -171,11 +185,11 @@ class Incarnation:
         self.machine = self._direct.machine
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
         self._errands: set[asyncio.Task[None]] = set()  # answers to the relay, and writes of packs
-        root = Path(welcome.checkpoint_dir)
         self._storage = _storage_in(welcome)  # and whatever is named later, which stays hidden
         keys = dialer.cluster.seals.packs
-        self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, keys)
-        self._has_storage = bool(welcome.checkpoint_dir)
+        self._packs = PackTransfers(_place_in(welcome), self.epoch, store.pool, welcome.lease, keys)
+        self._has_storage = bool(welcome.checkpoint_dir or welcome.checkpoint_bucket)
+        self._refuge = RefugeRequests(self._send)
         means = itertools.count(first_pack_of(self.worker)), self._packs, dialer
         self._bequeather = Bequeather(*means, self._kept, store.pieces_of, self._must_bequeath)
         # These are saved even if a scheduler answers, since it may not take them back in time.
@@ -184,9 +198,15 @@ class Incarnation:
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
         self._busy_at = self._counted_at = self._mounts_at = clock()
-        self._mounts: dict[str, str] = {}  # as they were last sent
+        self._mounts = wire.Mounts({})  # as they were last sent
         self._counters: dict[str, int] = {}
         self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
+        self._shared = SharedFolders(self._folders_changed)
+        self._spill_dir = config.spill_dir
+        self._executors.has_folders = lambda: self._shared.check() and self._compared.check()
+        self._executors.mounts = self._compared = Comparison(self._spill_dir, self._mounts_changed)
+        self._shared.declare(welcome.shared)
+        self._compared.begin(welcome.compares_mounts)
         if remains:
             self.post(io.Offering(True))
 
@@ -198,6 +218,8 @@ class Incarnation:
             if pending is not None:
                 pending.cancel()
         self._fetches.clear()
+        self._shared.close()
+        self._compared.close()
         self._direct.close()
         self._hedged.close()
         self._bequeather.close()
@@ -209,15 +231,6 @@ class Incarnation:
         self._store.close()
         self._core.close()
         return ended
-
-    async def unwind(self) -> None:
-        """Start nothing more, and wait for every run to unwind. The worker is about to die."""
-        self._closed = True
-        for slot in self._slots:
-            if slot.has_batch:
-                slot.interrupt(slot.generation)
-        while any(slot.has_batch for slot in self._slots):
-            await asyncio.sleep(_UNWOUND_SECONDS)
 
     @property
     def gave_up(self) -> bool:
@@ -237,21 +250,24 @@ class Incarnation:
         self._storage |= _storage_in(welcome)
         if cluster := self._dialer.cluster:  # which may have been issued anew
             self._direct.ticket, self._packs.keys = cluster.worker_ticket(), cluster.seals.packs
-        self._packs.root = Path(welcome.checkpoint_dir)
-        self._has_storage = bool(welcome.checkpoint_dir)
+        self._packs.place = _place_in(welcome)
+        self._has_storage = bool(welcome.checkpoint_dir or welcome.checkpoint_bucket)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
-        self._mounts = {}
+        self._mounts = wire.Mounts({})
         for _, upload in self._uploads:
             self._send(upload)
         self._stimuli.insert(0, io.Rejoined())
+        self._shared.declare(welcome.shared)
+        self._compared.begin(welcome.compares_mounts)
         self._step()
         self._blobs.ask_again()
+        self._refuge.give_up()
         self._report_mounts(clock())
 
     def replace_executors(self, policy: Policy | None = None) -> None:
         if policy is not None:
-            self._executors.start = Start(self.epoch, policy)
+            self._executors.start = replace(self._executors.start, policy=policy)
         self._executors.retire_all()
 
     def notice(self, grace: float) -> None:
@@ -306,6 +322,8 @@ class Incarnation:
                 self._executors.meet(message)
                 known = self._graphs.setdefault(message.graph, Graph(message))
                 known.late |= message.late
+                known.is_known &= message.is_known
+                self._blobs.name(message)
                 if message.retried > known.retried:  # its user may have mended what it reads
                     known.retried, known.preamble = message.retried, message.data
                     self._executors.drop_graph(message.graph)
@@ -323,14 +341,16 @@ class Incarnation:
                 self._lookout.look(message)
             case wire.Look():
                 self._blobs.looks.answered(message)
-            case wire.Doubts():
-                self._executors.doubts = message.points
+            case wire.OthersMounts():
+                self._compared.hear(message.views)
             case wire.CacheWrites():
                 self._blobs.cache_news.answered(message)
             case wire.BlobPiece():
                 self._blobs.received(message)
             case wire.RelayPiece() | wire.RelayRefused():
                 self._relay.answered(message)
+            case wire.PackKept():
+                self._refuge.answered(message)
             case wire.RelayPull():
                 self._start(self._answer_relay(message))
             case control.Replicate():
@@ -399,7 +419,7 @@ class Incarnation:
         self._batches[execute.slot] = execute
         before, variant = slot.serving, Variant(graph.prefix, execute.cores, graph.is_bare)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
-        slot.execute(execute, self._recipes, *about, graph.owner)
+        slot.execute(execute, self._recipes, *about, graph.owner, graph.is_known)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.serving != before and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory
@@ -414,8 +434,8 @@ class Incarnation:
     def _kill(self, kill: io.KillExecutor) -> None:
         self._slots[kill.slot].kill(kill.generation)
 
-    def _interrupt(self, order: io.InterruptExecutor) -> None:
-        self._slots[order.slot].interrupt(order.generation)
+    def _give_leave(self, leave: io.GiveLeave) -> None:
+        self._slots[leave.slot].give_leave(leave.generation)
 
     def _extend_lease(self, lease: io.ExtendLease) -> None:
         for slot in self._slots:
@@ -435,7 +455,7 @@ class Incarnation:
         if fetch.peer.worker == -REMAINS:
             return self._remains.restore(fetch.values, self._store.pool)
         if fetch.peer.worker < 0:
-            return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
+            return self._restore(fetch)
         # A slow neighbour on this machine is only busy, and asking twice would make it busier.
         hedge = fetch.size <= HEDGED_BYTES and fetch.peer.host != self._host
         if fetch.slice is not None and fetch.peer.worker == self.worker:
@@ -444,6 +464,14 @@ class Incarnation:
             return self._hedged.fetch(fetch.peer, fetch.values, fetch.patience)
         fetcher = self._relay if fetch.relay else self._direct
         return fetcher.fetch(fetch.peer, fetch.values, fetch.patience, fetch.slice)
+
+    async def _restore(self, fetch: io.Fetch) -> dict[int, Stored]:
+        """A pack that is not on storage may be from before the cluster had any."""
+        with contextlib.suppress(FileNotFoundError):
+            if self._has_storage:
+                graph, pack = int(fetch.peer.address), -fetch.peer.worker
+                return await self._packs.restore(graph, pack, fetch.values)
+        return await self._relay.fetch(fetch.peer, fetch.values, fetch.patience)
 
     def _fetch_ended(self, fetch: int, future: asyncio.Future[dict[int, Stored]]) -> None:
         if future.cancelled():
@@ -496,12 +524,17 @@ class Incarnation:
 
     def _save(self, store: io.Store) -> None:
         async def save() -> None:
-            if store.unless and await self._packs.has(store.graph, store.unless, store.values):
+            if not self._has_storage:
+                held = filter(None, map(self._core.core.values.get, store.values))
+                sizes = {x.name: x.size for x in held if x.state >= MEMORY and x.size}
+                saved = await self._refuge.save(store.graph, store.pack, sizes)
+            elif store.unless and await self._packs.has(store.graph, store.unless, store.values):
                 self.post(io.Stored(store.graph, store.pack, False, needless=True))
                 return
-            saved = await self._packs.save(
-                store.graph, store.pack, store.values, self._store.pieces_of
-            )
+            else:
+                saved = await self._packs.save(
+                    store.graph, store.pack, store.values, self._store.pieces_of
+                )
             left_out = tuple(x for x in store.values if x not in saved) if saved else ()
             self.post(io.Stored(store.graph, store.pack, bool(saved), left_out))
 
@@ -696,9 +729,24 @@ class Incarnation:
 
     def _report_mounts(self, now: float) -> None:
         self._mounts_at = now
-        if (mounts := own_mounts.describe()) and mounts != self._mounts:
+        view = own_mounts.describe(self._spill_dir) or self._mounts.table
+        mounts = wire.Mounts(view, self._shared.lacking | self._compared.lacking)
+        if mounts != self._mounts:
             self._mounts = mounts
-            self._send(wire.Mounts(mounts))
+            self._send(mounts)
+
+    def _folders_changed(self) -> None:
+        self._mounts_changed(self._shared.are_there)
+
+    def _mounts_changed(self, may_have_gained: bool) -> None:
+        if not self._shared.are_there or self._compared.has_lost:
+            for slot in self._slots:
+                slot.void()
+        if may_have_gained:
+            self._executors.retire_all()  # a confined one keeps the mounts that it began with
+        self._sample_memory()
+        if self._dialer.connected:
+            self._report_mounts(clock())
 
     async def _profile(self, graph: int) -> None:
         async with self._profiling:
@@ -730,11 +778,12 @@ class Incarnation:
         room = free - int(_RESERVED_SHARE * self._limit)
         overhead += self._executors.shrink_to(int(_IDLE_EXECUTORS_SHARE * free), room)
         generations = [slot.generation for slot in self._slots]
+        lacks_folders = bool(self._compared.lacking) or not self._shared.are_there
         sample = io.MemorySampled(
             overhead,
             executors,
             generations,
-            any(x.stalled for x in self._slots),
+            any(x.stalled for x in self._slots) or lacks_folders,
             self._store.free_disk,
             spares,
         )
@@ -778,7 +827,7 @@ _NOTED: Final = frozenset(
         wire.ProfileWanted,
         wire.Draw,
         wire.Look,
-        wire.Doubts,
+        wire.OthersMounts,
         wire.CacheWrites,
         begun.FileNewsHeard,
         begun.Heirs,
@@ -787,6 +836,7 @@ _NOTED: Final = frozenset(
         wire.RelayPiece,
         wire.RelayRefused,
         wire.RelayPull,
+        wire.PackKept,
         control.Replicate,
         control.DropGraph,
         control.Drain,
@@ -798,7 +848,7 @@ _PERFORM: Final[dict[type, Callable[[Incarnation, Any], None]]] = {
     io.Execute: Incarnation._execute,
     io.AddSlot: Incarnation._add_slot,
     io.KillExecutor: Incarnation._kill,
-    io.InterruptExecutor: Incarnation._interrupt,
+    io.GiveLeave: Incarnation._give_leave,
     io.ExtendLease: Incarnation._extend_lease,
     io.Fetch: Incarnation._fetch,
     io.Knock: Incarnation._knock,

@@ -39,6 +39,9 @@ class Lookout:
     def stop_for_argument(self, size: int) -> bool:
         return False
 
+    def wants_leave(self, assignment: int) -> bool:
+        return False
+
     def executor_gone(self, executor: Executor, status: int) -> None:
         self._executor = None
         self._end_in(0.0)

@@ -1,29 +1,92 @@
-"""Describe this worker's ``Mounts``. No storage is touched, since it may hang."""
+"""Watch this worker's mounts, and compare them with the others'. See ``graph.views``."""
 
-import functools
-import re
+import asyncio
+import contextlib
+import logging
+import os
+import select
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
-from tidegraph.protocol.wire import REMOTE
-from tidegraph.runtime.confinement.paths import Mount, mount_table
+from tidegraph.graph import views
+from tidegraph.graph.views import View
 
-_MOST: Final = 256
-_NO_DATA: Final = re.compile(r"/(proc|sys|dev|run|snap|etc|var/lib)(/|$)|(/var)?/tmp$")
+logger = logging.getLogger(__name__)
 
-
-def describe() -> dict[str, str]:
-    try:
-        return _describe(mount_table())
-    except OSError:  # it has no descriptor to spare
-        return {}
+TABLE: Final = "/proc/self/mountinfo"
+_WHY: Final = f"another worker has storage there. {views.ADVICE}"
 
 
-@functools.lru_cache(1)
-def _describe(mounts: tuple[Mount, ...]) -> dict[str, str]:
-    kernel = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
-    table = {"/": kernel}  # which has no mount after a ``chroot``
-    for x in mounts:
-        if x.point.isprintable() and not _NO_DATA.match(x.point):
-            table[x.point] = REMOTE if x.is_remote else f"{kernel} {x.device} {x.root!a}"
-    return {point: table[point] for point in sorted(table, key=len)[:_MOST]}
+def describe(spill_dir: Path | None) -> View:
+    if spill_dir is None:
+        return views.own()
+    named = spill_dir.parent if spill_dir.name.startswith("tidegraph-spill-") else spill_dir
+    return views.own((os.path.abspath(named),))
+
+
+def watch(opened: contextlib.ExitStack, wake: Callable[[], object]) -> select.poll:
+    """Each descriptor tells of a change once, so the loop must not use up that of the result."""
+    changes, waker = select.poll(), opened.enter_context(select.epoll())
+    for watcher in changes, waker:
+        opened.callback(os.close, table := os.open(TABLE, os.O_RDONLY))
+        watcher.register(table, select.POLLPRI)
+    loop = asyncio.get_running_loop()
+    loop.add_reader(waker.fileno(), wake)
+    opened.callback(loop.remove_reader, waker.fileno())
+    return changes
+
+
+class Comparison:
+    def __init__(self, spill_dir: Path | None, changed: Callable[[bool], None]) -> None:
+        """That is told whether this worker has gained a mount that it lacked."""
+        self.view: View = {}  # empty unless the cluster compares them
+        self.lacking: dict[str, str] = {}  # with why
+        self.has_lost = False  # one of those, since its runs began
+        self._spill_dir, self._changed = spill_dir, changed
+        self._others: list[View] = []
+        self._changes, self._opened = select.poll(), contextlib.ExitStack()
+
+    def begin(self, is_wanted: bool) -> None:
+        """For each scheduler."""
+        self.close()
+        if is_wanted:
+            self._changes = watch(self._opened, self.check)
+            self._look()
+        elif self.view:
+            self.view = {}
+            self.hear([])
+
+    def close(self) -> None:
+        self._opened.close()
+        self._changes = select.poll()
+
+    def now(self) -> View:
+        return describe(self._spill_dir)
+
+    def hear(self, others: list[View]) -> None:
+        self.check()
+        self._others = others
+        self._conclude(is_own=False)
+
+    def check(self) -> bool:
+        """Whether what its runs have seen can be believed."""
+        if self._changes.poll(0):
+            self._look()
+        return not self.has_lost
+
+    def _look(self) -> None:
+        old, self.view = self.view, self.now() or self.view
+        if old and views.likeness(old) != views.likeness(self.view):
+            self._conclude(is_own=True)
+
+    def _conclude(self, *, is_own: bool) -> None:
+        lacking = dict.fromkeys(views.lacking(self.view, self._others), _WHY)
+        for point in (fresh := lacking.keys() - self.lacking.keys()):
+            logger.warning("Taking no task, for want of the mount %s: %s", point, _WHY)
+        if self.lacking and not lacking:
+            logger.info("This worker lacks no other's mount, so it takes tasks")
+        if is_own or lacking != self.lacking:
+            self.has_lost = bool(lacking and (self.has_lost or (is_own and fresh)))
+            has_gained, self.lacking = is_own and bool(self.lacking.keys() - lacking), lacking
+            self._changed(has_gained)

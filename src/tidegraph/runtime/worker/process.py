@@ -41,7 +41,7 @@ from tidegraph.protocol.wire import (
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.worker import descriptors, guarding, own_mounts
+from tidegraph.runtime.worker import allowance, descriptors, guarding, own_mounts
 from tidegraph.runtime.worker.bequeathing import Bequeather
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -56,8 +56,6 @@ logger = logging.getLogger(__name__)
 
 STOP_SIGNALS: Final = frozenset({signal.SIGTERM, signal.SIGINT})
 
-UNWIND_SIGNAL: Final = signal.SIGRTMIN + 6
-"""From a local cluster that is closing: die as soon as the runs have unwound."""
 
 GAVE_UP: Final = os.EX_TEMPFAIL
 """The exit status of a worker that has left because no executor would start."""
@@ -104,7 +102,6 @@ class _Worker:
         self._status: asyncio.Future[int] = loop.create_future()
         loop.add_signal_handler(signal.SIGTERM, self._drain)
         loop.add_signal_handler(signal.SIGINT, self._stop)
-        loop.add_signal_handler(UNWIND_SIGNAL, lambda: self._guard(self._unwind_and_die()))
         loop.set_exception_handler(self._callback_failed)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
         try:
@@ -247,11 +244,6 @@ class _Worker:
                 return
             await asyncio.sleep(_LEAVING_SECONDS)
 
-    async def _unwind_and_die(self) -> None:
-        if self.holdings is not None:
-            await self.holdings.unwind()
-        os.kill(os.getpid(), signal.SIGKILL)
-
     def _drained(self) -> None:
         self._stop(GAVE_UP if self.holdings is not None and self.holdings.gave_up else 0)
 
@@ -302,7 +294,7 @@ class _Worker:
             library_versions(),
             config.label,
             config.resources,
-            own_mounts.describe(),
+            own_mounts.describe(config.spill_dir),
         )
 
     def joined(self, welcome: Welcome) -> None:
@@ -366,7 +358,8 @@ class _Worker:
     def _report_gaps(self, gaps: list[str]) -> None:
         policy = self._policy
         data = policy.data if policy.protects_paths else None
-        self._dialer.send([Writable(os.geteuid(), data, policy.read_only + policy.withheld)])
+        closed = policy.read_only + policy.withheld
+        self._dialer.send([Writable(os.geteuid(), data, closed, allowance.tops(policy))])
         if gaps or self._gaps:
             self._dialer.send([Unconfined(gaps)])
             if self._config.confine and gaps and gaps != self._gaps:

@@ -21,15 +21,17 @@ from tidegraph.protocol.worker_io import (
     Executed,
     ExecutorDied,
     Overran,
+    WantsLeave,
     WorkerStimulus,
 )
-from tidegraph.runtime.executor import unwinding
 from tidegraph.runtime.executor.journal import (
     DATA_AT,
     MAPPED,
     MOST_RUNS,
     PASSED_ON,
     ROW_WORDS,
+    RUNNING,
+    STOPPING,
     clock,
 )
 from tidegraph.runtime.executor.messages import USUAL, Batch, Raised, Variant
@@ -71,7 +73,6 @@ class _Out:
         "forged",
         "hung",
         "inner",
-        "interrupted",
         "lapsed",
         "progress",
         "reported",
@@ -96,7 +97,7 @@ class _Out:
         self.allowed = len(assignments)
         self.end = DATA_AT
         self.forged = False  # a task has written nonsense in the journal
-        self.hung = self.interrupted = False
+        self.hung = False
         self.lapsed = False  # the lease has run out meanwhile
         self.progress = (
             -1,
@@ -154,11 +155,15 @@ class Slot:
         borrows: bool = False,
         variant: Variant = USUAL,
         owner: str = "",
+        is_known: bool = False,
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
             return  # the core is about to hear that this generation is over
         assert self._out is None, "a slot runs one batch at a time"
+        if not self._pool.has_folders() or self._pool.mounts.lacking:
+            executor.child.kill()  # so the core takes the batch back
+            return
         graph, assignments, inputs = execute.graph, execute.assignments, execute.inputs
         client = client_of(graph)
         is_suited = executor.client == client and executor.variant == variant
@@ -187,7 +192,7 @@ class Slot:
             late,
             submitted=submitted,
             retried=execute.retried,
-            doubts=self._pool.doubts,
+            is_known=is_known,
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))
@@ -205,27 +210,23 @@ class Slot:
             self._harvest = self._loop.call_later(wait, self._harvest_early)
 
     def kill(self, generation: int) -> None:
-        if generation == self.generation and self._executor is not None:
-            self._executor.child.kill()
+        if generation == self.generation and (executor := self._executor) is not None:
+            executor.journal.run[STOPPING] = executor.journal.run[RUNNING]
+            executor.child.kill()
 
-    def interrupt(self, generation: int) -> None:
-        """Have the run in progress unwind, and the executor then die. With none, it dies now."""
-        executor, out = self._executor, self._out
-        if generation != self.generation or executor is None or (out and out.interrupted):
-            return
-        journal, child = executor.journal, executor.child
-        journal.revoke(keep=0)  # or the first could start between this look and the kill
-        if not out or child.dying or journal.started() <= journal.finished():
-            child.kill()
-        elif child.pid:
-            out.interrupted = True
-            unwinding.request(child.pid)
-        else:  # it has sent that, and we have yet to read it
-            self._loop.call_later(0.01, self.interrupt, generation)
+    def void(self) -> None:
+        """Its runs may have taken a missing folder for an empty one, so they count as lost."""
+        if self._out is not None:
+            self._reject(self._out)
 
-    @property
-    def has_batch(self) -> bool:
+    def wants_leave(self, assignment: int) -> bool:
+        if self._out is not None:
+            self._post(WantsLeave(self._index, self.generation, assignment))
         return self._out is not None
+
+    def give_leave(self, generation: int) -> None:
+        if generation == self.generation and self._executor is not None:
+            self._executor.give_leave()
 
     def extend_lease(self, until: float) -> None:
         before, self._lease = self._lease, until
@@ -255,7 +256,7 @@ class Slot:
             return
         self._time_start(executor, elapsed)
         if self._out is not None and self._out.timeouts:
-            held_up = executor.awaits_blob or now > self._lease
+            held_up = executor.is_held_up or now > self._lease
             self._time_run(self._out, 0.0 if held_up else elapsed)
         if self._out is not None:
             self._time_silence(self._out, elapsed)
@@ -417,7 +418,8 @@ class Slot:
 
     def _report(self, out: _Out, finished: int, skipped: list[int], **more: Any) -> None:
         """Move the results that have not been reported into the store, and tell the core."""
-        if not out.reported <= finished <= min(out.allowed, MOST_RUNS):
+        is_possible = out.reported <= finished <= min(out.allowed, MOST_RUNS)
+        if not (is_possible and self._pool.has_folders()):
             self._reject(out)
             return
         done = out.assignments[out.reported : finished]

@@ -39,7 +39,8 @@ def audit_scheduler(s: Cluster, ledgers: dict[int, Ledger], wake_at: float) -> N
         if g.failure is not None and g.id in s.changed:
             return  # its columns are no longer kept up, and it lets go in the next step
         if g.failure is not None:
-            owing = set(g.repairs.stopping.values())
+            owing = {*g.repairs.stopping.values(), *g.repairs.stops}
+            owing |= s.returning.keys() if g.unaccounted else set()
             check(owing and s.workers.keys() >= owing, "a failed graph lingers:", g.id)
         elif g.running:
             _audit_graph(s, g, runs, values)

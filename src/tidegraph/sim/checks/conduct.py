@@ -5,6 +5,7 @@ true until it takes it back. Nothing here reads the core's state.
 """
 
 from collections import Counter
+from collections.abc import Callable
 from itertools import islice
 
 from tidegraph.protocol import control
@@ -26,9 +27,12 @@ class Conduct:
         self._lease = -NEVER
         self._cancelled: dict[int, list[int]] = {}  # runs, by ticket
         self.finishing: dict[int, int] = {}  # cancelled runs that are left to finish, with graphs
-        self.unwinding: set[int] = set()  # runs that have been interrupted
-        self._to_unwind: set[int] = set()  # and those that may not be killed before they are
+        self._stopping: set[int] = set()  # and those that are, only if they have had leave
+        self._forced: set[int] = set()  # runs that are to be killed in any case
+        self._refused: set[int] = set()  # slots whose stopped run has asked for leave
+        self._has_leave: set[int] = set()  # slots, for their latest batches
         self._graphs: dict[int, int] = {}  # by run, and by ticket's negation
+        self._tasks: dict[int, int] = {}  # by run
         self._draining = False  # and it has said so
         self._fetches: dict[int, io.Fetch] = {}
         self._failed_peers: set[int] = set()
@@ -70,7 +74,7 @@ class Conduct:
         if type(order) is control.Cancel:
             self._note_cancellation(order)
         elif type(order) is control.DropGraph:
-            self.finishing = {x: g for x, g in self.finishing.items() if g != order.graph}
+            self._force(order.graph, lambda _: True)
         if type(order) is control.Assign:
             inputs = iter(order.inputs)
             self._longest_hold = max(self._longest_hold, order.hold)
@@ -78,6 +82,7 @@ class Conduct:
             self._extra[order.graph] = order.extra
             for name, flags in enumerate(order.flags, order.first):
                 self._users[name], self._graphs[name] = order.user, order.graph
+                self._tasks[name] = order.tasks[name - order.first]
                 self.inputs[name] = list(islice(inputs, order.input_counts[name - order.first]))
                 if flags & (ALONE | AT_MOST_ONCE):
                     self._solitary.add(name)
@@ -112,9 +117,31 @@ class Conduct:
         known = self._worker.ledger.runs.keys() & order.assignments
         if order.manner == control.Manner.FINISH:
             self.finishing |= dict.fromkeys(known, order.graph)
-        elif order.manner == control.Manner.UNWIND:
-            self._to_unwind |= known | {x for x, g in self.finishing.items() if g == order.graph}
+        elif order.manner == control.Manner.KILL:
+            self._forced |= known
+        else:
+            self._stopping |= known | {x for x, g in self.finishing.items() if g == order.graph}
             self.finishing = {x: g for x, g in self.finishing.items() if g != order.graph}
+            if forced := set(order.forced):
+                self._force(order.graph, lambda task: bool(forced & {task, control.EVERY_TASK}))
+
+    def _force(self, graph: int, is_chosen: Callable[[int], bool]) -> None:
+        batches = (name for batch in self._batches.values() for name in batch)
+        own = {x for x in batches if self._graphs[x] == graph and is_chosen(self._tasks[x])}
+        self._forced |= own
+        self.finishing = {x: g for x, g in self.finishing.items() if x not in own}
+
+    def _note_wish(self, wish: io.WantsLeave) -> None:
+        """One that comes before any order to stop must be granted."""
+        name = wish.assignment
+        is_stopped = name in self._stopping or name in self._forced
+        if is_stopped and wish.slot not in self._has_leave:
+            self._refused.add(wish.slot)
+
+    def spared(self) -> set[int]:
+        """The cancelled runs that may go on."""
+        acting = {name for slot in self._has_leave for name in self._batches[slot]}
+        return self.finishing.keys() | (acting & self._stopping) - self._forced
 
     def _running(self) -> dict[int, int]:
         """By slot."""
@@ -123,27 +150,31 @@ class Conduct:
 
     def tasks_finishing(self, graph: int) -> list[int]:
         """Those in a batch with one of its cancelled runs, which has been left to finish."""
-        slots = [n for n, run in self._running().items() if self.finishing.get(run) == graph]
+        slots = [n for n, run in self._running().items() if run in self.spared()]
+        slots = [n for n in slots if self._graphs[self._running()[n]] == graph]
         batches = (self._worker.executors[slot].batch for slot in slots)
         return [task for batch in batches if batch for task in batch.order.tasks]
 
     def awaits_a_run(self, ticket: int) -> bool:
-        """Whether its graph has one that is left to finish, or is unwinding."""
-        spared = (x for x in self._running().values() if x in self.finishing or x in self.unwinding)
+        """Whether its graph has one that is left to finish."""
+        spared = self.spared().intersection(self._running().values())
         return any(self._graphs[x] == self._graphs.get(-ticket) for x in spared)
 
-    def _judge_stopping(self, order: io.KillExecutor | io.InterruptExecutor) -> None:
+    def _judge_stopping(self, order: io.KillExecutor) -> None:
         worker, run = self._worker, self._running().get(order.slot, 0)
         is_forced = order.slot in self._swollen or self._may_make_way(order.slot)
         is_forced |= worker.clock() >= self.exit_at
         batch = self._batches.get(order.slot, ())
         is_forced |= not (self._overran.isdisjoint(batch) and self._preempted.isdisjoint(batch))
         check(is_forced or run not in self.finishing, "a run was not left to finish:", run)
-        if type(order) is io.InterruptExecutor:
-            check(worker.clock() < self._lease, "a run may undo its replacement's work:", run)
-            self.unwinding.add(run)
-        elif run in self._to_unwind and worker.clock() < worker.lease_until:
-            check(is_forced or run in self.unwinding, "a run did not get to unwind:", run)
+        if order.slot in self._has_leave and not is_forced:
+            check(not self._forced.isdisjoint(batch), "a run is killed after it has acted:", run)
+
+    def _judge_leave(self, leave: io.GiveLeave) -> None:
+        is_doomed = (leave.slot, leave.generation) in self._stopped
+        check(not is_doomed, "a run may act as it is killed:", leave)
+        check(leave.slot not in self._refused, "a stopped run is given leave to act:", leave)
+        self._has_leave.add(leave.slot)
 
     def note_event(self, event: io.WorkerStimulus) -> None:
         if type(event) is io.Fetched or type(event) is io.FetchFailed:
@@ -166,6 +197,8 @@ class Conduct:
             self._skipped.get(event.slot, set()).update(event.skipped)
             if event.raised:
                 self._raised.add(event.raised)
+        elif type(event) is io.WantsLeave:
+            self._note_wish(event)
         elif type(event) is io.Overran:
             self._overran.add(event.assignment)
         elif type(event) is io.ExecutorDied:
@@ -194,6 +227,8 @@ class Conduct:
             check(self._ungranted.isdisjoint(names), "a run without its grant:", instruction)
             check(not self._draining, "a draining worker starts more:", instruction)
             self._batches[instruction.slot], self._skipped[instruction.slot] = names, set()
+            self._has_leave.discard(instruction.slot)
+            self._refused.discard(instruction.slot)
             if names[0] not in self._once:
                 self._judge_allotment(names[0], instruction.slot)
                 self._judge_extra_slot(instruction)
@@ -205,7 +240,9 @@ class Conduct:
             self._fetches[instruction.fetch] = instruction
         elif type(instruction) is io.ExtendLease:
             check(instruction.until <= self._lease, "a lease that was not given:", instruction)
-        elif isinstance(instruction, io.KillExecutor | io.InterruptExecutor):
+        elif type(instruction) is io.GiveLeave:
+            self._judge_leave(instruction)
+        elif type(instruction) is io.KillExecutor:
             self._judge_stopping(instruction)
             self._killed.append(instruction.slot)
             self._stopped.add(executor := (instruction.slot, instruction.generation))
@@ -233,11 +270,15 @@ class Conduct:
             check(not spoilt, "evicted, though its file is known to be damaged:", spoilt)
 
     def _judge_allotment(self, run: int, slot: int = -1) -> None:
-        """A run takes a slot as it starts, or as it asks whether it may."""
+        """A run takes a slot as it starts, or as it asks whether it may.
+
+        Those that are left to finish count against the whole cap, which the witness judges.
+        """
         if slots := self._allotted[user := self._users[run]]:
             self._asking &= self._ungranted & self._worker.ledger.runs.keys()
             others = [x.batch for x in self._worker.executors if x.slot != slot]
-            runs = [*self._asking, *(x.order.assignments[0] for x in others if x)]
+            batches, spared = (x.order.assignments for x in others if x), self.spared()
+            runs = [*self._asking, *(x[0] for x in batches if spared.isdisjoint(x))]
             theirs = [name for name in runs if self._users[name] == user]
             check(len(theirs) < slots, "more slots than the cap allows are filled for", user)
 
@@ -332,6 +373,8 @@ class Conduct:
             rows = ((b.order, n) for b in batches for n in range(b.next, b.allowed))
             left = [order.assignments[n] for order, n in rows if order.tasks[n] not in report.but]
             check(set(left).isdisjoint(names), "said to have stopped, but executing:", report)
+            held = sum([run in names for run in self._running().values()])
+            check(report.slots >= held, "cancelled runs hold more slots than is said:", report)
         elif type(report) is control.Inventory:
             stored = worker.store.memory.keys() | worker.store.disk.keys()
             here = {name for holdings in report.holdings for name in holdings.here}

@@ -7,14 +7,12 @@ core owes, from its messages and its store, and object to whatever stays on the 
 Time is counted in these *rounds*, which happen only when the core steps. A stall costs it one.
 """
 
-import math
 from collections.abc import Hashable, Iterable, Iterator
 from itertools import chain, filterfalse
 from typing import Final
 
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import split_graph_id
-from tidegraph.protocol.worker_io import UNWIND_SECONDS
 from tidegraph.sim.checks.history import History
 from tidegraph.sim.checks.judged import JudgedScheduler, JudgedWorker
 from tidegraph.sim.model.timeline import NEVER, check
@@ -62,18 +60,21 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
         job = history.job
         unread = all(importer.job.removed for importer in history.importers)
         is_over = job.has_failed and not witness.has_runs(job.graph)
-        if job.cancelled or is_over or (job.spool_failed and not job.has_failed):
+        has_effects = not job.plan.harmless or job.plan.writes or job.plan.at_most_once
+        must_stay = has_effects and witness.has_runs(job.graph)
+        has_ended = job.cancelled or (job.spool_failed and not job.has_failed)
+        if is_over or (has_ended and not must_stay):
             yield _AT_ONCE, "removing a graph that has failed", job.plan
-        if unread and (not witness.has_runs(job.graph) if job.retired else job.closed):
+        is_gone = not witness.has_runs(job.graph) if job.retired else job.closed and not must_stay
+        if unread and is_gone:
             yield _AT_ONCE, "removing a graph that has ended", job.plan
         g = scheduler.core.graphs.get(job.graph)
         is_assigned = any(job.graph in x.runs.values() for x in scheduler.ledgers.values())
-        has_effects = not job.plan.harmless or job.plan.writes or job.plan.at_most_once
         if g and g.is_failing and not (has_effects and (is_assigned or witness.has_runs(g.id))):
             yield _AT_ONCE, "reporting a failure", job.plan
         is_owed = any(x.tickets for x in scheduler.ledgers.values())
-        if g and g.follows_unwinding() and not is_owed:
-            yield _AT_ONCE, "going on after a run has unwound", job.plan
+        if g and g.behind() and not is_owed:
+            yield _AT_ONCE, "going on after a cancelled run has ended", job.plan
         attended = split_graph_id(job.graph)[0] in scheduler.sessions
         if job.plan.is_small and attended and not history.admitted:
             yield _AT_ONCE, "admitting a small graph", job.plan
@@ -134,10 +135,9 @@ def worker_duties(worker: JudgedWorker) -> Iterator[Duty]:
     for executor in worker.executors:
         if (batch := executor.batch) and batch.running:
             name = batch.order.assignments[batch.next]
-            if name in conduct.unwinding:
-                rounds = _AT_ONCE + math.ceil(UNWIND_SECONDS * ROUNDS_PER_LEASE / worker.lease)
-                yield rounds, "killing a run that does not unwind", name
-            elif name not in ledger.runs and name not in conduct.finishing:
+            if batch.is_held:
+                yield _AT_ONCE, "answering a run that wants leave", name
+            if name not in ledger.runs and name not in conduct.spared():
                 yield _AT_ONCE, "stopping a cancelled run", name
             elif conduct.has_overrun(name):
                 yield _AT_ONCE, "stopping a run that has timed out", name

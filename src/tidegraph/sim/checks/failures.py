@@ -49,7 +49,7 @@ def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed)
     job.unseen_by_many.clear()
     stopped = {one.task for one in (failure, *failure.others)}
     is_deprived = not stopped.isdisjoint(plan.imports)
-    goes_on, job.lacks_room = plan.keep_going and not job.lacks_room, False
+    goes_on, job.lacks_room = plan.keep_going and not (job.lacks_room or job.closed), False
     for task, inputs in enumerate(plan.inputs) if goes_on else ():
         if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
             stopped.add(task)
@@ -132,9 +132,11 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             full = full or (world.disk_filled and _suits_only_full_workers(scheduler, history))
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
-        case Ending.CANCELLED if job.retired and not any(x.needs_source for x in history.importers):
-            return True
         case Ending.CANCELLED:
+            has_effects = not plan.harmless or plan.writes or plan.at_most_once
+            is_let_go = job.retired or (job.closed and has_effects)
+            if is_let_go and not any(x.needs_source for x in history.importers):
+                return True
             return job.cancelled or (
                 job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
             )

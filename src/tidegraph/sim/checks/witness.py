@@ -23,6 +23,7 @@ from tidegraph.protocol.names import (
     REMAINS,
     SENIOR,
     SHELF,
+    client_of,
     split_graph_id,
 )
 from tidegraph.sim.checks.history import History
@@ -71,6 +72,7 @@ class Witness:
         self.respites: Counter[str] = Counter()  # endings that restart a user's time over the cap
         self._written_off: set[int] = set()
         self._allotted: dict[tuple[str, int], int] = {}  # slots, by user and worker
+        self._finishing: dict[tuple[int, int], int] = {}  # slots, by worker and graph
         self._adrift: list[History] = []  # the last worker of whose environment has gone
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
@@ -89,6 +91,7 @@ class Witness:
         self._oracle = oracle
         self._tickets: dict[int, int] = {}  # of the runs that were cancelled
         self._stops: dict[int, tuple[int, control.Manner, int]] = {}  # by ticket
+        self._orphans: set[int] = set()  # graphs that were stopped once their clients had gone
         self._dropped: set[int] = set()
         self._released: dict[int, set[int]] = {}  # confirmed copies, in this step
 
@@ -144,11 +147,15 @@ class Witness:
         graphs = self._scheduler.ledgers[worker].runs.values()
         return sum([self.user(self.histories[graph]) == user for graph in graphs])
 
-    def slots_of(self, user: str, workers: Iterable[int]) -> int:
-        """How many of these workers' slots a user's runs could fill."""
+    def slots_of(self, user: str, workers: Iterable[int], at_once: bool = True) -> int:
+        """How many of these workers' slots a user's runs could fill, or hold as they finish."""
         machines = self._scheduler.workers
         most = {x: self._allotted.get((user, x)) or machines[x].machine.slots for x in workers}
-        return sum([min(self.runs_of(user, x), slots) for x, slots in most.items()])
+        taken = Counter({x: min(self.runs_of(user, x), slots) for x, slots in most.items()})
+        for (worker, graph), slots in self._finishing.items():
+            if worker in most and self.user(self.histories[graph]) == user:
+                taken[worker] += slots
+        return sum([min(n, machines[x].machine.slots) if at_once else n for x, n in taken.items()])
 
     def bytes_of(self, histories: Iterable[History], living: bool) -> int:
         """What these graphs hold, counting each value once; if ``living``, not on the dead."""
@@ -244,13 +251,17 @@ class Witness:
                     self.note_report(worker, part)
             case control.Saved(_, pack, ok, left_out):
                 self._packs[pack] = [x for x in self._packs[pack][0] if x not in left_out], ok
-            case control.Stopped(_, ticket, but) if but:
+            case control.Stopped(graph, _, []):
+                self._finishing.pop((worker, graph), None)
+            case control.Stopped(graph, ticket, but, slots):
+                self._finishing[worker, graph] = slots
                 ended = [x for x, n in self._tickets.items() if n == ticket and x in self.runs]
                 for name in [x for x in ended if self.runs[x][1] not in but]:
                     del self._tickets[name]
             case control.Offer(_, names):
                 self._offered.update((worker, name) for name in names)
             case control.Inventory():
+                self._finishing = {x: n for x, n in self._finishing.items() if x[0] != worker}
                 self._note_inventory(worker, report)
             case control.Pong(sent=sent):
                 if self._is_silent(worker):
@@ -422,12 +433,17 @@ class Witness:
                 if worker not in self._released.get(name, ()):
                     self._check_holder(name, worker)
         elif type(order) is control.DropGraph:
+            self._finishing.pop((worker, order.graph), None)
             runs = self._scheduler.ledgers[worker].runs
             dropped = [name for name, graph in runs.items() if graph == order.graph]
             self._judge_stopping(order.graph, dropped, control.Manner.KILL)
         elif type(order) is control.Cancel:
             known = self._scheduler.ledgers[worker].runs.keys() & order.assignments
             self._stops[order.ticket] = order.graph, order.manner, len(self.histories)
+            if client_of(order.graph) not in self._scheduler.sessions:
+                self._orphans.add(order.graph)
+            is_forced = self.histories[order.graph].job.forced
+            check(is_forced or not order.forced, "runs are killed unasked:", order)
             if worker in self._returned and not known:
                 is_spared = order.manner or self.histories[order.graph].job.plan.harmless
                 check(is_spared, "a stray run that may have effects is killed:", order)
@@ -467,7 +483,7 @@ class Witness:
                 history.granted.add(task)
 
     def _judge_stopping(self, graph: int, runs: Iterable[int], manner: control.Manner) -> None:
-        """A run that may have effects is stopped only on request, and unknown code may unwind."""
+        """A run that may have effects is stopped only on request, and is never simply killed."""
         if manner == control.Manner.FINISH:
             plan = self.histories[graph].job.plan
             has_effects = not plan.harmless or plan.writes or plan.at_most_once
@@ -477,10 +493,11 @@ class Witness:
             job, task = self.histories[graph].job, self.runs[name][1]
             if not job.plan.harmless or task in job.plan.writes | job.plan.at_most_once:
                 is_asked = job.closed or job.cancelled
+                readers = (x.job for x in self.histories[graph].importers)
+                is_asked |= job.retired and all(x.removed or x.leaving for x in readers)
                 is_asked |= job.leaving and not job.has_failed  # it has expired
-                is_asked |= _goes_with_a_reader(self.histories[graph])
                 check(is_asked, "a run that may have effects is stopped unasked:", name)
-                check(manner or job.plan.harmless, "unknown code does not get to unwind:", name)
+                check(manner, "a run that may have acted is killed:", name)
 
     def _unanswered_stops(self, manner: control.Manner) -> list[tuple[int, int]]:
         """Their graphs, each with how many graphs had been submitted by then."""
@@ -498,12 +515,19 @@ class Witness:
         is_early = job.graph in finishing and not (job.closed or job.cancelled)
         check(not is_early, "a failure is reported while its effects go on:", job.plan)
 
-    def follows_unwinding(self, history: History) -> bool:
-        """Whether it came while a run of its user's was unwinding, and that still is."""
+    def follows_a_stop(self, history: History) -> bool:
+        """Whether it came while a cancelled run of its user's went on, and that still does.
+
+        That run's client waits for it, so only that client's graphs do, until it has gone.
+        """
         return any(
             history.job.graph in list(self.histories)[count:]
             and self.user(self.histories[graph]) == self.user(history)
-            for graph, count in self._unanswered_stops(control.Manner.UNWIND)
+            and (
+                client_of(graph) == client_of(history.job.graph)
+                or (graph in self._orphans and not self.histories[graph].job.plan.keep_seconds)
+            )
+            for graph, count in self._unanswered_stops(control.Manner.STOP)
         )
 
     def judge_resumption(self, graph: int) -> None:
@@ -579,8 +603,8 @@ class Witness:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
             check(wanted, "a closed graph starts what no importer needs:", assign)
         has_effects = plan.writes or plan.at_most_once or not plan.harmless
-        is_early = has_effects and self.follows_unwinding(history)
-        check(not is_early, "an effect may meet a run's clean-up:", plan)
+        is_early = has_effects and self.follows_a_stop(history)
+        check(not is_early, "an effect may meet a cancelled run's:", plan)
         self._judge_choice_of_worker(worker, history)
         self._allotted[self.user(history), worker] = assign.slots
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)
@@ -886,16 +910,6 @@ class Witness:
                 suspect |= self.has_unread_packs(history.job)  # a trial's values go with it
                 excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)
-
-
-def _goes_with_a_reader(history: History) -> bool:
-    """Whether it is dropped data, behind an unfinished reader that is being cancelled."""
-    return history.job.retired and any(
-        ((x.job.closed or x.job.cancelled) and x.job.leaving and not x.announced)
-        or _goes_with_a_reader(x)
-        for x in history.importers
-        if not x.job.removed
-    )
 
 
 def _current_tasks(report: control.TaskReport, runs: dict[int, int]) -> Iterator[int]:

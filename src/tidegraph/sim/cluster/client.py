@@ -199,7 +199,7 @@ class Client(ClientNode):
                     self._upload(subscription)
             elif type(message) is jobs.Outputs:
                 self._announced(subscription, message)
-            elif type(message) in (jobs.Failing, jobs.CallFailed, jobs.Made):
+            elif type(message) in (jobs.Failing, jobs.Behind, jobs.CallFailed, jobs.Made):
                 continue
             elif message.suspension:
                 self._suspended(subscription, message)

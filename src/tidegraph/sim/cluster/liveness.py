@@ -206,7 +206,7 @@ def _check_no_slot_idles(
 def _has_no_slot_left(world: World, job: Job) -> bool:
     witness, cap = world.scheduler.witness, world.conditions.slot_cap
     user = witness.user(witness.histories[job.graph])
-    return 0 < cap <= witness.slots_of(user, world.scheduler.ledgers)
+    return 0 < cap <= witness.slots_of(user, world.scheduler.ledgers, at_once=False)
 
 
 def _suits(world: World, job: Job, worker: Worker) -> bool:
@@ -266,7 +266,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     job = world.scheduler.jobs[g.id]
     if not g.running or job.tentative or job.is_suspended:
         return []
-    if g.is_failing or g.follows_unwinding():  # ``deadlines`` sees that neither lasts needlessly
+    if g.is_failing or g.behind():  # ``deadlines`` sees that neither lasts needlessly
         return []
     finishing = {task for w in _working(world) for task in w.conduct.tasks_finishing(g.id)}
     for task in reversed(range(max(finishing, default=-1) + 1)):

@@ -140,7 +140,7 @@ class Scheduler(JudgedScheduler):
             history = self.witness.histories[stimulus.graph]
             current = history.shelving if kind is io.Shelved else history.shelf
             return bool(stimulus.ticket != current)
-        if kind in (io.RecipesSpooled, io.SpoolFailed, io.CancelRequested):
+        if kind in (io.RecipesSpooled, io.SpoolFailed, io.CancelRequested, io.KillRequested):
             return self._is_over(stimulus.graph)
         return kind in (io.ClientLeft, io.ClientRejoined) and stimulus.client not in self.sessions
 
@@ -230,6 +230,8 @@ class Scheduler(JudgedScheduler):
                 self.jobs[graph].spool_failed = True
             case io.CancelRequested(graph):
                 self.jobs[graph].cancelled = True
+            case io.KillRequested(graph):
+                self.jobs[graph].forced = True
 
     def _count_complaints(self, reader: int, report: control.Unreachable) -> None:
         """A holder that answers us but serves nobody must lose its copies, and soon.

@@ -164,7 +164,7 @@ class Worker(JudgedWorker):
             if type(message) is control.PeersGone:
                 return bool(message.workers) and self.peers_gone.issuperset(message.workers)
             return self.ledger.is_stale(message)
-        if kind in (io.Executed, io.ExecutorDied, io.Overran):
+        if kind in (io.Executed, io.ExecutorDied, io.Overran, io.WantsLeave):
             return bool(stimulus.generation < self.generations_seen[stimulus.slot])
         if kind is io.Fetched or kind is io.FetchFailed:
             return stimulus.fetch not in self.operations
@@ -213,7 +213,7 @@ class Worker(JudgedWorker):
         return forgery.echo_news(stimulus)
 
     def audit(self) -> None:
-        audit_worker(self, self.conduct.finishing)
+        audit_worker(self, self.conduct.spared())
 
     # Instructions.
 
@@ -249,12 +249,6 @@ class Worker(JudgedWorker):
 
     def _kill_executor(self, kill: io.KillExecutor) -> None:
         self.after(self.world.turn(), self._signal, self.executors[kill.slot], kill.generation)
-
-    def _interrupt_executor(self, order: io.InterruptExecutor) -> None:
-        seconds = self.world.turn()
-        if self.world.conditions.jitter:
-            seconds = self.world.rng.choice((seconds, seconds, 1.0, NEVER))
-        self.executors[order.slot].interrupt(order.generation, seconds)
 
     def _signal(self, executor: Executor, generation: int) -> None:
         if generation == executor.generation:
@@ -373,7 +367,7 @@ _PERFORM: Final[dict[type, Callable[[Worker, Any], None]]] = {
     io.Execute: lambda worker, order: worker.executors[order.slot].execute(order),
     io.AddSlot: Worker._add_slot,
     io.KillExecutor: Worker._kill_executor,
-    io.InterruptExecutor: Worker._interrupt_executor,
+    io.GiveLeave: lambda worker, leave: worker.executors[leave.slot].give_leave(leave.generation),
     io.ExtendLease: Worker._extend_lease,
     io.Fetch: Worker._fetch,
     io.Knock: Worker._knock,

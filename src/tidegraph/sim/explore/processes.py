@@ -224,7 +224,7 @@ class _Driver:
                 check(wanted <= self.store.keys(), "an input is not in the store:", order)
                 self.handed = {name: self.store[name] for name in wanted}
                 self.started.append(order.tasks[0])
-            case worker_io.KillExecutor() | worker_io.InterruptExecutor():
+            case worker_io.KillExecutor():
                 self.killed = True
             case worker_io.Fetch():
                 self.fetches[order.fetch] = Fetch(order.fetch, order.peer.worker, (*order.values,))

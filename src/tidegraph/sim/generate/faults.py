@@ -399,10 +399,12 @@ def submit_more(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> 
 
 
 def end_graph(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
-    """An operator cancels a graph, or its spool fails."""
+    """An operator cancels a graph, perhaps by force, or its spool fails."""
     if graphs := sorted(world.scheduler.spools):
         ending = rng.choice((io.CancelRequested, io.SpoolFailed))
-        world.scheduler.post(ending(rng.choice(graphs)))
+        world.scheduler.post(ending(graph := rng.choice(graphs)))
+        if ending is io.CancelRequested and graph % 2:
+            world.scheduler.post(io.KillRequested(graph))
 
 
 def submit_nonsense(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:

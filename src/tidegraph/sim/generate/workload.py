@@ -174,6 +174,7 @@ class Workload:
             checkpoint_seconds=rng.choice((0.0, 0.5, 0.5, 4 * self._seconds, 1e-3)),
             durable=self._durable,
             shelves=storage or self._durable,
+            refuge=(0, 10 * self._size, 4 << 30)[self._tasks % 3],  # not drawn, so seeds stay
             large_frontier=1 if self._durable and self.theme != "shares" else 30_000,
             relay_rate=1e-6,  # or tasks would be too slow ever to be worth making again
         )
@@ -341,6 +342,18 @@ class Workload:
         slots = sum([worker.machine.slots for worker in world.living_workers()])
         tasks = min(_MOST_SLOW_TASKS, self._rng.randint(slots + 1, 2 * slots + 2))
         self._submit_extra(world, tasks, 0.1, _SLOW_SECONDS)
+
+    def cancel_slow_writers(self, world: World) -> None:
+        """Faults seldom cancel a long run that has acted. Another client's graph comes after."""
+        rng, slots = self._rng, sum([worker.machine.slots for worker in world.living_workers()])
+        for name in "stopped", "beside":
+            count = min(_MOST_SLOW_TASKS, rng.randint(slots, 2 * slots))
+            seconds = [rng.choice((0.1, _SLOW_SECONDS * rng.random())) for _ in range(count)]
+            plan = Plan(name, [[]] * count, seconds, [8] * count, [0] * count, harmless=False)
+            job = (client := self._add_client(world, "ada")).submit(plan)
+            if name == "stopped":
+                world.run_for(_SLOW_SECONDS * rng.random() / 2)
+                client.close(job)
 
     def _submit_extra(self, world: World, tasks: int, shortest: float, longest: float) -> None:
         rng, client = self._rng, self._owner

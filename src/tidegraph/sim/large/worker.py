@@ -89,7 +89,7 @@ class Worker(Machine):
         if self.alive:
             self.alive, self.silent = False, silently
             self._delete(io.Delete(list(self.values)))
-            self._fleet.changes.append((self.world.now, -len(self._batches)))
+            self._fleet.changes.append((self.world.now, -self.world.scenario.slots))
             if not silently:
                 self._scheduler.send(WorkerExited(self.id))
 
@@ -121,6 +121,10 @@ class Worker(Machine):
 
     def _extend_lease(self, order: io.ExtendLease) -> None:
         self._lease_until = order.until
+
+    def _add_slot(self, _: io.AddSlot) -> None:
+        self._generations.append(0)
+        self._batches.append([])
 
     def _execute(self, order: io.Execute) -> None:
         """Work out the whole batch now, and report it when it would have ended."""
@@ -298,9 +302,9 @@ class Worker(Machine):
 
 
 _PERFORM: Final[dict[str, Callable[[Worker, Any], None]]] = {
+    "AddSlot": Worker._add_slot,
     "Execute": Worker._execute,
     "KillExecutor": Worker._kill_executor,
-    "InterruptExecutor": Worker._kill_executor,
     "ExtendLease": Worker._extend_lease,
     "Fetch": Worker._fetch,
     "Knock": Worker._knock,

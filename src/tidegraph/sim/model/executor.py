@@ -15,6 +15,7 @@ _INSTANT: Final = 2e-4  # a run this short takes its time after it has happened,
 _BATCH_SECONDS: Final = 0.005
 _HARVEST_SECONDS: Final = 0.01
 _PASSED_ON: Final = 0.9
+_ACTS_AT: Final = 0.0, 1.0, 0.1, 0.9, 0.5  # shares of a run's time
 _EXCEPTION_BYTES: Final = 100
 _FINGERPRINT_MASK: Final = (1 << 64) - 1
 _SEGFAULT, _KILLED = -11, -9
@@ -50,7 +51,9 @@ class Batch:
         self.allowed = len(order.tasks)  # runs from here on have been reported as skipped
         self.is_cut_short = False  # it has had to store an inner value, or has had a side effect
         self.reported = 0
-        self.running = self.is_interrupted = False
+        self.running = self.has_leave = False
+        self.is_held = False  # its run has asked for leave, and cannot end without it
+        self.is_due = False  # that run's time is up
         self.seconds = 0.0
         self.news = io.Executed(order.slot, order.generation, [], [], [], [], [])
 
@@ -136,20 +139,27 @@ class Executor:
         self._dead, self.batch, self.leaked = True, None, 0
         self._worker.after(10 * self._world.turn(), self._replace, culprit, status, undone)
 
-    def interrupt(self, generation: int, seconds: float) -> None:
-        """Its run makes no result, and ends this generation after so long, if ever."""
-        if generation != self.generation:
-            return
-        if (batch := self.batch) is None or not batch.running:
-            self.kill()
-            return
-        batch.is_interrupted = True
-        if seconds != NEVER:
-            self._worker.after(seconds, self._unwound, batch)
+    def give_leave(self, generation: int) -> None:
+        if generation == self.generation and (batch := self.batch) and batch.is_held:
+            batch.has_leave, batch.is_held = True, False
+            if batch.is_due:
+                batch.is_due = False
+                self._worker.after(0.0, self._resume, batch, batch.next)
 
-    def _unwound(self, batch: Batch) -> None:
-        if batch is self.batch:
-            self.kill()
+    def _plan_to_act(self, batch: Batch, task: int, seconds: float) -> None:
+        """At its start, later or never, by its name. Known writers and unknown code may."""
+        plan, name = batch.job.plan, batch.order.assignments[batch.next]
+        if not plan.harmless or task in plan.writes or task in plan.at_most_once:
+            share = plan.acts.get(task, _ACTS_AT[name % len(_ACTS_AT)])
+            if share < 1 and not batch.has_leave:
+                self._worker.after(share * seconds, self._act, batch, batch.next)
+
+    def _act(self, batch: Batch, index: int) -> None:
+        if batch is self.batch and batch.running and batch.next == index:
+            name = batch.order.assignments[index]
+            batch.is_held = True
+            batch.is_cut_short |= name % 2 == 0  # or else it has had an outlet all along
+            self._worker.post(io.WantsLeave(self.slot, self.generation, name))
 
     def _replace(self, culprit: int, status: int, undone: list[int]) -> None:
         self._worker.post(io.ExecutorDied(self.slot, self.generation, culprit, status, undone))
@@ -221,6 +231,7 @@ class Executor:
         worker = self._worker
         if seconds != NEVER:
             worker.after(seconds, self._resume, batch, batch.next)
+            self._plan_to_act(batch, task, seconds)
         if seconds > _HARVEST_SECONDS and len(batch.order.tasks) > 1:
             worker.after(_HARVEST_SECONDS, self._harvest, batch)
         if task in batch.job.plan.appetite:
@@ -228,7 +239,9 @@ class Executor:
 
     def _resume(self, batch: Batch, index: int) -> None:
         is_due = batch is self.batch and batch.running and batch.next == index
-        if is_due and not batch.is_interrupted and self._complete(batch):
+        if is_due and batch.is_held:
+            batch.is_due = True
+        elif is_due and self._complete(batch):
             self._work(batch)
 
     def _complete(self, batch: Batch) -> bool:

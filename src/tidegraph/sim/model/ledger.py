@@ -78,7 +78,7 @@ class Ledger:
             return all(map(self.is_stale, message.returned))
         if kind is control.Retracted or kind is control.Stopped:
             return message.ticket not in self.tickets
-        if kind is control.Cancel and message.manner != control.Manner.UNWIND:
+        if kind is control.Cancel and message.manner != control.Manner.STOP:
             return not any(name in self.runs or name in self.values for name in message.assignments)
         if kind is control.Saved:
             return bool(self.packs.get(message.pack) != message.graph)

@@ -35,6 +35,7 @@ class Plan:
     overruns: dict[int, int] = field(default_factory=dict)  # its timeout, likewise
     timeouts: dict[int, float] = field(default_factory=dict)
     appetite: dict[int, int] = field(default_factory=dict)  # bytes used while it runs
+    acts: dict[int, float] = field(default_factory=dict)  # after what share of its time, if below 1
     leaks: dict[int, int] = field(default_factory=dict)  # bytes left behind in its executor
     imports: "dict[int, tuple[Plan, int]]" = field(default_factory=dict)
     publishes: "dict[Plan, list[int]]" = field(default_factory=dict)  # outputs, by source
@@ -172,7 +173,7 @@ class Job:
         self.retired = False  # its client will import no more from it
         self.orphan = False  # a graph that it imports had been closed before it arrived
         self.sought_early = False  # another client tried to attach before it had all arrived
-        self.cancelled = False
+        self.cancelled = self.forced = False
         self.spool_failed = False
 
         # In executors.

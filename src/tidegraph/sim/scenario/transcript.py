@@ -18,7 +18,7 @@ from tidegraph.sim.model.timeline import NEVER, Stream
 from tidegraph.sim.scenario.graphs import Sketch
 
 _ROUTINE: Final = (
-    "Ping Pong TryLink Peers Admitted Release DropGraph Retract Retracted Spill Load Failing"
+    "Ping Pong TryLink Peers Admitted Release DropGraph Retract Retracted Spill Load Failing Behind"
 )
 _LONGEST_LIST: Final = 6
 
@@ -98,8 +98,6 @@ class Transcript:
                 deed = "opens an extra slot"
             case worker_io.KillExecutor():
                 deed = "kills its executor"
-            case worker_io.InterruptExecutor():
-                deed = "interrupts its executor"
             case _:
                 return
         kind = type(instruction).__name__

@@ -5,8 +5,8 @@ from collections import Counter
 from dataclasses import dataclass
 
 from tidegraph.core.scheduler.model.columns import StateColumn
-from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import NEVER, Client, Unwinding, User, Worker
+from tidegraph.core.scheduler.model.graph import Graph, Stop
+from tidegraph.core.scheduler.model.parties import NEVER, Client, Finishing, Stopping, User, Worker
 from tidegraph.core.scheduler.model.plan import Pool
 from tidegraph.core.scheduler.model.results import Batch
 from tidegraph.core.scheduler.model.tasks import AHEAD
@@ -183,12 +183,22 @@ class Cluster:
 
     def cancel(self, worker: int, g: Graph, assignments: list[int], manner: Manner) -> None:
         """Whatever could meet these runs waits for the answer. See ``safety.stopping``."""
-        ticket = self.next_ticket()
-        if manner == Manner.UNWIND:
-            g.user.unwinding[ticket] = Unwinding(worker, g.id, self.now)
+        messages = self.outbox(worker)
+        last = messages[-1] if messages and manner == Manner.STOP else None
+        if type(last) is Cancel and (last.graph, last.manner) == (g.id, manner):
+            last.assignments.extend(assignments)
         else:
-            g.repairs.stopping[ticket] = worker
-        self.outbox(worker).append(Cancel(g.id, ticket, assignments, manner))
+            messages.append(last := Cancel(g.id, self.next_ticket(), assignments, manner))
+        if manner != Manner.KILL:
+            finishing = g.user.finishing.setdefault((g.id, worker), Finishing())
+            finishing.ticket = last.ticket
+            finishing.slots = min(finishing.slots + len(assignments), self.workers[worker].slots)
+        if manner == Manner.STOP:
+            last.forced = sorted(g.repairs.forced)
+            g.repairs.stops.setdefault(worker, Stop()).ticket = last.ticket
+            g.user.stopping.setdefault(g.id, Stopping(g.client, self.now))
+        if manner != Manner.STOP or not g.submit.separate:  # a cancelled call never runs again
+            g.repairs.stopping[last.ticket] = worker
 
     def charge(self, w: Worker, g: Graph, runs: int, ahead: int, micros: int) -> None:
         w.load.add(runs, ahead, micros)
@@ -262,11 +272,12 @@ class Cluster:
             found.sort(key=self.pool.emptying.__contains__)
         return found
 
-    def running(self) -> list[tuple[Worker, Graph, Running]]:
+    def running(self, or_finishing: bool = False) -> list[tuple[Worker, Graph, Running]]:
         """What workers last said that they were executing, less what has ended since."""
         return [
             (w, g, run)
             for w in self.workers.values()
             for run in w.running
-            if (g := self.graphs.get(run.graph)) is not None and g.is_running(run, w.id)
+            if (g := self.graphs.get(run.graph)) is not None
+            if g.is_running(run, w.id) or (or_finishing and g.is_finishing(run, w.id))
         ]

@@ -67,6 +67,7 @@ class Copies:
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
+    sheltered: dict[int, int] = field(default_factory=dict)  # the bytes of those in the refuge
     seen: dict[int, int] = field(default_factory=dict)  # by pack: the ticket that last found it
     sought: dict[int, float] = field(default_factory=dict)  # restoring: when a client last asked
     pack_lost_at: float = -NEVER  # when a value of it or of a reader was waited for in vain
@@ -74,6 +75,14 @@ class Copies:
     failed_saves: dict[int, int] = field(default_factory=dict)  # in a row, by draining worker
     saving: "dict[int, tuple[int, list[int], list[int]]]" = field(default_factory=dict)
     """By pack: the worker that is writing it, its tasks and their assignments."""
+
+
+@dataclass
+class Stop:
+    """The runs that one worker has been told to stop, and has yet to say have ended."""
+
+    ticket: int = 0  # of the latest order, whose answer covers the earlier ones
+    tasks: set[int] = field(default_factory=set)
 
 
 @dataclass(eq=False)
@@ -92,6 +101,8 @@ class Repairs:
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
     finishing: dict[int, set[int]] = field(default_factory=dict)  # by ticket: all that it awaits
     going_on: dict[int, list[int]] = field(default_factory=dict)  # as heard, until a rollback ends
+    stops: dict[int, Stop] = field(default_factory=dict)  # by worker
+    forced: set[int] = field(default_factory=set)  # as in ``Cancel``
 
     @property
     def pending(self) -> bool:
@@ -130,7 +141,6 @@ class Attempts:
     outgrown: set[int] = field(default_factory=set)  # their need is a guess: they ran out of it
     no_room: dict[int, int] = field(default_factory=dict)  # times that full workers handed it back
     unseen_on: dict[int, set[str]] = field(default_factory=dict)  # machines that lacked its data
-    refusers: set[int] = field(default_factory=set)  # doubted workers, until policy has heard
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
@@ -148,9 +158,10 @@ class Setback:
     is_final: bool = False  # one of those is ``at_most_once``
     is_suspended: bool = False
     lacks_room: bool = False  # so it is to make way as it is suspended
-    lacked_library: bool = False  # so it may go on where one has been added
+    mix_libraries: bool = False  # its user lets it go on where some have been added
     is_halted: bool = False  # its workers have been told
-    is_cancelled: bool = False  # so no run is left to finish
+    is_cancelled: bool = False  # by request
+    is_stopping: bool = False  # it is unwanted, and its workers have been told
     report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
     count: int = 0  # of its suspensions
     expires: float = 0.0
@@ -278,7 +289,7 @@ class Graph:
         self.client = client  # 0 once it has gone
         self.installed: dict[str, str] = {}  # the versions that its client has
         self.footprint = submit.tasks * BYTES_PER_TASK + submit.edges * BYTES_PER_EDGE
-        self.submitted_at = 0.0
+        self.submitted_at = self.started_at = 0.0
         self.heard_at = 0.0  # when it was admitted, or more of it last arrived
         self.admitted = False
         self.running = False  # the structure is whole and checked
@@ -380,19 +391,30 @@ class Graph:
         return self.setback.report is None and bool(self.setback.is_suspended or self.failure)
 
     @property
-    def is_let_go(self) -> bool:
-        """Its client has dropped it, but has neither cancelled it nor left."""
-        return self.lending.retired and bool(self.client) and not self.setback.is_cancelled
+    def is_kept_for_readers(self) -> bool:
+        """It was failing as it was closed. It is only halted, since they may read its last runs."""
+        return self.closed and self.is_failing and self.failure is None
+
+    @property
+    def is_unwanted(self) -> bool:
+        """Nobody waits for its results or its failure, unless it has importers."""
+        is_dropped = self.lending.retired and not self.lending.importers
+        return self.closed or self.setback.is_cancelled or is_dropped
 
     @property
     def manner_of_undoing(self) -> Manner:
         """For runs that are to be repeated."""
         return Manner.FINISH if self.has_effects else Manner.KILL
 
-    def follows_unwinding(self) -> bool:
-        """Whether its effects could meet the clean-up of a run cancelled before it came."""
-        earlier = (x.since <= self.submitted_at for x in self.user.unwinding.values())
-        return self.has_effects and any(earlier)
+    def behind(self) -> int:
+        """A graph whose cancelled runs this one's effects could meet, or 0.
+
+        A client that waits for such runs holds up none of its user's others.
+        """
+        for graph, x in self.user.stopping.items() if self.has_effects else ():
+            if x.since <= self.started_at and x.client in (0, self.client) and graph != self.id:
+                return graph
+        return 0
 
     @property
     def pruning(self) -> bool:
@@ -433,6 +455,10 @@ class Graph:
             and (self.assignment[run.task], self.holder[run.task]) == (run.assignment, worker)
             and AHEAD <= self.state[run.task] <= ASSIGNED
         )
+
+    def is_finishing(self, run: Running, worker: int) -> bool:
+        """For one that is no task's current assignment: whether it may be left to finish."""
+        return (self.id, worker) in self.user.finishing and 0 <= run.task < len(self.state)
 
     def is_confirmed_at(self, task: int, worker: int) -> bool:
         first, second = self.copies.backups
@@ -511,5 +537,5 @@ class Graph:
             or self.repairs.fenced
             or self.pruning
             or bool(self.failure or self.trial.failure)
-            or bool(self.user.unwinding and self.follows_unwinding())
+            or bool(self.user.stopping and self.behind())
         )

@@ -43,10 +43,10 @@ class Worker:
     linked: bool = True
     isolated: bool = False  # it is given nothing; see ``policy.isolating``
     blind_ticks: int = 0  # for so many more it is given nothing; see ``safety.blindness``
-    blamed_at: float = NEVER  # when it was last found blind, or doubted
+    blamed_at: float = NEVER  # when it was last found blind
     blind_to: int = 0  # the graph whose data it could not see
-    doubted_ticks: int = 0  # likewise, but only by graphs that name what it seems to lack
     silent_ticks: int = 0
+    has_answered: bool = False  # a ping, and so has offered whatever it brought back
     is_accounted: bool = False  # it was silent before a restart, and has yet to return
     peers_known: int = 0  # it has been told of every live worker up to this one
     load: Load = field(default_factory=Load)
@@ -70,15 +70,6 @@ class Worker:
     retracted_at: float = -NEVER  # when it answered the last one
     returned_at: float = -NEVER  # when it last handed tasks back
 
-    @property
-    def is_blind(self) -> bool:
-        return bool(self.blind_ticks or self.doubted_ticks)
-
-    @property
-    def company(self) -> int:
-        """Doubted ones with no resources are avoided together, or a small graph would try each."""
-        return self.id if self.resources else -1
-
 
 @dataclass
 class Share:
@@ -87,9 +78,10 @@ class Share:
     clock: float = 0.0  # slot time received, over weight
     front: float = 0.0  # where the clock of its last-served member stood
     served_at: float = 0.0
-    # The rest is only for users.
     starved: bool = False  # it has long had no slot, so it goes out of turn
     allowance: int = 0  # for this much slot time
+    unforeseen: float = 0.0  # of a graph: what it has used beyond its estimates
+    # The rest is only for users.
     relieved_at: float = 0.0  # when it last did
     had_slot_at: float = NEVER  # or wanted none
     had_share_at: float = NEVER  # to within a machine, or wanted no more
@@ -103,12 +95,19 @@ class Share:
 
 
 @dataclass
-class Unwinding:
-    """Cancelled runs that may still be cleaning up. See ``safety.stopping``."""
+class Stopping:
+    """A graph whose cancelled runs may be going on. See ``safety.stopping``."""
 
-    worker: int
-    graph: int
+    client: int  # which is waiting for those, unless it has gone
     since: float
+
+
+@dataclass
+class Finishing:
+    """The cancelled runs that one worker may be leaving to finish. They are in no ``Load``."""
+
+    ticket: int = 0  # of the latest order
+    slots: int = 0  # at most, until that is answered
 
 
 @dataclass(eq=False)
@@ -124,7 +123,8 @@ class User:
     slots: int = 0  # that those could fill
     progress_at: float = 0.0  # when one of them last finished
     busy_micros: int = 0
-    unwinding: dict[int, Unwinding] = field(default_factory=dict)  # by ticket
+    stopping: dict[int, Stopping] = field(default_factory=dict)  # by graph
+    finishing: dict[tuple[int, int], Finishing] = field(default_factory=dict)  # by graph and worker
 
     def slots_on(self, w: Worker) -> int:
         return min(self.runs.get(w.id, 0), self.allotted.get(w.id, w.slots))

@@ -47,7 +47,6 @@ class Queues:
     unsuited_ticks: int = 0
     is_inherited: bool = False  # from a release that pooled its workers' lists of libraries
     resumed: int = 0  # the latest of its suspensions after which it has been seen to run
-    wary_ticks: int = 0  # for which it keeps away from doubted workers; see ``policy.pinning``
     split_ticks: int = 0  # in which a task could run only in another
     versions: dict[str, str] | None = None  # of every library that those have
     # The same for each need of resources, by its index. See ``policy.environments``.
@@ -99,6 +98,17 @@ class Crew:
     slack: int = 1  # a worker's part of its splits is this many times as large as usual
     refused_at: float = NEVER  # when an idle one was first refused more
     is_uneven: bool = False  # that is over
+
+
+@dataclass(eq=False)
+class Seat:
+    """A graph's place on a worker. See ``policy.seats``."""
+
+    slots: int
+    taken_at: float
+    micros: int  # of its runs there, then
+    is_wanted: bool = False  # it has kept somebody out
+    left_at: float = NEVER  # when its last run there ended, once somebody has wanted the slots
 
 
 @dataclass(eq=False)
@@ -204,6 +214,8 @@ class Pool:
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
     # By worker and user: the runs beside which they have extra slots. See ``policy.guests``.
     guests: dict[tuple[int, str], list[int]] = field(default_factory=dict)
+    seats: dict[int, dict[int, Seat]] = field(default_factory=dict)  # by worker and graph
+    has_seats: bool = True  # not while a log from before ``policy.seats`` is replayed
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
     overload: int | None = None  # bytes beyond half of all memory, when second copies were given up

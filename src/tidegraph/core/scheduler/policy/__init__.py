@@ -7,8 +7,8 @@ There is one mechanism for each question:
 * ``balance``: who is served, and evening out queues. ``moving`` says what that costs.
 * ``newcomers``: which workers may be slow over their first tasks.
 * ``isolating``: which workers are better left unused, by ``links``, ``speeds`` and ``lateness``.
-* ``crews``: whose graph a worker serves, by the clocks of ``fairness``. ``interrupting`` takes
-  slots back.
+* ``crews``: whose graph a worker serves, by the clocks of ``fairness``. ``seats`` keeps slots
+  between a graph's blocks, and ``interrupting`` takes them back.
 * ``cuts``: what is copied against failures, which ``replication`` then places. ``summaries``
   keeps what needs no copying.
 """

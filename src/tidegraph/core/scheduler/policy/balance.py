@@ -22,6 +22,7 @@ from tidegraph.core.scheduler.policy import (
     pinning,
     prompting,
     resources,
+    seats,
     stretches,
     suiting,
     windows,
@@ -163,7 +164,7 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
                 wanted, s.pool.held_back = False, True
             if s.pool.merging and merges.has_enough(s, w, g):
                 wanted, s.pool.held_back = False, True
-            most = wanted and limits.most_runs(s, w, g)
+            most = wanted and _most_runs(s, w, g)
             if most:
                 is_barren = not blocks.fill(s, w, g, seeds, most, stealing)
                 served |= not is_barren
@@ -176,6 +177,10 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
     if served:
         _classify(s, w)
     return served
+
+
+def _most_runs(s: Cluster, w: Worker, g: Graph) -> int:
+    return min(limits.most_runs(s, w, g), seats.most_runs(s, w, g), fairness.most_runs(g))
 
 
 def _veterans_suffice(s: Cluster, g: Graph) -> bool:

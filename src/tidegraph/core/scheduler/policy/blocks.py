@@ -28,6 +28,7 @@ from tidegraph.core.scheduler.policy import (
     moving,
     reserving,
     resources,
+    seats,
     splits,
     stretches,
     windows,
@@ -60,7 +61,7 @@ class Block:
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
         self._most = min(s.pool.runs_per_slot * w.slots - load.runs, s.budget, most)
-        self._window = window - load.micros
+        self._window = windows.left_for(s, w, g, load, window)
         if s.pool.unit_micros:
             window = min(window, windows.largest_block(s, w, g))
             self._window = min(self._window, window)
@@ -308,7 +309,8 @@ class Block:
             starts = g.input_start
             edges += sum([starts[x + 1] - starts[x] for x in g.wide.intersection(self.tasks)])
         s.budget -= 12 + count + edges // 16  # a message costs as much as twelve tasks
-        fairness.charge(s, g, self._micros + tuning.MESSAGE_MICROS)
+        fairness.charge(s, g, self._micros + tuning.MESSAGE_MICROS, bool(self._extra))
+        seats.take(s, self.w, g)
 
 
 def _is_worth_finishing(w: Worker, g: Graph, task: int, last_reader: int) -> bool:

@@ -39,8 +39,10 @@ def rest_on(s: Cluster, w: Worker) -> int:
 
 
 def rest_of(s: Cluster, user: User) -> int:
+    """With all the slots of their cancelled runs that are left to finish."""
     own = [g for g in s.graphs.values() if g.needs and g.user is user] if s.pool.widened else []
-    return sum([_rest(g, worker) for g in own for worker in g.queues.equipped])
+    finishing = sum([x.slots for x in user.finishing.values()])
+    return finishing + sum([_rest(g, worker) for g in own for worker in g.queues.equipped])
 
 
 def by_user(running: list[tuple[Worker, Graph, Running]]) -> Counter[User]:

@@ -29,7 +29,7 @@ from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.model.plan import Cut
 from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.policy import replication, split_backups
+from tidegraph.core.scheduler.policy import replication, split_backups, stranding
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.protocol.names import NO_WORKER
 
@@ -153,7 +153,8 @@ def _thin_out(s: Cluster, g: Graph) -> None:
         tasks = np.concatenate([replication.irreplaceable(g), *(view(x.tasks) for x in staying)])
         if cuts.stored:
             tasks = np.concatenate((tasks, view(g.outputs)))
-        commands.delete_packs(s, g, set(np.unique(view(g.copies.saved)[tasks]).tolist()))
+        wanted = set(np.unique(view(g.copies.saved)[tasks]).tolist())
+        commands.delete_packs(s, g, wanted | stranding.packs_in_need(g))
 
 
 def _fallback(s: Cluster, g: Graph, safe: list[Cut]) -> Cut | None:

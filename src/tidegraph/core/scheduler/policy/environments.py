@@ -33,7 +33,8 @@ def bind(s: Cluster, g: Graph) -> None:
     if not suitable:
         queues.environments = ()
     elif suitable[0] not in queues.environments:
-        _leave(s, g, NO_NEED, versions := _used(s, g, suitable[0]))
+        if not _leave(s, g, NO_NEED, versions := _used(s, g, suitable[0])):
+            return
         queues.environments, queues.versions = (suitable[0],), versions
         lists = queues.versions_for.items()
         queues.versions_for = {index: x for index, x in lists if not _conflicts(x, versions)}
@@ -51,8 +52,8 @@ def _lists(g: Graph) -> dict[int, dict[str, str]]:
     return ordinary | g.queues.versions_for
 
 
-def _leave(s: Cluster, g: Graph, index: int, versions: dict[str, str]) -> None:
-    """The tasks with this need are to go on with these libraries. The graph is idle."""
+def _leave(s: Cluster, g: Graph, index: int, versions: dict[str, str]) -> bool:
+    """Whether the tasks with this need are to go on with these libraries. The graph is idle."""
     is_free = _may_gain_libraries(g)
     if g.queues.is_inherited:  # that release listed only one library of each namespace package
         is_free |= _lists(g).get(index) == {k: v for k, v in versions.items() if "/" not in k}
@@ -61,13 +62,24 @@ def _leave(s: Cluster, g: Graph, index: int, versions: dict[str, str]) -> None:
         for other, old in _lists(g).items()
         if _conflicts(old, versions) or (other == index and old != versions and not is_free)
     ]
-    if not commands.is_confirmed(g) and any(_has_run(g, x) for x in changed):
-        commands.begin_again(s, g)
+    if commands.is_confirmed(g) or not any(_has_run(g, x) for x in changed):
+        return True
+    has_choice = _is_just_retried(g) and not any(
+        _conflicts(_lists(g)[x], versions) for x in changed
+    )
+    if has_choice and (task := commands.unrepeatable(g)) >= 0:
+        commands.refuse_retry(s, g, task)
+        return False
+    commands.begin_again(s, g)
+    return True
+
+
+def _is_just_retried(g: Graph) -> bool:
+    return g.queues.resumed < g.setback.count
 
 
 def _may_gain_libraries(g: Graph) -> bool:
-    is_allowed = g.setback.lacked_library or g.queues.is_inherited
-    return is_allowed and g.queues.resumed < g.setback.count
+    return (g.setback.mix_libraries or g.queues.is_inherited) and _is_just_retried(g)
 
 
 def _has_run(g: Graph, index: int) -> bool:
@@ -149,8 +161,8 @@ def _bind_needs(s: Cluster, g: Graph, environments: list[int]) -> None:
             versions = used[min(able, key=lambda x: (used[x] not in others, _rank(s, g, x)))]
         else:
             continue
-        if index in lists:
-            _leave(s, g, index, versions)
+        if index in lists and not _leave(s, g, index, versions):
+            break
         lists[index], s.unblocked[g.id] = versions, g
     _find_apart(g, used)
 
@@ -190,14 +202,7 @@ def _must_wait_anyway(s: Cluster, g: Graph) -> bool:
 
 def reconsider(s: Cluster, g: Graph) -> None:
     queues = g.queues
-    wanted = equipped = pinning.environments(s, g)
-    if queues.wary_ticks:
-        others = [w for w in s.pool.members if w.environment in queues.environments]
-        can_do_without = others and not suiting.lacks_worker(g, s.pool.members)
-        queues.wary_ticks = queues.wary_ticks - 1 if can_do_without else 0
-    if queues.wary_ticks:
-        wanted = [x for x in equipped if not pinning.is_doubted(s, x)]
-    _widen(s, g, wanted)
+    _widen(s, g, equipped := pinning.environments(s, g))
     is_idle = not any(load.runs for load in g.loads.values())
     if not is_idle:
         queues.resumed = g.setback.count

@@ -10,7 +10,8 @@ Estimates can be far too low, as when a run has to import a library. The bill th
 that would shut its owner out for minutes. So a user who is *starved* goes first for a moment.
 
 A script that keeps twenty small graphs going would leave its user's large one a twentieth, for as
-long as it ran. So beside many *newcomers*, a graph's weight grows with its age.
+long as it ran. So beside many *newcomers*, a graph's weight grows with its age. One of very many
+tasks need not wait for that, and weighs as much as all of them together.
 """
 
 from collections import Counter
@@ -22,6 +23,7 @@ from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     HEAD_START_MICROS,
+    LARGE_TASKS,
     NEWCOMERS_PER_ELDER,
     OVERDRAFT_SECONDS,
     RESERVED_SHARE,
@@ -29,12 +31,13 @@ from tidegraph.core.scheduler.tuning import (
     YOUTH_SECONDS,
 )
 
-Rank = tuple[bool, float, int, float]
+Rank = tuple[bool, float, int, bool, float]
 
 
 def rank(g: Graph, user_toll: float, graph_toll: float) -> Rank:
     """The lowest goes first. See ``crews`` for the tolls."""
-    share, within_user = g.user.share, (-g.submit.priority, g.share.clock + graph_toll)
+    share = g.user.share
+    within_user = -g.submit.priority, not g.share.starved, g.share.clock + graph_toll
     # By turns, or the deepest debtor would wait behind the others.
     if share.starved or share.waiting:
         return False, share.relieved_at, *within_user
@@ -46,7 +49,7 @@ def floor(s: Cluster) -> float:
     return s.pool.share.front - HEAD_START_MICROS * s.slots
 
 
-def charge(s: Cluster, g: Graph, micros: int) -> None:
+def charge(s: Cluster, g: Graph, micros: int, is_guest: bool) -> None:
     """Bill an estimate when work is assigned, so that the very next choice takes it in."""
     users, user, weight = s.pool.share, g.user.share, g.user.weight
     head_start = HEAD_START_MICROS * s.slots
@@ -61,6 +64,8 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
         user.starved, user.waiting = user.starved and user.allowance > 0, False
         user.relieved_at = user.had_slot_at = s.now
         s.pool.relief -= micros
+    elif is_guest:  # nobody else could have had that slot, so nobody has been passed
+        user.served_at = s.now
     else:
         # A long task must not carry the front past users who wait, and so erase their credit.
         users.front = max(users.front + min(user_part, HEAD_START_MICROS) / weight, user.clock)
@@ -71,7 +76,11 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     for payer in payers:
         payer.user.share.clock += micros / len(payers) / payer.user.weight
     g.share.clock = max(g.share.clock, user.front - head_start)
-    user.front = max(user.front + graph_part, g.share.clock)
+    if g.share.starved:
+        g.share.allowance -= micros
+        g.share.starved = g.share.allowance > 0
+    else:
+        user.front = max(user.front + graph_part, g.share.clock)
     g.share.clock += micros / _seniority(s, g)
     g.share.served_at = s.now
 
@@ -81,18 +90,30 @@ def settle(s: Cluster, g: Graph) -> None:
     micros, user = commands.take_bill(g), g.user.share
     if user.relieved_at > user.served_at:
         s.pool.relief -= micros
-    user.clock += micros / g.user.weight
+    bill(s, g, micros)
+    g.share.unforeseen += micros
+
+
+def bill(s: Cluster, g: Graph, micros: int) -> None:
+    g.user.share.clock += micros / g.user.weight
     g.share.clock += micros / _seniority(s, g)
 
 
 def _seniority(s: Cluster, g: Graph) -> float:
+    if _is_large(g):
+        return max(1.0, g.user.share.newcomers)
     most = g.user.share.newcomers / NEWCOMERS_PER_ELDER
     return max(1.0, min((s.now - g.submitted_at) / YOUTH_SECONDS, most))
 
 
+def _is_large(g: Graph) -> bool:
+    return len(g.state) >= LARGE_TASKS
+
+
 def count_newcomers(s: Cluster) -> None:
     since = s.now - YOUTH_SECONDS
-    counts = Counter(g.user for g in s.graphs.values() if g.submitted_at > since and g.has_work)
+    young = (g for g in s.graphs.values() if g.submitted_at > since and g.has_work)
+    counts = Counter(g.user for g in young if not _is_large(g))
     for user in s.users.values():
         user.share.newcomers = counts[user]
 
@@ -104,10 +125,10 @@ def bill_running(s: Cluster) -> None:
     """
     overrun, running = dict.fromkeys(s.users.values(), 0.0), Counter[User]()
     taken: dict[User, dict[int, Worker]] = {}  # where each may be in a particular task's way
-    runs = s.running()
+    runs = s.running(or_finishing=True)
     engaged = {w.id for w, g, run in runs if run.task in g.needs}  # slots are not what they lack
     for w, g, run in runs:
-        running[g.user] += 1
+        running[g.user] += g.is_running(run, w.id)
         crowding = w.id not in s.pool.idle and w.id not in engaged
         if crowding or run.task in g.needs or run.task in g.attempts.needs_memory:
             taken.setdefault(g.user, {})[w.id] = w
@@ -139,6 +160,13 @@ def _is_short_of_slots(s: Cluster, g: Graph) -> bool:
     return True
 
 
+def most_runs(g: Graph) -> int:
+    """How many tasks a graph may have before it must be ranked again."""
+    if not g.share.starved:
+        return 1 << 30
+    return max(1, g.share.allowance // max(1, g.profile.typical))
+
+
 def is_neglected(s: Cluster, g: Graph) -> bool:
     """Whether it has long run nothing. The workers that its tasks wait for may never serve it."""
     is_long = s.now > max(g.share.served_at, g.submitted_at) + 2 * STARVED_SECONDS
@@ -148,9 +176,9 @@ def is_neglected(s: Cluster, g: Graph) -> bool:
 def find_starved(s: Cluster) -> None:
     """At each tick, help whoever has ready tasks but has long had no slot at all.
 
-    A graph is forgiven what it owes to its own user's other graphs. A debt to other users stands,
-    or hiding the length of one's tasks would pay. But the debtor may go first for a slot or two,
-    while the cluster has relief to give.
+    A graph is forgiven what it owes its own user's others for wrong estimates. Any other debt
+    stands, or long tasks would pay. But a graph may go before those others for a slot or two, and
+    so may a user before the rest, while the cluster has relief to give.
     """
     pool, tick = s.pool, int(s.tick_seconds * 1e6)
     for user in s.users.values():
@@ -162,8 +190,17 @@ def find_starved(s: Cluster) -> None:
     for g in s.runnable.values():
         share = g.user.share
         if g.share.served_at < since and not any(load.runs for load in g.loads.values()):
-            g.share.clock = min(g.share.clock, share.front)
+            _relieve_graph(s, g)
         indebted = share.served_at < since and share.clock > pool.share.front
         if indebted and pool.relief > 0 and not (g.user.runs or share.starved):
             s.counters["allowances for starved users"] += 1
             share.starved, share.allowance = True, 2 * tick
+
+
+def _relieve_graph(s: Cluster, g: Graph) -> None:
+    own, front = g.share, g.user.share.front
+    own.clock = min(own.clock, max(front, own.clock - max(0.0, own.unforeseen)))
+    own.unforeseen = 0.0
+    patience = min(g.profile.typical / 1e6 / RESERVED_SHARE, OVERDRAFT_SECONDS)
+    if own.clock > front and own.served_at < s.now - patience:
+        own.starved, own.allowance = True, int(2e6 * s.tick_seconds)

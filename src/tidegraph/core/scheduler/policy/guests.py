@@ -43,9 +43,16 @@ def admit(s: Cluster, w: Worker, user: User, beside: int) -> None:
     s.pool.guests.setdefault((w.id, user.name), []).append(beside)
 
 
-def hosts(s: Cluster) -> set[int]:
-    """The runs that have a guest beside them."""
-    return {run for runs in s.pool.guests.values() for run in runs}
+def send_away(s: Cluster, w: Worker, user: User, beside: int) -> None:
+    runs = s.pool.guests[w.id, user.name]
+    runs.remove(beside)
+    if not runs:
+        del s.pool.guests[w.id, user.name]
+
+
+def hosts(s: Cluster) -> dict[int, User]:
+    """The runs that have a guest beside them, and the latest guest of each."""
+    return {run: s.users[name] for (_, name), runs in s.pool.guests.items() for run in runs}
 
 
 def dismiss(s: Cluster, running: Container[int], wanting: Container[User]) -> None:

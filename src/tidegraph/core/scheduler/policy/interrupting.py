@@ -32,6 +32,7 @@ from tidegraph.core.scheduler.tuning import (
     MEMORY_SECONDS,
     NEWCOMER_RUN_SECONDS,
     NEWCOMER_SECONDS,
+    SEAT_RATIO,
     SILENT_TICKS,
     STARVED_SECONDS,
     STRAGGLER_SECONDS,
@@ -52,12 +53,13 @@ def preempt(s: Cluster) -> None:
     _note_false_alarms(s)
     for g in s.graphs.values():
         g.queues.deserted = set()  # what could not be superseded then may be now
-    running = s.running()
+    running = s.running(or_finishing=True)
     slots = cores.by_user(running)
     runs = [
         (w, g, run)
         for w, g, run in running
-        if w.id in s.accepting and w.id not in pool.vacating and not g.failure
+        if w.id in s.accepting and w.id not in pool.vacating
+        if not (g.failure and g.is_running(run, w.id))
     ]
     if waiting := _find_waiting(s, slots, running):
         _free_slots(s, waiting, slots, runs)
@@ -67,8 +69,9 @@ def preempt(s: Cluster) -> None:
         _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
 
 
-def _is_stoppable(run: _Run) -> bool:
-    return run[1].may_be_stopped(run[2].task)
+def _is_stoppable(victim: _Run) -> bool:
+    w, g, run = victim
+    return g.is_running(run, w.id) and g.may_be_stopped(run.task)
 
 
 def _is_gathering(s: Cluster, user: User, worker: int) -> bool:
@@ -206,7 +209,9 @@ def _lend_as_a_last_resort(s: Cluster, needy: Graph) -> bool:
         return False
     hosts = [
         (w, run)
-        for w, _, run in ([] if suiting.has_only_particular(needy) else s.running())
+        for w, _, run in (
+            [] if suiting.has_only_particular(needy) else s.running(or_finishing=True)
+        )
         if w.id in s.accepting and w.environment in needy.queues.environments
         if guests.has_room(s, w, user)
     ]
@@ -284,6 +289,43 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
             if lacking and over and once and _would_help(s, wanting[user], victim):
                 lacking -= 1
                 _take(s, user, slots, victim)
+    if not s.pool.idle:
+        _lend_beside_debtors(s, wanting, slots, long, weights)
+
+
+def _lend_beside_debtors(
+    s: Cluster, wanting: dict[User, Graph], slots: Counter[User], long: list[_Run], weights: float
+) -> None:
+    """A long run keeps a whole slot, where its user's share may be only part of one.
+
+    Once that has cost another user ten seconds, they get a slot beside it, and the kernel divides
+    the processors between the two. The loan passes on by the same rule. A user whose tasks are
+    nearly as long can wait for the run to end.
+    """
+    due = {x: min(s.slots * x.weight / weights, x.slot_cap or s.slots) for x in (*slots, *wanting)}
+    hosts = guests.hosts(s)
+    shared = Counter(g.user for _, g, run in long if run.assignment in hosts)
+    for w, g, run in reversed(long):
+        guest = hosts.get(run.assignment)
+        debtor = guest or g.user
+        is_over = guest or slots[g.user] - shared[g.user] > due[g.user]
+        if not is_over or w.id in s.pool.vacating:
+            continue
+        owed = [
+            user
+            for user, needy in wanting.items()
+            if user.share.clock + 1e6 * STARVED_SECONDS / user.weight < debtor.share.clock
+            if 0 < SEAT_RATIO * needy.profile.typical < 1e6 * run.seconds
+            if slots[user] < due[user] and user is not g.user and suiting.may_serve(w, needy)
+            if guest or guests.has_room(s, w, user)
+        ]
+        if owed:
+            user = min(owed, key=lambda x: (guests.all_slots(s, x), x.share.clock))
+            if guest:
+                guests.send_away(s, w, guest, run.assignment)
+            guests.admit(s, w, user, run.assignment)
+            shared[g.user] += not guest
+            slots[user] += 1
 
 
 def _not_anothers(s: Cluster, slots: Counter[User], user: User) -> int:

@@ -4,21 +4,15 @@ Every policy knows already how to keep a graph to some environments. So those wo
 environments of their own, with the same libraries as before, and the graph then runs there like any
 other. They are told apart only by the resources that graphs have been pinned by, so that there are
 few environments even if each worker has a resource that no other has.
-
-Workers that seem to lack a mount are told apart in the same way, for the graphs that name it.
 """
-
-from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.policy import affinity, resources, stretches
+from tidegraph.core.scheduler.policy import affinity, resources
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import BLIND_TICKS, PINNED_TASKS
+from tidegraph.core.scheduler.tuning import PINNED_TASKS
 from tidegraph.protocol.resources import covers
-
-_DOUBTED: Final = ""  # in place of a resource's name
 
 
 def environments(s: Cluster, g: Graph) -> list[int]:
@@ -62,35 +56,8 @@ def _tell_apart(s: Cluster, w: Worker, amounts: dict[str, float]) -> bool:
     return True
 
 
-def is_doubted(s: Cluster, environment: int) -> bool:
-    return environment in s.pool.kinds and bool(s.pool.kinds[environment][1].get(_DOUBTED))
-
-
-def sort_doubted(s: Cluster) -> None:
-    moved = [w for w in s.workers.values() if bool(w.doubted_ticks) != is_doubted(s, w.environment)]
-    for w in moved:
-        _tell_apart(s, w, {_DOUBTED: w.company * (w.doubted_ticks > 0)})
-    if moved:
-        affinity.make_rings(s)
-
-
-def avoid(s: Cluster, g: Graph, refusers: set[int]) -> None:
-    sort_doubted(s)
-    avoided = {s.workers[x].environment for x in refusers & s.workers.keys()}
-    for index, apart in g.queues.apart.items():
-        if (others := tuple(x for x in apart if x not in avoided)) and others != apart:
-            g.queues.apart[index], g.queues.wary_ticks = others, BLIND_TICKS
-    if others := tuple(x for x in g.queues.environments if x not in avoided):
-        g.queues.environments, g.queues.wary_ticks = others, BLIND_TICKS
-        for w in filter(None, map(s.workers.get, list(g.queues.stretches))):
-            if w.environment in avoided:
-                stretches.give_up(g, w.id)
-
-
 def is_alone_with_its_work(s: Cluster, w: Worker) -> bool:
     """Whether no idle worker could take any of its queue, so that asking for that is no use."""
     idle = {other.environment for other in s.pool.idle.values()}
     own = (g for g in s.graphs.values() if (load := g.loads.get(w.id)) and load.runs)
-    return all(
-        (g.pin or g.queues.wary_ticks) and idle.isdisjoint(g.queues.environments) for g in own
-    )
+    return all(g.pin and idle.isdisjoint(g.queues.environments) for g in own)

@@ -8,7 +8,7 @@ from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
-from tidegraph.core.scheduler.policy import affinity
+from tidegraph.core.scheduler.policy import affinity, stranding
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     BUDDIES,
@@ -126,17 +126,24 @@ def hand_over(s: Cluster) -> None:
     Notice may be short, and a taker fetches in the order that it was told. First comes what cannot
     be made again, and then what would take longest to, for its size.
     """
-    s.pool.handing_over, tiers = False, []
+    s.pool.handing_over, tiers = False, _by_worth(s)
+    for _, g, tasks in tiers:
+        _place(s, g, tasks)
+    if not s.accepting:
+        stranding.save(s, tiers)
+
+
+def _by_worth(s: Cluster) -> list[stranding.Tier]:
+    tiers = []
     for g in [g for g in s.graphs.values() if g.running and g.failure is None]:
         if (tasks := _on_leaving_workers(s, g)) is not None and len(tasks):
             sizes = view(g.size).take(tasks) + VALUE_BYTES
             micros = view(g.cuts.lineage).take(tasks) if g.cuts.lineage else g.tally.work
             ranks = -np.log10(np.maximum(micros, 1) / sizes).astype(int)
-            ranks[np.isin(tasks, irreplaceable(g))] = -100
+            ranks[np.isin(tasks, irreplaceable(g))] = stranding.IRREPLACEABLE
             ranks[backups(g, tasks, confirmed=True) > 0] += 50  # these want only a second
-            tiers += [(rank, g, part) for rank, part in columns.grouped(ranks, tasks)]
-    for _, g, part in sorted(tiers, key=lambda tier: tier[0]):
-        _place(s, g, columns.ints(part))
+            tiers += [(rank, g, columns.ints(part)) for rank, part in columns.grouped(ranks, tasks)]
+    return sorted(tiers, key=lambda tier: tier[0])
 
 
 def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
@@ -257,6 +264,8 @@ def tend_drains(s: Cluster) -> None:
     """
     if not s.is_on_hold:
         hand_over(s)
+    elif not (s.accepting or s.settings.storage):
+        stranding.save(s, _by_worth(s))
     for g in [g for g in s.graphs.values() if g.running and g.failure is None]:
         if s.returning and s.settings.storage:
             commands.rely_on_leavers(s, g, irreplaceable(g))

@@ -22,12 +22,12 @@ from tidegraph.core.scheduler.policy import (
     links,
     load_control,
     moving,
-    pinning,
     profile,
     replication,
     reserving,
     retention,
     room,
+    seats,
     speeds,
     summaries,
     windows,
@@ -98,8 +98,6 @@ def choose(s: Cluster, ticking: bool) -> None:
 
 def _take_news(s: Cluster, g: Graph) -> None:
     fairness.settle(s, g)
-    if g.attempts.refusers:
-        pinning.avoid(s, g, commands.take_refusers(g))
     if g.fresh:
         affinity.queue_fresh(s, g)
     if g.copies.exposed:
@@ -115,10 +113,9 @@ def _take_news(s: Cluster, g: Graph) -> None:
 
 def _tick(s: Cluster) -> None:
     moving.tick(s)
-    if s.pool.kinds:
-        pinning.sort_doubted(s)
     lateness.reconsider(s)
     crews.tick(s)
+    seats.tick(s)
     fairness.bill_running(s)
     fairness.find_starved(s)
     fairness.count_newcomers(s)

@@ -65,6 +65,15 @@ def window(s: Cluster, w: Worker) -> int:
     return max(_plain_window(s, w), tuning.UNITS_PER_WINDOW * s.pool.unit_micros * w.slots)
 
 
+def left_for(s: Cluster, w: Worker, g: Graph, load: Load, window: int) -> int:
+    """What a load leaves of a window. Others' long runs take a slot's part each, but never all."""
+    own, part = g.loads.get(w.id) or Load(), window // w.slots
+    runs, micros = load.runs - own.runs, load.micros - own.micros
+    if 0 < runs * part < micros and s.pool.has_seats:
+        return window - own.micros - min(runs, w.slots - 1) * part
+    return window - load.micros
+
+
 def largest_block(s: Cluster, w: Worker, g: Graph) -> int:
     """Of the part of a window that is there for units, a graph has only its share at a time."""
     slots = min(w.slots, max(1.0, g.crew.share * s.slots)) * g.profile.bulky
@@ -78,15 +87,13 @@ def _plain_window(s: Cluster, w: Worker) -> int:
 def observe(s: Cluster, w: Worker) -> None:
     """At each pong. A unit that has come to a long task takes one slot, whatever led to that.
 
-    So does a cancelled run that is left to finish or is unwinding, though it is in no load.
+    So does a cancelled run that is left to finish, though it is in no load.
     """
     count = 0
-    stops = (x for user in s.users.values() for x in user.unwinding.values())
-    unwinding = {x.graph for x in stops if x.worker == w.id}
     for run in w.running:
         if (g := s.graphs.get(run.graph)) and w.id in g.repairs.stopping.values():
             count -= g.has_effects and not g.is_running(run, w.id)
-        elif run.graph in unwinding or (g is None and w.load.runs and is_stalled(s, w)):
+        elif w.id in g.repairs.stops if g else w.load.runs and is_stalled(s, w):
             count -= not (g and g.is_running(run, w.id))
         if run.batch and g and g.running:
             states = [g.state[task] for task in run.batch if 0 <= task < len(g.state)]

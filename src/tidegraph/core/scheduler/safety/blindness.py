@@ -5,9 +5,6 @@ The data may just as well be missing everywhere, and only another try can tell. 
 to have had effects, so that takes one of its retries. If another worker has seen the data, this
 one is set aside even though the task may not run again.
 If too many cannot see it, the fault is the task's, and they are all used again at once.
-
-A task that was held back before it started always goes elsewhere. That rests on a guess, so its
-worker is only *doubted*: this graph keeps away from it (``policy.pinning``), and others do not.
 """
 
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -21,14 +18,6 @@ from tidegraph.protocol.names import SIDE_EFFECTS
 
 def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: list[Worker]) -> bool:
     """Whether the task is to run elsewhere with its retries unspent."""
-    if unseen == Unseen.BEFOREHAND:
-        g.attempts.granted.discard(task)
-        if can_spare(s, w, g, task, suited):
-            s.counters["workers found blind"] += not w.is_blind
-            w.doubted_ticks, s.stirred[g.id] = BLIND_TICKS, g
-            w.blamed_at = s.now
-            g.attempts.refusers.add(w.id)
-        return True
     if unseen in (Unseen.ONLY_HERE, Unseen.ONLY_HERE_MIDWAY):
         is_free = unseen == Unseen.ONLY_HERE or g.may_be_stopped(task)
         return _blames(s, w, g, task, suited, True) and is_free and task not in g.attempts.granted
@@ -40,15 +29,6 @@ def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: lis
     return _blames(s, w, g, task, suited, is_repeatable or has_retries) and is_repeatable
 
 
-def can_spare(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker]) -> bool:
-    """Whether a task that has not started on this worker would find another."""
-    size = g.attempts.needs_memory.get(task, 0)
-    staying = [x for x in suited if not s.leaving[x.id] and x is not w]
-    apart = (x for x in staying if not (x.doubted_ticks and x.company == w.company))
-    able = any(size <= x.memory_limit and not (x.blind_ticks or x.isolated) for x in apart)
-    return able and _is_minority(w, staying)
-
-
 def _is_minority(w: Worker, others: list[Worker]) -> bool:
     return w.blind_ticks > 0 or 2 * sum([not x.blind_ticks for x in others]) > len(others)
 
@@ -58,7 +38,7 @@ def _blames(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker], ag
     machines.add(w.peer.host)
     is_minority = _is_minority(w, [x for x in suited if not s.leaving[x.id] and x is not w])
     if again and g.failure is None and is_minority and len(machines) <= MOST_BLIND_MACHINES:
-        s.counters["workers found blind"] += not w.is_blind
+        s.counters["workers found blind"] += not w.blind_ticks
         w.blind_to, w.blamed_at = g.id, s.now
         membership.set_blind(s, w, BLIND_TICKS)
         return True
@@ -72,6 +52,5 @@ def tick(s: Cluster) -> None:
     for w in s.workers.values():
         # No ticks are counted during a restart, which must not prolong this.
         is_recent = s.now < w.blamed_at + BLIND_TICKS * s.tick_seconds
-        w.doubted_ticks = max(0, w.doubted_ticks - 1) * is_recent
         if w.blind_ticks:
             membership.set_blind(s, w, (w.blind_ticks - 1) * is_recent)

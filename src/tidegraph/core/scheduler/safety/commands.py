@@ -46,7 +46,7 @@ from tidegraph.core.scheduler.safety.reports import on_too_big
 from tidegraph.core.scheduler.safety.rollback import begin_again, unrepeatable
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs, is_only_kept
-from tidegraph.core.scheduler.safety.suspending import free_room, suspended
+from tidegraph.core.scheduler.safety.suspending import free_room, refuse_retry, suspended
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
 from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 
@@ -75,6 +75,7 @@ __all__ = [
     "may_write_off",
     "on_too_big",
     "pin",
+    "refuse_retry",
     "short_of_room",
     "suspended",
     "unpin",
@@ -88,11 +89,6 @@ def take_fresh(g: Graph, most: int) -> list[int]:
     taken = g.fresh[:most]
     del g.fresh[:most]
     return taken
-
-
-def take_refusers(g: Graph) -> set[int]:
-    refusers, g.attempts.refusers = g.attempts.refusers, set()
-    return refusers
 
 
 def complete_barrier(s: Cluster, g: Graph, task: int) -> None:
@@ -224,7 +220,7 @@ def drop_third_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
 
 
 def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints, unless: int = 0) -> None:
-    assert s.settings.storage and _are_held_by(g, holder, tasks)
+    assert (s.settings.storage or s.settings.refuge) and _are_held_by(g, holder, tasks)
     storage.save(s, g, holder, tasks.tolist(), unless)
 
 

@@ -48,8 +48,7 @@ def current_part(s: Cluster, w: Worker, message: WorkerMessage) -> WorkerMessage
         return message if w.retraction and message.ticket == w.retraction else None
     if isinstance(message, Stopped):
         g = s.graphs.get(message.graph)  # a failed one may be waiting for this
-        is_awaited = g is not None and g.repairs.stopping.get(message.ticket) == w.id
-        return message if is_awaited or stopping.awaiting(s, w, message.ticket) else None
+        return message if g and stopping.is_awaited(g, w, message.ticket) else None
     if isinstance(message, Saved):
         g = live_graph(s, message.graph)
         order = None if g is None else g.copies.saving.get(message.pack)

@@ -57,6 +57,7 @@ from tidegraph.protocol.scheduler_io import (
     DeleteFiles,
     Expel,
     ForgetGraph,
+    KillRequested,
     RecipesSpooled,
     UserChanged,
 )
@@ -84,6 +85,7 @@ def remove_client(s: Cluster, client: Client) -> None:
     del s.clients[client.id]
     s.to_clients.pop(client.id, None)
     s.afterwards += map(ForgetGraph, client.failures)
+    stopping.on_client_left(s, client)
     for g in s.graphs.values():
         if g.client == client.id:
             g.client = 0
@@ -113,7 +115,8 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
     require(all(0 <= seconds <= LONGEST_TIMEOUT for seconds in timeouts), "an absurd timeout")
     client.last_graph = submit.graph
     g = s.graphs[submit.graph] = Graph(submit, client.user, client.id, s.state_column())
-    g.submitted_at, g.installed = s.now, client.environment
+    g.submitted_at = g.started_at = s.now
+    g.installed = client.environment
     g.copies.doubled = submit.persist and bool(s.settings.checkpoint_seconds)
     s.counters["graphs submitted"] += 1
     if submit.publication:
@@ -262,7 +265,8 @@ def _start(s: Cluster, g: Graph) -> None:
 
 
 def on_start(s: Cluster, g: Graph, _: Start) -> None:
-    g.tentative = False
+    if g.tentative:
+        g.tentative, g.started_at = False, s.now
     if g.running:
         s.unblocked[g.id] = g
 
@@ -301,12 +305,13 @@ def on_close(s: Cluster, g: Graph, request: Close) -> None:
 
 
 def close(s: Cluster, g: Graph) -> None:
-    if g.setback.failures or (g.lending.importers and not g.fully_arrived):
+    if g.setback.failures and g.lending.importers and g.fully_arrived:
+        g.setback.is_suspended = True
+    elif g.setback.failures or (g.lending.importers and not g.fully_arrived):
         s.fail(g, Ending.CANCELLED)
     elif not g.closed and g.failure is None:
         pruning.begin(s, g)
     g.closed = True
-    g.setback.is_cancelled |= not g.lending.retired
     _retire(s, g)
 
 
@@ -350,10 +355,7 @@ def settle(s: Cluster) -> None:
         if g.lending.changed and not (g.tally.outputs_left or g.repairs.pending):
             rollback.on_remade(s, g)
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
-            if g.failure is None and g.is_let_go and stopping.has_effects_under_way(g):
-                g.closed = True
-                s.fail(g, Ending.CANCELLED)
-            if g.failure is None or not stopping.let_finish(s, g):
+            if not stopping.let_finish(s, g):
                 _remove(s, g)
         elif s.is_on_hold:
             postponed[g.id] = g
@@ -437,9 +439,6 @@ def _is_at_risk(s: Cluster, g: Graph) -> bool:
 
 
 def _remove(s: Cluster, g: Graph) -> None:
-    stopping.interrupt(s, g)
-    has_failed = g.failure is not None and g.failure.ending is not Ending.CANCELLED
-    is_cancelled = g.setback.is_cancelled and not (g.reported or has_failed)
     for table in (s.graphs, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
         table.pop(g.id, None)
     for table in (s.runnable, s.cutting):  # policy's
@@ -451,6 +450,7 @@ def _remove(s: Cluster, g: Graph) -> None:
     for worker, load in g.loads.items():
         w = s.workers[worker]
         s.outbox(worker).append(DropGraph(g.id))
+        stopping.end_stop(s, g, w)
         if load.runs:
             s.charge(w, g, -load.runs, -load.ahead, -load.micros)
     for importer in g.lending.importers.values():
@@ -458,8 +458,6 @@ def _remove(s: Cluster, g: Graph) -> None:
     for source in g.lending.sources.values():
         del source.lending.importers[g.id]
         s.changed[source.id] = source
-        if is_cancelled and source.lending.retired and not source.lending.importers:
-            stopping.cancel_with_reader(s, source, g)
         if source.lending.watchers:
             source.lending.watchers = {
                 output: others
@@ -507,10 +505,11 @@ def on_close_of_failed(s: Cluster, client: Client, graph: int) -> bool:
 
 
 def on_revoked(s: Cluster, graph: int) -> None:
-    """Cancel it, and let the record of a detached one expire at the next tick."""
+    """Kill it, and let the record of a detached one expire at the next tick."""
     if (g := s.graphs.get(graph)) is not None:
         g.submit = replace(g.submit, keep_seconds=min(g.submit.keep_seconds, s.tick_seconds))
         stopping.cancel(s, g)
+        stopping.on_kill_requested(s, g, KillRequested(graph))
     elif (record := s.detached.get(graph)) is not None:
         record.expires = s.now
 

@@ -16,6 +16,7 @@ from tidegraph.protocol.views import DeathView
 
 LONGEST_ROUND_TRIP: Final = 0.25  # a longer one is a fault, and no reason to queue more work
 DEATHS_REMEMBERED: Final = 256
+UNHEARD: Final = "its lease expired"  # so its runs may be going on
 
 
 def on_joined(s: Cluster, joined: WorkerJoined) -> None:
@@ -67,7 +68,7 @@ def _reassess(s: Cluster, w: Worker) -> None:
 
 
 def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
-    silence, w.silent_ticks = w.silent_ticks, 0
+    silence, w.silent_ticks, w.has_answered = w.silent_ticks, 0, True
     s.must_sync |= silence > SILENT_TICKS  # see ``restart``
     s.must_hold_all |= silence > SILENT_TICKS
     w.heard = max(w.heard, pong.sent)
@@ -160,13 +161,13 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     _evacuate(s, w)
     _reassess(s, w)
     w.capped.clear()
-    stopping.on_dismissal(s, w)
     for user in s.users.values():
         user.slots -= min(user.runs.pop(w.id, 0), user.allotted.pop(w.id, w.slots))
     for g in s.graphs.values():
         if g.loads.pop(w.id, None) is None:
             continue
         g.tally.losses += 1
+        stopping.end_stop(s, g, w)
         g.copies.saving = {pack: x for pack, x in g.copies.saving.items() if x[0] != w.id}
         if unsent:  # a run whose grant never left cannot have started
             g.attempts.granted = {
@@ -197,7 +198,7 @@ def tick(s: Cluster) -> None:
         # The first tick may come just after the worker spoke, so it does not count.
         if w.silent_ticks > TICKS_PER_LEASE + 1:
             _expect_values_back(s, w)
-            dismiss(s, w, "its lease expired")
+            dismiss(s, w, UNHEARD)
             continue
         s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))
         if w.silent_ticks > SILENT_TICKS:

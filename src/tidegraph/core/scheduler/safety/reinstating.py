@@ -155,6 +155,6 @@ def _is_overdue(s: Cluster, g: Graph, task: int, *, is_lazy: bool) -> bool:
     is_hopeless = bool(g.flags[task] & AT_MOST_ONCE or missing.failure)
     if waited < (RETURN_LEASES * TICKS_PER_LEASE if is_hopeless else _STRAGGLING_TICKS):
         return False
-    if g.trial.unread or not storage.is_only_kept(s, g, task):
-        return True
-    return not (is_hopeless or is_lazy)
+    if (is_hopeless or is_lazy) and not g.trial.unread and storage.is_only_kept(s, g, task):
+        return False
+    return all(w.has_answered or w.silent_ticks > _STRAGGLING_TICKS for w in s.workers.values())

@@ -140,11 +140,13 @@ def _skip(s: Cluster, g: Graph, task: int) -> None:
     """Have an active task finish without running, and without a value."""
     state = g.state
     if state[task] in (ASSIGNED, AHEAD):
-        if g.holder[task] in s.workers and g.harmless:
+        if g.holder[task] in s.workers and g.may_be_stopped(task):
             s.outbox(g.holder[task]).append(Cancel(g.id, s.next_ticket(), [g.assignment[task]]))
         elif g.holder[task] in s.workers:
-            manner = Manner.FINISH if g.is_let_go or g.lending.dropped.get(task) else Manner.UNWIND
+            manner = Manner.FINISH if g.lending.dropped.get(task) else Manner.STOP
             s.cancel(g.holder[task], g, [g.assignment[task]], manner)
+            if manner == Manner.STOP:
+                g.repairs.stops[g.holder[task]].tasks.add(task)
         unassign(s, g, task)
     elif state[task] == PARKED:
         state[task] = TO_UNCHECKED[PARKED]

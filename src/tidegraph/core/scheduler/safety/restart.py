@@ -40,6 +40,7 @@ from tidegraph.protocol.control import (
     Halt,
     Holdings,
     Inventory,
+    Manner,
     PeersGone,
     Ping,
     Status,
@@ -139,10 +140,10 @@ def on_inventory(s: Cluster, w: Worker, inventory: Inventory) -> None:
         if g.failure is None and g.running:
             holdings = found.pop(g.id, None)
             _reconcile(s, w, g, expected.get(g.id, array("i")), holdings, trusted)
-        elif w.id in g.loads:
+        elif w.id in g.loads or (g.id in found and stopping.may_have_strays(g)):
+            g.load_on(w.id)
             _await_finishing(s, w, g, found.pop(g.id, None))
     outbox += map(DropGraph, found)
-    stopping.on_return(s, w)
 
     if w.status == Status.DRAINING and inventory.status != Status.DRAINING:
         outbox.append(Drain(w.grace))
@@ -203,7 +204,11 @@ def _cancel_strays(s: Cluster, w: Worker, g: Graph, runs: list[int], is_stopping
     g.repairs.stopping = {ticket: x for ticket, x in g.repairs.stopping.items() if x != w.id}
     if runs or is_stopping:
         s.counters["stray runs cancelled"] += len(runs)
-        s.cancel(w.id, g, runs, g.manner_of_undoing)
+        s.cancel(w.id, g, runs, Manner.STOP if g.setback.is_stopping else g.manner_of_undoing)
+        if w.id in g.repairs.stops:  # it may never have had that order
+            s.cancel(w.id, g, [], Manner.STOP)
+    else:
+        stopping.end_stop(s, g, w)
     rollback.reconsider_fence(s, g)
 
 

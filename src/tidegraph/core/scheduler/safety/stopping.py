@@ -1,7 +1,8 @@
 """What becomes of runs whose results are no longer wanted.
 
-A run that may have effects is stopped only if its user says so. It is then interrupted, and may
-unwind. The user's later graphs with effects wait for that, since it may delete what they write.
+Once its graph or call is cancelled, dropped or closed, a run that may have effects is told to stop.
+Its worker kills it if it has yet to act outside its process. If not, it finishes unless its user
+forces it, and its graph stays until then. Later graphs with effects wait, or it could undo theirs.
 
 For any other reason it is left to finish, and whatever could meet its unfinished work waits: a
 repeat, or the report of its graph's failure. So to a client a graph has failed only once none of
@@ -13,13 +14,22 @@ from bisect import bisect_left
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, PARKED, READY, ROOT
+from tidegraph.core.scheduler.model.parties import Client, Stopping, User, Worker
+from tidegraph.core.scheduler.model.tasks import (
+    AHEAD,
+    ASSIGNED,
+    DONE,
+    PARKED,
+    READY,
+    RESTORING,
+    ROOT,
+)
 from tidegraph.core.scheduler.safety import copies, repair
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
-from tidegraph.protocol.control import Cancel, Halt, Manner
-from tidegraph.protocol.jobs import Ending, Failing, Pause
+from tidegraph.protocol.control import EVERY_TASK, Halt, Manner, Stopped
+from tidegraph.protocol.jobs import Behind, Ending, Failing, Pause
 from tidegraph.protocol.names import SIDE_EFFECTS
+from tidegraph.protocol.scheduler_io import KillRequested
 
 
 def _assigned(g: Graph) -> Ints:
@@ -29,11 +39,17 @@ def _assigned(g: Graph) -> Ints:
 
 
 def has_effects_under_way(g: Graph) -> bool:
-    if not g.has_effects or not (g.repairs.stopping or any(x.runs for x in g.loads.values())):
+    is_stopping = g.repairs.stopping or g.repairs.stops
+    if not g.has_effects or not (is_stopping or any(x.runs for x in g.loads.values())):
         return False
-    if g.repairs.stopping or not g.harmless:
+    if is_stopping or not g.harmless:
         return True
     return bool((view(g.flags).take(_assigned(g)) & SIDE_EFFECTS).any())
+
+
+def may_have_strays(g: Graph) -> bool:
+    """Runs that a worker which has yet to return from a restart knows of, and we do not."""
+    return g.unaccounted and g.has_effects and g.running and bool(g.tally.outputs_left)
 
 
 def calls_under_way(g: Graph) -> list[int] | None:
@@ -57,18 +73,26 @@ def on_pause(s: Cluster, g: Graph, _: Pause) -> None:
     halt(s, g)
 
 
-def _runs_by_worker(s: Cluster, g: Graph) -> dict[int, list[int]]:
+def unread_runs(g: Graph) -> list[int]:
+    """Of a halted graph: the tasks under way that no importer waits for."""
+    return [task for task in _assigned(g).tolist() if not g.lending.claims.get(task)]
+
+
+def _runs_by_worker(s: Cluster, g: Graph, tasks: list[int]) -> dict[int, list[int]]:
     runs: dict[int, list[int]] = {}
-    for task in _assigned(g).tolist():
+    for task in tasks:
         if g.holder[task] in s.workers:
             runs.setdefault(g.holder[task], []).append(g.assignment[task])
     return runs
 
 
 def cancel_runs(s: Cluster, g: Graph, manner: Manner) -> None:
-    for worker, runs in _runs_by_worker(s, g).items():
+    tasks = unread_runs(g) if g.is_kept_for_readers else _assigned(g).tolist()
+    for worker, runs in _runs_by_worker(s, g, tasks).items():
         s.cancel(worker, g, runs, manner)
-    for task in _assigned(g).tolist():
+    for task in tasks:
+        if manner == Manner.STOP and g.holder[task] in s.workers:
+            g.repairs.stops[g.holder[task]].tasks.add(task)
         repair.unassign(s, g, task)
 
 
@@ -93,17 +117,30 @@ def hold_back(s: Cluster, g: Graph, ticket: int, tasks: list[int]) -> None:
 
 
 def let_finish(s: Cluster, g: Graph) -> bool:
-    """Whether a graph that has failed for good must stay for its runs. It keeps nothing else."""
-    is_awaited = g.is_failing and not (g.closed or g.setback.is_cancelled)
-    if not ((is_awaited or g.is_let_go) and has_effects_under_way(g)):
+    """Whether a graph that has ended for good must stay for its runs. It keeps nothing else."""
+    has_strays = g.is_unwanted and may_have_strays(g)
+    if not (has_strays or has_effects_under_way(g)):
         return False
+    if g.failure is None:
+        g.closed = True
+        s.fail(g, Ending.CANCELLED)
     s.must_sync = True  # or a restart could find it running, without its runs and values
+    if g.is_unwanted and not g.setback.is_stopping:
+        g.setback.is_stopping = True
+        _stop_finishing(s, g)
     if any(load.runs for load in g.loads.values()):
-        cancel_runs(s, g, Manner.FINISH)
+        cancel_runs(s, g, Manner.STOP if g.is_unwanted else Manner.FINISH)
         tell_of_wait(s, g)
     if g.tally.held_bytes:
         copies.discard(s, g, (view(g.state) == DONE).nonzero()[0].tolist())
-    return bool(g.repairs.stopping)
+    for task in (view(g.state) == RESTORING).nonzero()[0].tolist():
+        copies.release_backups(s, g, task)
+    return bool(has_strays or g.repairs.stopping or g.repairs.stops)
+
+
+def _stop_finishing(s: Cluster, g: Graph) -> None:
+    for worker in sorted({*g.repairs.stopping.values(), *g.repairs.stops}):
+        s.cancel(worker, g, [], Manner.STOP)
 
 
 def tell_of_wait(s: Cluster, g: Graph) -> None:
@@ -117,27 +154,12 @@ def cancel(s: Cluster, g: Graph) -> None:
     g.setback.is_cancelled, s.changed[g.id] = True, g
 
 
-def cancel_with_reader(s: Cluster, source: Graph, reader: Graph) -> None:
-    """Dropped data is about to end with its last reader. Stop only what that was waiting for."""
-    read = {output for x, output in reader.lending.imports.values() if x is source}
-    unread = (x for x in source.outputs if x not in read and source.state[x] < DONE)
-    if not source.running or (next(unread, None) is None and not source.repairs.stopping):
-        source.setback.is_cancelled = True
-        return
-    ending, imported = set[int](), {source.id: read}
-    for g in sorted(source.lineage(), key=lambda x: -x.id):  # readers before their sources
-        is_last = g.lending.retired and g.lending.importers.keys() <= ending
-        if not (is_last and g.running and g.failure is None):
-            continue
-        behind = _unfinished_behind(g, [x for x in imported.get(g.id, ()) if g.state[x] < DONE])
-        for task in sorted(behind):
-            for further, output in g.imported_inputs(task):
-                imported.setdefault(further.id, set()).add(output)
-            if not g.harmless and g.may_be_having_effects(task) and g.holder[task] in s.workers:
-                s.cancel(g.holder[task], g, [g.assignment[task]], Manner.UNWIND)
-                repair.unassign(s, g, task)
-        if not has_effects_under_way(g):  # or it stays, and its sources would repeat what stopped
-            ending.add(g.id)
+def on_kill_requested(s: Cluster, g: Graph, request: KillRequested) -> None:
+    if g.is_unwanted or (g.submit.separate and request.tasks):
+        g.repairs.forced.update(request.tasks or [EVERY_TASK])
+        if g.is_kept_for_readers:
+            cancel_runs(s, g, Manner.STOP)
+        _stop_finishing(s, g)
 
 
 def _unfinished_behind(g: Graph, tasks: list[int]) -> set[int]:
@@ -150,38 +172,48 @@ def _unfinished_behind(g: Graph, tasks: list[int]) -> set[int]:
     return found
 
 
-def interrupt(s: Cluster, g: Graph) -> None:
-    """The graph is being removed. Unknown code gets to clean up after itself."""
-    if not g.harmless and has_effects_under_way(g):
-        finishing = {worker: list[int]() for worker in g.repairs.stopping.values()}
-        for worker, runs in (finishing | _runs_by_worker(s, g)).items():
-            s.cancel(worker, g, runs, Manner.UNWIND)
+def is_awaited(g: Graph, w: Worker, ticket: int) -> bool:
+    stop = g.repairs.stops.get(w.id)
+    return g.repairs.stopping.get(ticket) == w.id or (stop is not None and stop.ticket == ticket)
 
 
-def awaiting(s: Cluster, w: Worker, ticket: int) -> User | None:
-    """The user whose runs will have unwound when this worker answers this ticket."""
-    found = (x for x in s.users.values() if ticket in x.unwinding)
-    return next((x for x in found if x.unwinding[ticket].worker == w.id), None)
+def on_stopped(s: Cluster, g: Graph, w: Worker, report: Stopped) -> None:
+    if (finishing := g.user.finishing.get((g.id, w.id))) and finishing.ticket == report.ticket:
+        finishing.slots = report.slots
+        if not report.but:
+            del g.user.finishing[g.id, w.id]
+        _wake_capped(s, g.user)
+    if (stop := g.repairs.stops.get(w.id)) and stop.ticket == report.ticket:
+        stop.tasks = set(report.but)
+        if not report.but:
+            end_stop(s, g, w)
 
 
-def on_unwound(s: Cluster, user: User, ticket: int) -> None:
-    since = user.unwinding.pop(ticket).since
-    later = (g for g in s.graphs.values() if g.user is user and g.submitted_at >= since)
-    s.unblocked.update((g.id, g) for g in later if g.running)
+def _wake_capped(s: Cluster, user: User) -> None:
+    if user.slot_cap:
+        s.unblocked.update((g.id, g) for g in s.graphs.values() if g.user is user and g.running)
 
 
-def _unwinding_on(s: Cluster, w: Worker) -> list[tuple[User, int]]:
-    users = s.users.values()
-    return [(user, n) for user in users for n, x in user.unwinding.items() if x.worker == w.id]
+def end_stop(s: Cluster, g: Graph, w: Worker) -> None:
+    """That worker has none of its cancelled runs any more, or has gone."""
+    if g.user.finishing.pop((g.id, w.id), None):
+        _wake_capped(s, g.user)
+    if g.repairs.stops.pop(w.id, None) and not g.repairs.stops:
+        since, s.changed[g.id] = g.user.stopping.pop(g.id).since, g
+        later = (x for x in s.graphs.values() if x.user is g.user and x.started_at >= since)
+        s.unblocked.update((x.id, x) for x in later if x.running)
 
 
-def on_dismissal(s: Cluster, w: Worker) -> None:
-    for user, ticket in _unwinding_on(s, w):
-        on_unwound(s, user, ticket)
+def on_client_left(s: Cluster, client: Client) -> None:
+    for graph, stopping in client.user.stopping.items():
+        if stopping.client == client.id:
+            client.user.stopping[graph] = Stopping(0, s.now)
+    own = (g for g in s.graphs.values() if g.client == client.id and client.user.stopping)
+    s.unblocked.update((g.id, g) for g in own if g.running)
 
 
-def on_return(s: Cluster, w: Worker) -> None:
-    """A restart has voided its tickets, and it may never have had them."""
-    for user, ticket in _unwinding_on(s, w):
-        user.unwinding[again := s.next_ticket()] = record = user.unwinding.pop(ticket)
-        s.outbox(w.id).append(Cancel(record.graph, again, [], Manner.UNWIND))
+def tick(s: Cluster, g: Graph) -> None:
+    if g.is_failing and g.has_effects:
+        tell_of_wait(s, g)
+    elif g.user.stopping and g.has_work and (earlier := g.behind()):
+        s.tell_client(g.client, Behind(g.id, earlier))

@@ -49,6 +49,8 @@ def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int], unless: int = 0
         g.copies.saved = array("q", [0]) * len(g.state)
     pack, names = s.next_ticket(), [g.assignment[task] for task in tasks]
     g.copies.packs.add(pack)
+    if not s.settings.storage:
+        g.copies.sheltered[pack] = sum([g.size[task] for task in tasks])
     g.copies.saving[pack] = holder.id, tasks, names
     s.outbox(holder.id).append(Save(g.id, pack, names, unless))
 
@@ -59,6 +61,7 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
     s.stirred[g.id] = g
     if report.needless:
         g.copies.packs.discard(report.pack)
+        g.copies.sheltered.pop(report.pack, None)
         for pack in {g.copies.saved[task] for task in tasks} - {0}:
             g.copies.seen[pack] = max(report.pack, g.copies.seen.get(pack, 0))
         return
@@ -106,6 +109,7 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
     if doomed := sorted(g.copies.packs - wanted - busy):
         g.copies.packs.difference_update(doomed)
         g.copies.seen = {x: at for x, at in g.copies.seen.items() if x in g.copies.packs}
+        g.copies.sheltered = {x: n for x, n in g.copies.sheltered.items() if x in g.copies.packs}
         tasks = saved.nonzero()[0]
         saved[tasks[np.isin(saved.take(tasks), doomed)]] = 0
         s.afterwards.append(DeletePacks(g.id, doomed))

@@ -4,6 +4,8 @@
     suspended --``Retry``--> running
     suspended --it expires, is closed, is in the way, or fails in another way--> removed
 
+One that is closed stays for as long as it has importers, which may read what it has finished.
+
 To its client a *suspended* graph has failed, once its runs have ended as ``stopping`` says. To
 everything else here it is only halted: lost values are noticed, drains move them, and a restart
 finds it. So after a retry nothing is different from a graph whose task had ``retries`` left.
@@ -48,9 +50,11 @@ def may_be_kept(g: Graph) -> bool:
 def on_failure(s: Cluster, g: Graph, task: int, failure: GraphFailed) -> None:
     """The task is not to run again unasked."""
     setback = g.setback
+    if setback.is_suspended:
+        return
     if not may_be_kept(g):
         s.fail(g, failure.ending, failure.task, failure.assignment, failure.amount)
-    elif not setback.is_suspended:
+    else:
         setback.is_final |= task in g.attempts.granted
         g.attempts.granted.discard(task)
         setback.failures[task] = failure
@@ -125,7 +129,7 @@ def _is_unfinished(g: Graph, output: int) -> bool:
 
 def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
     setback = g.setback
-    if setback.report is None or retry.suspension != setback.count:
+    if setback.report is None or retry.suspension != setback.count or g.closed:
         return
     s.counters["graphs retried"] += 1
     s.must_sync = True
@@ -135,8 +139,14 @@ def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
     g.attempts.failures.clear()
     g.attempts.crashes.clear()
     setback.failures, setback.report, setback.is_suspended = {}, None, False
-    setback.is_halted, setback.lacked_library = False, retry.lacked_library
+    setback.is_halted, setback.mix_libraries = False, retry.mix_libraries
     s.unblocked[g.id] = g
+
+
+def refuse_retry(s: Cluster, g: Graph, task: int) -> None:
+    """This task ran with fewer libraries than the workers now have. Its user may accept that."""
+    on_failure(s, g, task, GraphFailed(g.id, Ending.OTHER_LIBRARIES, task))
+    g.setback.is_suspended = True
 
 
 def on_marks(s: Cluster, g: Graph, marks: Marks) -> None:
@@ -148,7 +158,8 @@ def on_marks(s: Cluster, g: Graph, marks: Marks) -> None:
 def tick(s: Cluster, g: Graph) -> None:
     """For a graph that has failures."""
     s.changed[g.id] = g
-    if g.setback.report is not None and s.now >= g.setback.expires:
+    is_read = g.closed and any(x.has_work for x in g.lending.importers.values())
+    if g.setback.report is not None and s.now >= g.setback.expires and not is_read:
         give_up(s, g)
 
 

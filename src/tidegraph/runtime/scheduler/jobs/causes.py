@@ -115,9 +115,9 @@ class Causes:
             ranked[:2] = ranked[1], COMPUTE
         ranked = ranked or list(causes)[:1]
         sentences = [
-            f"{opening} {cause} ({causes[cause] / total:.0%} of its time): "
+            f"{'Also' if n else 'Limited'} by {cause} ({causes[cause] / total:.0%} of its time): "
             f"{self._explain(cause, graph, operations, losses)}."
-            for opening, cause in zip(("Limited by", "Also by"), ranked, strict=False)
+            for n, cause in enumerate(ranked)
         ]
         return ranked[0], " ".join(sentences)
 

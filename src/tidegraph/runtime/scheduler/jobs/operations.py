@@ -71,7 +71,7 @@ class Outlook(NamedTuple):
     slot_seconds: float  # that are left
     guessed: float  # of those, for operations that have yet to finish a task
     unmeasured: int  # how many such operations there are
-    longest: float  # of the tasks that are left, which no number of slots would shorten
+    longest: float  # of the other tasks that are left, which no number of slots would shorten
 
 
 def outlook(operations: list[Operation]) -> Outlook:
@@ -95,7 +95,8 @@ def outlook(operations: list[Operation]) -> Outlook:
                 or (0.0 if operation.done else min(slowest, typical / left))
             )
             total += (seconds := running * rest + (left - running) * whole)
-            longest = max(longest, rest, whole if left > running else 0.0)
-            if not (each or operation.done):
+            if each or operation.done:
+                longest = max(longest, rest, whole if left > running else 0.0)
+            else:
                 guesses.append(seconds)
     return Outlook(total, sum(guesses), len(guesses), longest)

@@ -34,7 +34,6 @@ _LONG_RUNS: Final = 10
 _LOG_LINES: Final = 200
 _LONGEST_LINE: Final = 2000
 _PACE_SECONDS: Final = 30.0
-_MOST_GUESSED: Final = 0.5  # of all its slot time, for an end to be foretold
 _MOST_UNREAD: Final = 64
 
 
@@ -72,7 +71,7 @@ class JobRecord:
         self._unread: list[tuple[int, float, Activity]] = []
         self._running: list[tuple[int, Running]] = []  # with their workers
         self._longest: list[tuple[float, int, int]] = []  # a heap of seconds, task and worker
-        self._losses = self._unmeasured = 0
+        self._losses = self.unmeasured = 0
 
     @cached_property
     def _operations(self) -> list[Operation]:
@@ -214,7 +213,11 @@ class JobRecord:
         return self.graph.busy_seconds + sum([run.seconds for _, run in self._running])
 
     def _estimate(self, now: float) -> None:
-        """The slot time that is left, at the rate at which the job has lately been given it."""
+        """The slot time that is left, at the rate at which the job has lately been given it.
+
+        An operation that has yet to finish a task may take any time, as when a last task compresses
+        all that the others made. So the time left leaves it out, and is then only a lower bound.
+        """
         busy, pace = self._busy(), self._pace
         if not busy:
             pace[0] = now, 0.0
@@ -224,9 +227,10 @@ class JobRecord:
             pace.popleft()
         left = outlook(self._operations)
         slots = (busy - pace[0][1]) / max(now - pace[0][0], 1e-3)
-        self.fraction, self._unmeasured = busy / (busy + left.slot_seconds), left.unmeasured
-        telling = slots > 0 and left.guessed <= _MOST_GUESSED * (busy + left.slot_seconds)
-        self.seconds_left = max(left.slot_seconds / slots, left.longest) if telling else None
+        self.fraction, self.unmeasured = busy / (busy + left.slot_seconds), left.unmeasured
+        known = left.slot_seconds - left.guessed
+        telling = slots > 0 and (left.longest > 0 or not left.unmeasured)
+        self.seconds_left = max(known / slots, left.longest) if telling else None
 
     # For people.
 
@@ -269,7 +273,7 @@ class JobRecord:
             causes,
             1.0 if self.ending == "done" else self.fraction or 0.0,
             self.seconds_left,
-            self._unmeasured,
+            self.unmeasured,
             [operation.view(scale) for operation in operations],
             self._stream_so_far(),
             self._memory.chart(),

@@ -275,6 +275,7 @@ class Jobs:
         if (record := self._records.get(graph.graph)) is not None:
             graph.name = record.name
             graph.fraction, graph.seconds_left = record.fraction, record.seconds_left
+            graph.unmeasured = record.unmeasured
 
     async def report(
         self,

@@ -1,4 +1,4 @@
-"""Join ``core.begun`` to the scheduler's core, its state and its workers."""
+"""Join ``core.files`` to the scheduler's core, its state, its event log and its workers."""
 
 import math
 import time
@@ -8,18 +8,38 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.core.begun import BegunCore
+from tidegraph.core.files import FilesCore
 from tidegraph.core.scheduler import SchedulerCore, views
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
-from tidegraph.protocol.begun import BegunFile, Event, FileEntry, FileNews, Heirs, Run, SetAside
+from tidegraph.eventlog import LoggedCore, LogSettings
+from tidegraph.protocol.begun import (
+    Answered,
+    Aside,
+    BegunFile,
+    Changed,
+    Errand,
+    Event,
+    FileNews,
+    FileSettings,
+    FilesLeft,
+    FileStimulus,
+    Heirs,
+    Presence,
+    Repeats,
+    Run,
+    SetAside,
+    Standing,
+    Survey,
+    Told,
+)
 from tidegraph.protocol.control import Assign
-from tidegraph.protocol.names import client_of
+from tidegraph.protocol.jobs import GraphFailed
+from tidegraph.protocol.names import Record, client_of
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.writer import NoState
 
-_QUESTIONS: Final = Event.ENTERS, Event.MEETS, Event.PAUSES, Event.IS_MISSED
+_ABOUT_OTHERS: Final = Event.ENTERS, Event.MEETS, Event.INHERITS
 
 
 class BegunFiles:
@@ -30,149 +50,155 @@ class BegunFiles:
         state: NoState,
         workers: Mapping[int, Party],
         client: Callable[[int], Party | None],
+        epoch: int,
+        log: LogSettings,
     ) -> None:
-        self._core, self._inbox, self._state, self._workers = core, inbox, state, workers
-        self._world = _World(core, workers, client)
-        self._files = BegunCore(self._world, time.time_ns())
-        self._editions: dict[str, int] = {}  # by user, since the last step
-        self._editions_at = 0.0
+        self._core, self._inbox, self._state = core, inbox, state
+        self._workers, self._client = workers, client
+        settings = FileSettings(2 * core.settings.lease, time.time_ns())
+        self._make = partial(LoggedCore, FilesCore, settings, epoch)
+        self._log: LogSettings | None = log  # which is begun only once there is something to log
+        self._logged = self._make(LogSettings())
+        self._looked_at, self._members = 0.0, 0
+        self._fillings: dict[str, tuple[float, int]] = {}  # see ``_filling_edition``
+
+    @property
+    def _files(self) -> FilesCore:
+        return self._logged.core
 
     def restore(self, ledger: Ledger) -> None:
-        for entry in ledger.files.values():
-            self._files.restore(entry)
+        changes = [Changed(log, [*own.values()]) for log, own in ledger.changes.items()]
+        self._step(
+            [*ledger.files.values(), *ledger.logs.values(), *changes, *ledger.aside.values()]
+        )
+        self._step(self._all_news())
 
     def heard(self, worker: Party, news: FileNews) -> None:
         g = self._core.graphs.get(news.run.graph)
         if news.call and not (g and g.submit.separate):
             news = replace(news, call=0)
-        self._world.heard_at[worker.id] = time.time()
-        self._files.hear(worker.id, g.user.name if g else None, news)
-        self._files.review()
-        self._carry_out()
+        others = self._all_news() if news.event in _ABOUT_OTHERS else []
+        told = Told(worker.id, g.user.name if g else None, news)
+        self._step([*others, *self._news([news.run], [worker.id]), told])
 
     def heirs_in(self, assign: Assign, user: str) -> list[Heirs]:
-        if self._editions_at != self._core.now:
-            self._editions, self._editions_at = {}, self._core.now
-        if user not in self._editions:
-            self._editions[user] = self._files.edition(user, has_looked=bool(self._editions))
+        if self._log is not None:
+            self._filling_edition(user, assign.graph)
+            return []
+        if self._looked_at != self._core.now:
+            self._looked_at, files = self._core.now, self._files
+            self._step(self._news(files.runs(troubled_too=False), files.workers()))
         heirs = self._files.heirs_among(user, assign.graph, enumerate(assign.tasks, assign.first))
-        edition = self._editions[user]
+        edition = max(self._files.edition(user), self._filling_edition(user, assign.graph))
         return [Heirs(assign.graph, heirs, edition)] if heirs or edition else []
 
+    def left_by(self, failed: GraphFailed, user: str) -> list[FilesLeft]:
+        tasks = [(x.graph, x.task) for x in (failed, *failed.others)]
+        found = ((task, self._files.logs.written_by(user, *task)) for task in tasks)
+        return [FilesLeft(*task, paths) for task, paths in found if paths]
+
+    def aside(self, user: str) -> list[Aside]:
+        return [*self._files.aside.get(user, {}).values()]
+
+    def forget_aside(self, user: str, ids: list[int]) -> None:
+        self._step([replace(x, folders=[]) for x in self.aside(user) if x.id in ids])
+
     def were_set_aside(self, report: SetAside) -> None:
-        self._files.errand_done(report)
-        self._carry_out()
+        self._step([*self._all_news(), report])
 
     def survey(self) -> None:
-        self._files.survey()
-        self._world.take_roll()
-        self._carry_out()
+        if self._files.facts.runs or self._files.runs() or not self._files.is_idle:
+            self._step([*self._all_news(), Survey()])
+        self._logged.catch_up(self._core.now)
 
     def review(self) -> None:
-        self._files.review()
-        self._carry_out()
+        """After each of the scheduler's steps."""
+        has_lost, self._members = len(self._core.workers) < self._members, len(self._core.workers)
+        if self._log is None and (has_lost or not self._files.is_idle):
+            self._step(self._all_news())
 
     def left_by_all(self) -> list[BegunFile]:
         """For when the whole cluster ends."""
-        entries = (x for x in self._files.entries() if not (x.has_raised or x.file.is_named))
+        entries = (x for x in self._files.begun.entries() if not (x.has_raised or x.file.is_named))
         return [x.file._replace(time=time.time()) if x.is_running else x.file for x in entries]
 
-    def _carry_out(self) -> None:
-        files = self._files
-        if not (files.notes or files.answers or files.errands):
+    def kept_by_all(self) -> list[bytes]:
+        """Likewise: the folders with what runs that had ended unfinished were about to destroy."""
+        return [folder for log in self._files.logs.by_id.values() for folder in log.discardable]
+
+    def close(self) -> None:
+        self._logged.close()
+
+    def _filling_edition(self, user: str, graph: int) -> int:
+        """As it was when this user's latest job began, so that runs seldom have to ask again."""
+        at, edition = self._fillings.get(user, (-math.inf, 0))
+        if (g := self._core.graphs.get(graph)) and g.submitted_at > at:
+            self._fillings[user] = g.submitted_at, (edition := self._files.logs.edition(user))
+        return edition
+
+    def _step(self, stimuli: Iterable[FileStimulus]) -> None:
+        if not (stimuli := list(stimuli)):
             return
-        for note in files.notes:
-            self._inbox.note(note)
-        for worker, news, answer in files.answers:
-            if party := self._workers.get(worker):
-                send = partial(party.send, [answer])
-                if news.is_awaited and news.event not in _QUESTIONS:
-                    self._inbox.post(partial(self._state.once_synced_or_lapsed, send))
-                else:  # the state is synced soon enough, and a busy disk must not stall all tasks
-                    send()
-        for worker, errand in files.errands:
-            if party := self._workers.get(worker):
-                party.send([errand])
-        files.notes, files.answers, files.errands = [], [], []
+        if self._log is not None:
+            self._logged, self._log = self._make(self._log), None
+        for instruction in self._logged.step(self._core.now, stimuli):
+            if type(instruction) is Errand:
+                self._send(instruction.worker, instruction.order)
+            elif type(instruction) is not Answered:
+                self._inbox.note(instruction)  # type: ignore[arg-type]
+            elif instruction.must_be_saved:
+                send = partial(self._send, instruction.worker, instruction.heard)
+                self._inbox.post(partial(self._state.once_synced_or_lapsed, send))
+            else:  # the state is synced soon enough, and a busy disk must not stall all tasks
+                self._send(instruction.worker, instruction.heard)
 
+    def _send(self, worker: int, message: Record) -> None:
+        if party := self._workers.get(worker):
+            party.send([message])
 
-class _World:
-    """As ``core.begun`` wants it."""
+    def _all_news(self) -> list[FileStimulus]:
+        anybody = next(filter(self._is_in_touch, self._workers), None)  # for errands
+        known = [x.worker for x in self._files.facts.workers.values() if x.is_member]
+        workers = self._files.workers().union(known, filter(None, [anybody]))
+        return self._news(self._files.runs(), workers)
 
-    def __init__(
-        self,
-        core: SchedulerCore,
-        workers: Mapping[int, Party],
-        client: Callable[[int], Party | None],
-    ) -> None:
-        self._core, self._workers, self._client = core, workers, client
-        self.heard_at: dict[int, float] = {}
+    def _news(self, runs: Iterable[Run], workers: Iterable[int]) -> list[FileStimulus]:
+        """What has changed since that core was last told."""
+        facts = self._files.facts
+        news: list[FileStimulus] = [x for x in map(self._standing, runs) if x != facts.of(x.run)]
+        for worker in workers:
+            now = Presence(worker, worker in self._core.workers, self._is_in_touch(worker))
+            if now != replace(known := facts.worker(worker), last_heard=0.0):
+                last_heard = time.time() if known.is_in_touch else known.last_heard
+                news.append(replace(now, last_heard=last_heard))
+        return news
 
-    def take_roll(self) -> None:
-        now, known = time.time(), filter(self.is_member, self.heard_at)
-        self.heard_at = {x: now if self.is_in_touch(x) else self.heard_at[x] for x in known}
+    def _standing(self, run: Run) -> Standing:
+        has_client = client_of(run.graph) in self._core.clients
+        g, task = self._core.graphs.get(run.graph), run.task
+        if g is None or not 0 <= task < len(g.assignment):
+            return Standing(run, has_client=has_client)
+        is_dropped, latest = task in g.lending.dropped, g.assignment[task]
+        is_over, is_replaced = is_dropped or g.failure is not None, latest > run.assignment
+        is_current = not (is_dropped or is_replaced) and g.setback.report is None
+        client = self._client(g.client) if g.client and not g.submit.keep_seconds else None
+        is_awaited = not g.client or g.submit.keep_seconds or (client and client.stream.link)
+        is_harmless, retries = g.harmless and g.spooled >= g.submit.tasks, g.attempts.retries
+        repeats = Repeats.YES if retries.get(task, g.submit.retries) else Repeats.NO
+        return Standing(
+            run,
+            is_current,
+            is_replaced,
+            is_heeded=is_current and not (is_over or g.setback.is_suspended),
+            is_due=not is_over and views.holder_of(self._core, run.graph, task, latest) is None,
+            is_over=is_over,
+            has_client=has_client,
+            is_attended=bool(is_awaited) and not (g.is_unwanted and g.repairs.stops),
+            submitted_at=float(g.submitted_at),
+            repeats=Repeats.ALL if is_harmless or (repeats and not retries) else repeats,
+            is_finishing=not is_replaced and bool(g.repairs.stopping or g.repairs.stops),
+        )
 
-    def now(self) -> float:
-        return self._core.now
-
-    def patience(self) -> float:
-        return 2 * self._core.settings.lease
-
-    def is_current(self, run: Run) -> bool:
-        g = self._core.graphs.get(run.graph)
-        if g is None or g.setback.report is not None or run.task in g.lending.dropped:
-            return False
-        return run.task < len(g.assignment) and g.assignment[run.task] <= run.assignment
-
-    def is_heeded(self, run: Run) -> bool:
-        is_live = self.is_current(run) and not self._is_over(run)
-        return is_live and not self._core.graphs[run.graph].setback.is_suspended
-
-    def is_due(self, run: Run) -> bool:
-        if self._is_over(run):
-            return False
-        latest = self._core.graphs[run.graph].assignment[run.task]
-        return views.holder_of(self._core, run.graph, run.task, latest) is None
-
-    def has_ended(self, run: Run) -> bool | None:
-        g = self._core.graphs.get(run.graph)
-        if g is None or self._is_over(run) or g.assignment[run.task] < run.assignment:
-            return False
-        if g.assignment[run.task] > run.assignment or g.state[run.task] not in (AHEAD, ASSIGNED):
-            return True
-        return False if self.is_in_touch(g.holder[run.task]) else None
-
-    def may_be_retried(self, entry: FileEntry) -> bool:
-        if entry.call and client_of(entry.run.graph) in self._core.clients:
-            return True
-        return not self._is_over(entry.run)
-
-    def submitted_at(self, graph: int) -> float:
-        return g.submitted_at if (g := self._core.graphs.get(graph)) else math.inf
-
-    def is_attended(self, graph: int) -> bool:
-        if (g := self._core.graphs[graph]).is_let_go and g.repairs.stopping:
-            return False
-        if g.submit.keep_seconds or not g.client:
-            return True
-        client = self._client(g.client)
-        return client is not None and client.stream.link is not None
-
-    def is_member(self, worker: int) -> bool:
-        return worker in self._core.workers
-
-    def is_in_touch(self, worker: int) -> bool:
+    def _is_in_touch(self, worker: int) -> bool:
         is_linked = worker in self._workers and self._workers[worker].stream.link is not None
         return is_linked and views.is_responsive(self._core, worker)
-
-    def last_heard(self, worker: int) -> float:
-        return self.heard_at.get(worker, 0.0)
-
-    def workers(self) -> Iterable[int]:
-        return self._workers
-
-    def _is_over(self, run: Run) -> bool:
-        g = self._core.graphs.get(run.graph)
-        if g is None or g.failure is not None:
-            return True
-        return run.task in g.lending.dropped or run.task >= len(g.assignment)

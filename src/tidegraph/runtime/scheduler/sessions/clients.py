@@ -14,6 +14,7 @@ from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
 from tidegraph.protocol.jobs import (
     Attach,
+    CallFailed,
     ClientMessage,
     Close,
     Ending,
@@ -32,7 +33,7 @@ from tidegraph.protocol.jobs import (
     Submit,
     Withdraw,
 )
-from tidegraph.protocol.names import CHUNK_ITEMS, graph_id, split_graph_id
+from tidegraph.protocol.names import CHUNK_ITEMS, client_of, graph_id, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     CancelRequested,
     ClientLeft,
@@ -42,7 +43,9 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import (
     DATASET_BLOB,
+    Answer,
     AskRelease,
+    AskStored,
     AskTurn,
     AskTurnHeld,
     BlobPiece,
@@ -50,6 +53,7 @@ from tidegraph.protocol.wire import (
     ClientToScheduler,
     Description,
     EndTurn,
+    Lacking,
     Preamble,
     PullBlob,
     Query,
@@ -58,6 +62,7 @@ from tidegraph.protocol.wire import (
     RelayPull,
     RelayRefused,
     Replayed,
+    StoredPiece,
     Synced,
     Welcome,
 )
@@ -131,6 +136,10 @@ class ClientSession(Party):
                     self._amend(message)
                 case Preamble() | RecipeChunk() | BlobPiece():
                     self._spool(message)
+                case StoredPiece():
+                    self._store(message)
+                case AskStored():
+                    self._tell_lacking(message)
                 case Close() | Marks() | Retry() if self._is_anothers(message.graph):
                     pass
                 case Start() | Close() | Locate() | Retire() | Marks() | Pause():
@@ -216,6 +225,7 @@ class ClientSession(Party):
         data = self._context.graphs.get(description.graph)
         if data is not None and data.description is None:
             data.add(description)
+            self._context.stored.name(data)
             self._context.inbox.note(description)
             self._context.inbox.post(lambda: self._context.jobs.begin(data))
             if description.turn:
@@ -257,6 +267,19 @@ class ClientSession(Party):
             self._context.inbox.post(RecipesSpooled(data.id, len(data.recipes), message.harmless))
         elif isinstance(message, BlobPiece) and message.key_names:
             self._context.save_names(data.id, message.blob, message.data)
+        self._keep_pace(data)
+
+    def _store(self, piece: StoredPiece) -> None:
+        sender = self.id, self._heard, self.principal, self.user
+        if data := self._context.stored.receive(piece, *sender):
+            self._keep_pace(data)
+
+    def _tell_lacking(self, query: AskStored) -> None:
+        data = self._context.graphs.get(query.graph) if client_of(query.graph) == self.id else None
+        lacking = self._context.stored.lacking(data, self.id) if data else []
+        self.send([Answer(query.request, Lacking(lacking))])
+
+    def _keep_pace(self, data: GraphData) -> None:
         disk, link = self._context.disk, self.stream.link
         if data.size > MEMORY_BYTES and disk.is_behind() and link is not None:
             link.hold()
@@ -323,6 +346,10 @@ class ClientSession(Party):
         if synced := self.news_of(self._context.state.mark):
             self.send(synced)
         for message in messages:
+            if isinstance(message, GraphFailed | CallFailed):
+                failed = message if isinstance(message, GraphFailed) else message.failure
+                if left := self._context.files.left_by(failed, self.user):
+                    self.send(left)
             by_graph.setdefault(message.graph, []).append(message)
         for graph, news in by_graph.items():
             data = self._context.graphs.get(graph)

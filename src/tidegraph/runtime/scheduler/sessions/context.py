@@ -14,8 +14,10 @@ from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
 from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
 from tidegraph.runtime.scheduler.sessions.mounts import MountTables
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
+from tidegraph.runtime.scheduler.sessions.refuge import Refuge
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
+from tidegraph.runtime.scheduler.sessions.stored import StoredBlobs
 from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.sessions.writable import WritableFolders
 from tidegraph.runtime.scheduler.state.writer import NoState
@@ -33,9 +35,11 @@ class Context:
     outbox: Outbox
     disk: Disk
     graphs: Graphs
+    stored: StoredBlobs
     jobs: Jobs
     relay: Relay
     shelves: Shelves
+    refuge: Refuge
     turns: Turns
     files: BegunFiles
     cache_logs: CacheLogs
@@ -53,6 +57,7 @@ class Context:
 
     def free_disk(self) -> None:
         """End the graphs that are kept only for a retry. A detached one's data stays anyway."""
+        self.stored.free_disk()
         for g in self.core.graphs.values():
             if g.setback.report and not g.submit.keep_seconds:
                 self.inbox.post(CancelRequested(g.id))

@@ -4,10 +4,8 @@ import os
 
 from msgspec.structs import replace
 
-from tidegraph.core.scheduler.safety import blindness, reports
 from tidegraph.core.scheduler.tuning import MOST_BLIND_MACHINES
-from tidegraph.protocol.wire import UNDER_WAY, Look
-from tidegraph.runtime.confinement.paths import is_within
+from tidegraph.protocol.wire import Look
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 
@@ -19,15 +17,8 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
         return
     core = context.core
     others = [w for x, w in core.workers.items() if x != sender.id and x in context.workers]
-    others = [w for w in others if core.responsive[w.id]]
-    others = [w for w in others if not w.is_blind] or others
-    if look.before is not None:
-        if look.before[1] != UNDER_WAY and not _could_move(context, sender.id, *look.before):
-            others = []
-        elif not others:
-            return  # it asks again, and by then one may have come back
-        folder, doubts = os.fsdecode(look.path), context.mounts.doubts
-        others = [w for w in others if not is_within(folder, doubts(w.id))] or others
+    others = [w for w in others if core.responsive[w.id] and w.id not in context.mounts.lacking]
+    others = [w for w in others if not w.blind_ticks] or others
     likeliest = context.mounts.likeliest(sender.id, os.fsdecode(look.path), [w.id for w in others])
     others = [w for w in others if w.id in likeliest]
     others.sort(key=lambda w: w.id < sender.id)  # so that the same few are not asked by all
@@ -38,10 +29,3 @@ def pass_on(context: Context, sender: Party, look: Look) -> None:
         witness.send([replace(look, asker=sender.id, witnesses=len(witnesses))])
     if not witnesses:
         sender.send([replace(look, seen=False)])
-
-
-def _could_move(context: Context, worker: int, graph: int, task: int) -> bool:
-    """If not, nobody is asked, and so the task starts where it is."""
-    s = context.core
-    w, g = s.workers.get(worker), s.graphs.get(graph)
-    return bool(w and g and blindness.can_spare(s, w, g, task, reports._suited(s, g, task)))

@@ -20,6 +20,7 @@ from tidegraph.protocol.control import Peer
 from tidegraph.protocol.resources import SLOTS
 from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, UserChanged, WorkerJoined
 from tidegraph.protocol.wire import ClientHello, Roster, Welcome, WorkerHello, WorkerVersions
+from tidegraph.runtime.checkpoints.buckets import root_in
 from tidegraph.runtime.checkpoints.folders import root_of
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.config import SchedulerConfig
@@ -101,6 +102,13 @@ class Members:
             for gap in worker.gaps:
                 by_gap.setdefault(gap, []).append(worker.id)
         return by_gap
+
+    def unwatched(self) -> dict[str, list[int]]:
+        by_reason: dict[str, list[int]] = {}
+        for worker in self.workers.values():
+            if worker.unwatched:
+                by_reason.setdefault(worker.unwatched, []).append(worker.id)
+        return by_reason
 
     def tick(self, seconds: float) -> None:
         """Time passes only in ticks, so a stall of the scheduler's counts against nobody."""
@@ -200,7 +208,9 @@ class Members:
             {*map(str, self._context.shelves.inherited), *self._config.copies} - {packs}
         )
         first = epoch, number, lease, logs, user, *private, packs, preloaded
-        return Welcome(*first, origin, state, heard, setting, former, self._config.client_wait)
+        shared = list(self._config.shared), self._config.compares_mounts
+        wait, bucket = self._config.client_wait, root_in(self._config.checkpoint_bucket, seals)
+        return Welcome(*first, origin, state, heard, setting, former, wait, *shared, bucket)
 
     def _reread_users(self, restored: bool = False) -> None:
         cluster_file = self._config.cluster_file

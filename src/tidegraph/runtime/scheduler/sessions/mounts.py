@@ -1,100 +1,86 @@
-"""Compare workers' ``Mounts``, so that only one which differs need look before its tasks start."""
+"""Keep workers' ``Mounts``, so that each can be told what the others have. See ``graph.views``."""
 
 from collections import Counter, defaultdict
-from typing import Final
+from collections.abc import Collection, Iterable
+from typing import TypeVar
 
-from tidegraph.protocol.wire import REMOTE
+from tidegraph.graph import views
+from tidegraph.graph.views import View
 
-_MOST_RARE: Final = 64
+_T = TypeVar("_T")
 
 
 class MountTables:
     def __init__(self) -> None:
-        self._tables: dict[int, dict[str, str]] = {}  # by worker
-        self._mounts = Counter[tuple[str, str]]()
-        self._points = Counter[str]()
-        # By the bit length of their count, so that the many rare ones are never gone through.
-        self._by_order = defaultdict[int, set[tuple[str, str]]](set)
-        self._doubts: dict[int, list[str]] = {}  # until the next change
-        self._suspects: dict[int, list[str]] = {}
-        self._by_kernel = defaultdict[str, set[int]](set)
+        self.lacking: dict[int, dict[str, str]] = {}  # by worker, as in ``Mounts``
+        self.points = Counter[str]()
+        self._views: dict[int, View] = {}  # by worker
+        self._remote = Counter[tuple[str, str]]()
+        # By kernel, the workers that have the same mounts.
+        self._alike = defaultdict[str, dict[object, set[int]]](dict)
 
-    def note(self, worker: int, table: dict[str, str]) -> None:
-        """One that has left has an empty table."""
-        if table == self._tables.get(worker, {}):
-            return
-        old = self._tables.pop(worker, {})
-        if table:
-            self._tables[worker] = table
-        for mount in old.items() ^ table.items():
-            self._count(mount, 1 if mount in table.items() else -1)
-        self._by_kernel[_kernel_of(old)].discard(worker)
-        if not self._by_kernel[_kernel_of(old)]:
-            del self._by_kernel[_kernel_of(old)]
-        if table:
-            self._by_kernel[_kernel_of(table)].add(worker)
-        self._doubts.clear()
-        self._suspects.clear()
+    def note(
+        self, worker: int, view: View, lacking: dict[str, str] | None = None
+    ) -> Collection[int]:
+        """One that has left has an empty view. Gives those for whom ``others`` has changed."""
+        self.lacking.pop(worker, None)
+        if lacking:
+            self.lacking[worker] = lacking
+        old = self._views.get(worker, {})
+        if view == old:
+            return ()
+        kernel = views.kernel_of(view or old)
+        remote, kinds = set(self._remote), set(alike := self._alike[kernel])
+        self._count(worker, old, -1)
+        self._count(worker, view, 1)
+        if not alike:
+            del self._alike[kernel]
+        if remote != self._remote.keys():
+            return list(self._views)
+        if kinds != alike.keys():
+            return [x for some in alike.values() for x in some]
+        return [worker] * bool(view and views.kernel_of(old) != kernel)
 
-    def _count(self, mount: tuple[str, str], change: int) -> None:
-        self._by_order[self._mounts[mount].bit_length()].discard(mount)
-        if count := self._mounts.pop(mount, 0) + change:
-            self._mounts[mount] = count
-            self._by_order[count.bit_length()].add(mount)
-        if count := self._points.pop(mount[0], 0) + change:
-            self._points[mount[0]] = count
+    def others(self, worker: int) -> list[View]:
+        """With its own, so that it misses what it loses."""
+        alike = self._alike.get(views.kernel_of(self._views.get(worker, {})), {})
+        return [dict(self._remote.keys()), *(self._views[next(iter(x))] for x in alike.values())]
 
-    def doubts(self, worker: int) -> list[str]:
-        """Where most of the others share some storage, and this one has something local."""
-        if worker not in self._doubts:
-            own, least = self._tables.get(worker, {}), (len(self._tables) // 2).bit_length()
-            common = (x for order, some in self._by_order.items() if order >= least for x in some)
-            usual = (x for x in common if self._are_most(self._mounts[x]))
-            points = {x for x, storage in usual if self._lacks(own, x, storage)}
-            points |= {x for x in own if self._covers(own, x)}
-            self._doubts[worker] = sorted(x for x in points if _around(own, x)[1] != REMOTE)
-        return self._doubts[worker]
-
-    def suspects(self, worker: int) -> list[str]:
-        """With the mounts that only a few have, for a task may need one that most have lost."""
-        if worker not in self._suspects:
-            kernel = _kernel_of(own := self._tables.get(worker, {}))
-            points = {x for x in self._points if (x, REMOTE) in self._mounts and x not in own}
-            for other in self._by_kernel[kernel] if kernel not in ("", REMOTE) else ():
-                points |= own.keys() ^ self._tables[other].keys()
-            lacking = {x for x in points - {"/"} if _around(own, x)[1] != REMOTE}
-            self._suspects[worker] = sorted({*self.doubts(worker), *sorted(lacking)[:_MOST_RARE]})
-        return self._suspects[worker]
+    def sentences(self) -> list[str]:
+        by_reason = defaultdict[tuple[str, str], list[int]](list)
+        for worker, own in self.lacking.items():
+            for reason in own.items():
+                by_reason[reason].append(worker)
+        found = []
+        for (folder, why), (first, *rest) in by_reason.items():
+            who = f"worker {first} and {len(rest)} more lack" if rest else f"worker {first} lacks"
+            found.append(f"{who} the shared folder {folder}: {why}")
+        return found
 
     def likeliest(self, worker: int, path: str, others: list[int]) -> set[int]:
         """Those to ask about a path: the ones with other storage there, if there are any."""
-        own = _around(self._tables.get(worker, {}), path)[1]
-        storage = {x: _around(self._tables.get(x, {}), path)[1] for x in others}
-        differing = {x for x in others if storage[x] != own != REMOTE}
-        return {x for x in differing if storage[x] == REMOTE} or differing or set(others)
+        own = views.storage_at(self._views.get(worker, {}), path)
+        storage = {x: views.storage_at(self._views.get(x, {}), path) for x in others}
+        differing = {x for x in others if storage[x] != own and not own[0]}
+        return {x for x in differing if storage[x][0]} or differing or set(others)
 
-    def _lacks(self, own: dict[str, str], point: str, storage: str) -> bool:
-        """Another machine's disk is not missed, and nor is one that a neighbour has to itself."""
-        if point == "/" or storage == own.get(point):
-            return False
-        is_near = _around(own, point)[1].partition(" ")[0] == storage.partition(" ")[0]
-        is_private = point in own and self._mounts[point, storage] == 1
-        return storage == REMOTE or (is_near and not is_private)
-
-    def _covers(self, own: dict[str, str], point: str) -> bool:
-        beneath = _around(own, point.rpartition("/")[0])
-        return self._are_most(self._mounts[beneath] - self._points[point])
-
-    def _are_most(self, others: int) -> bool:
-        return 2 * others >= len(self._tables)
-
-
-def _kernel_of(table: dict[str, str]) -> str:
-    return table.get("/", "").partition(" ")[0]
+    def _count(self, worker: int, view: View, change: int) -> None:
+        if not view:
+            return
+        _add(self.points, view, change)
+        _add(self._remote, views.remote(view).items(), change)
+        alike, likeness = self._alike[views.kernel_of(view)], views.likeness(view)
+        if change > 0:
+            self._views[worker] = view
+            alike.setdefault(likeness, set()).add(worker)
+        else:
+            del self._views[worker]
+            alike[likeness].remove(worker)
+            if not alike[likeness]:
+                del alike[likeness]
 
 
-def _around(table: dict[str, str], path: str) -> tuple[str, str]:
-    """The mount that holds this path."""
-    while path and path not in table:
-        path = path.rpartition("/")[0]
-    return path or "/", table.get(path or "/", REMOTE)
+def _add(counter: Counter[_T], keys: Iterable[_T], change: int) -> None:
+    for key in keys:
+        if count := counter.pop(key, 0) + change:
+            counter[key] = count

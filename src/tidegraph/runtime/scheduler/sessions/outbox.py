@@ -19,7 +19,7 @@ from tidegraph.net.failures import ProtocolError
 from tidegraph.net.stream.sessions import Session
 from tidegraph.protocol.jobs import Ending, GraphFailed, JobMessage
 from tidegraph.protocol.names import Record
-from tidegraph.protocol.wire import Mark, PullBlob, Synced, Welcome
+from tidegraph.protocol.wire import BlobPiece, Mark, PullBlob, Synced, Welcome
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
 from tidegraph.runtime.scheduler.storage.spools import READ_PAUSE, READ_TRIES, UploadSpool
 
@@ -94,6 +94,9 @@ class Party(Session):
             else:
                 self.wants_room = True
 
+    def answer(self, piece: BlobPiece) -> None:
+        self.send([piece])
+
     def unreadable(self, pull: PullBlob, error: OSError) -> None:
         """The disk has kept failing. That must not cost a client's graph, which may be done."""
         self.end(f"the scheduler cannot read a job back from its disk: {error}")
@@ -101,7 +104,7 @@ class Party(Session):
     def _answer_pull(self) -> None:
         try:
             piece = self._outbox.graphs.piece(self._pulls[0], self.asker_of(self._pulls[0]))
-            self.send([piece])
+            self.answer(piece)
             if piece.size > piece.offset + _LONG_BYTES:
                 self._outbox.expects_more_until = time.monotonic() + _PULL_SECONDS
         except OSError as error:

@@ -8,22 +8,27 @@ from tidegraph.core.scheduler import views
 from tidegraph.net.auth.credentials import Role
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.reports import Explanation, History, JobReport
-from tidegraph.protocol.scheduler_io import CancelRequested
-from tidegraph.protocol.views import GraphView, TaskView
+from tidegraph.protocol.resources import covers
+from tidegraph.protocol.scheduler_io import CancelRequested, KillRequested
+from tidegraph.protocol.views import GraphView, Stops, TaskView
 from tidegraph.protocol.wire import (
     Answer,
+    AsideList,
+    AskAside,
     AskCancel,
     AskDatasets,
     AskDrain,
     AskHistory,
     AskKeyBlobs,
+    AskKill,
     AskProgress,
     AskRecipe,
     AskReport,
     AskSaved,
     AskStatus,
+    AskStopping,
     AskStory,
-    AskUnwinding,
+    AskTops,
     AskWhy,
     AskWriters,
     Datasets,
@@ -31,6 +36,7 @@ from tidegraph.protocol.wire import (
     Query,
     Recipe,
     StatusReport,
+    Tops,
     WritersView,
 )
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
@@ -42,9 +48,21 @@ from tidegraph.runtime.scheduler.storage.graphs import GraphData
 _QUERY_COST = 100
 _STATUS_COST = 1000
 _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
+_MOST_NAMED = 64
 _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
 
-_Found = StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | WritersView | bool
+_Found = (
+    StatusReport
+    | GraphView
+    | TaskView
+    | KeyBlobs
+    | AsideList
+    | Datasets
+    | Recipe
+    | WritersView
+    | Tops
+    | Stops
+)
 
 
 class _Refused(Exception):
@@ -127,6 +145,9 @@ def _order(context: Context, client: Party, query: Query) -> None:
     match query:
         case AskCancel(graph=graph):
             context.inbox.post(CancelRequested(_visible(context, client, graph).id))
+        case AskKill(graph=graph, tasks=tasks):
+            if context.graphs.get(graph):  # or else it has just ended
+                context.inbox.post(KillRequested(_visible(context, client, graph).id, tasks))
         case AskDrain(worker=worker, grace=grace):
             if client.principal.role is not Role.ADMIN:
                 raise _Refused("only an administrator may drain a worker")
@@ -193,29 +214,63 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             if unknown := sharing.strangers(context, users):
                 raise _Refused(f"this cluster has no user {unknown[0][:200]!r}")
             return Datasets(sharing.open_to(context, client))
+        case AskAside(forget=ids):
+            context.files.forget_aside(client.welcome.user, ids)
+            return AsideList(context.files.aside(client.welcome.user))
         case AskSaved(graph=graph):
             return _obstacle_to_saving(context, client, graph)
         case AskWriters(folders=folders):
             return context.writable.view(folders, context.workers)
+        case AskTops(folders=names):
+            return context.writable.tops(names, len(context.workers), context.mounts.points)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):
             return _recipe(context, client, graph, task)
-        case AskUnwinding(graph=graph):
-            return views.is_unwinding(core, client.id, graph)
+        case AskStopping():
+            return _stops(context, client, query)
         case AskProgress(graph=graph):
             view = views.progress(core, _visible(context, client, graph).id)
             if view is not None:
                 context.jobs.fill_in(view)
+                view.lacking = _lacking(context) if view.ready and not view.assigned else []
             missing = f"graph {graph}"
         case AskWhy(graph=graph, task=task):
             view = views.explain(core, _visible(context, client, graph).id, task)
+            if view is not None and view.state in ("root", "ready"):
+                view.reason = ", and ".join([view.reason, *_lacking(context)])
             missing = f"task {task} in graph {graph}"
         case _:
             return None
     if view is None:
         raise _Refused(f"there is no {missing}")
     return view
+
+
+def _stops(context: Context, client: Party, query: AskStopping) -> Stops:
+    asked = query.graphs or [x for x, g in context.core.graphs.items() if g.client == client.id]
+    found = {x: data for x in asked if (data := context.graphs.get(x))}
+    visible = [x for x, data in found.items() if client.principal.may_watch(data.user)]
+    stops = views.stops(context.core, visible, query.workers)
+    for stop in stops.going_on:
+        if description := found[stop.graph].description:
+            groups, names = context.core.graphs[stop.graph].group, description.operations
+            own = (groups[task] for task in stop.tasks[:_MOST_NAMED] if 0 <= task < len(groups))
+            stop.operations = [names[group] for group in own if group < len(names)]
+    return stops
+
+
+def _lacking(context: Context) -> list[str]:
+    """Why workers take no task, unless others like them do."""
+    core, mounts = context.core, context.mounts
+    is_missed = mounts.lacking and any(
+        not any(
+            w.environment == own.environment and covers(w.resources, own.resources)
+            for w in core.accepting.values()
+        )
+        for own in filter(None, map(core.workers.get, mounts.lacking))
+    )
+    return mounts.sentences() if is_missed else []
 
 
 def _recipe(context: Context, client: Party, graph: int, task: int) -> Recipe:

@@ -17,7 +17,7 @@ from tidegraph.net.failures import ProtocolError, Rejected
 from tidegraph.net.sockets import split_address
 from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
-from tidegraph.protocol.begun import FileNews, SetAside
+from tidegraph.protocol.begun import FileNews, SetAside, Unwatched
 from tidegraph.protocol.control import (
     Assign,
     Cancel,
@@ -34,7 +34,7 @@ from tidegraph.protocol.control import (
     Unreachable,
     WorkerMessage,
 )
-from tidegraph.protocol.names import Record, client_of
+from tidegraph.protocol.names import FIRST_STORED, Record, client_of
 from tidegraph.protocol.resources import checked_resources
 from tidegraph.protocol.scheduler_io import (
     DrainOrdered,
@@ -45,14 +45,17 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import (
     FINGERPRINTS_BLOB,
+    MISSING,
     Activity,
+    BlobPiece,
     CacheWrites,
     ClientEnded,
-    Doubts,
     Draw,
     IfKilled,
+    KeepPack,
     Look,
     Mounts,
+    OthersMounts,
     Preloaded,
     Printed,
     Profiled,
@@ -77,6 +80,7 @@ from tidegraph.runtime.scheduler.sessions.probe import Pace, Probe
 from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.ledger import Drew
 from tidegraph.runtime.scheduler.storage.spools import missing_piece
+from tidegraph.values import hot_keys
 
 logger = logging.getLogger(__name__)
 
@@ -122,6 +126,7 @@ class WorkerSession(Party):
         self._context = context
         self._remove = remove
         self.hello = hello
+        self.unwatched = ""  # as in ``Unwatched``
         self.gaps: list[str] = []  # in its tasks' confinement
         self.counters: dict[str, int] = {}
         self._dismissed = self._is_leaving = self._has_drained = False
@@ -137,9 +142,7 @@ class WorkerSession(Party):
         )
         self._looking: asyncio.Task[None] | None = None
         self._disk_wait = DiskWait(context.graphs, self._refuse)
-        # As it was last told, unless that was by a predecessor.
-        self._doubts: list[str] | None = None if self.id in context.core.returning else []
-        context.mounts.note(self.id, hello.mounts)
+        self._note_mounts(hello.mounts)
 
     def is_draining(self) -> bool:
         """The core may not have heard yet."""
@@ -199,13 +202,14 @@ class WorkerSession(Party):
             case Writable():
                 self._context.writable.note(self.id, message, self._context.workers)
             case Mounts():
-                self._context.mounts.note(self.id, message.table)
+                self._note_mounts(message.table, message.lacking)
             case Preloaded():
                 self._context.preloaded = max(self._context.preloaded, message.libraries, key=len)
             case Activity() | Profiled():
                 self._context.jobs.heard(self.id, message)
             case Printed():
-                self._context.jobs.heard(self.id, message)
+                if message.stream != hot_keys.STREAM:
+                    self._context.jobs.heard(self.id, message)
                 delivery = self._context.outbox.deliveries.get(message.graph)
                 wanted = message.stream != "worker"
                 if wanted and delivery and delivery.client.stream.backlog < WINDOW:
@@ -220,6 +224,8 @@ class WorkerSession(Party):
                 self._note_caching(message)
             case FileNews():
                 self._context.files.heard(self, message)
+            case Unwatched():
+                self.unwatched = message.reason
             case SetAside():
                 self._context.files.were_set_aside(message)
             case Look():
@@ -227,9 +233,13 @@ class WorkerSession(Party):
             case PullBlob() if message.blob == FINGERPRINTS_BLOB:
                 self.send([fingerprints.piece(self._context.core, message)])
             case PullBlob() if (data := self._context.graphs.get(message.graph)) and data.is_bare:
-                self._context.inbox.post(partial(self._refuse_pull, message))
+                self._context.inbox.post(partial(self._refuse_pull, missing_piece(message)))
             case PullBlob():
                 self.pull(message)
+            case KeepPack():
+                self._context.refuge.keep(self, message)
+            case RelayPull() if message.holder < 0:
+                self._context.refuge.read(self, message)
             case RelayPull():
                 self._context.relay.pull(self, message)
             case RelayPiece() | RelayRefused():
@@ -270,7 +280,14 @@ class WorkerSession(Party):
 
     def unreadable(self, pull: PullBlob, error: OSError) -> None:
         self._context.graphs.spool_failed(pull.graph, error)
-        self._context.inbox.post(partial(self._refuse_pull, pull))
+        self._context.stored.spool_failed(pull.graph, error)
+        self._context.inbox.post(partial(self._refuse_pull, missing_piece(pull)))
+
+    def answer(self, piece: BlobPiece) -> None:
+        if piece.size == MISSING and piece.graph >= FIRST_STORED:
+            self._refuse_pull(piece)
+        else:
+            self.send([piece])
 
     def link_changed(self, up: bool) -> None:
         self._context.inbox.post(LinkChanged(self.id, up))
@@ -290,10 +307,17 @@ class WorkerSession(Party):
         self._postponed.clear()
         self.room_made()
         self._context.relay.holder_lost(self.id)
-        self._context.mounts.note(self.id, {})
+        self._note_mounts({})
         self._remove(self.id)
         if not self._dismissed:
             self._context.inbox.post(WorkerExited(self.id))
+
+    def _note_mounts(self, view: dict[str, str], lacking: dict[str, str] | None = None) -> None:
+        mounts = self._context.mounts
+        concerned = mounts.note(self.id, view, lacking)
+        for number in concerned if self.welcome.compares_mounts else ():
+            if worker := self if number == self.id else self._context.workers.get(number):
+                worker.send([OthersMounts(mounts.others(number))])
 
     # From the core.
 
@@ -310,12 +334,16 @@ class WorkerSession(Party):
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
                 assert data is not None, "the core used a graph after ForgetGraph"
-                if data.is_bare and type(message) is Assign:
+                if (data.is_bare or data.lacks_stored) and type(message) is Assign:
                     self._refuse(message)
                     continue
                 retried = views.times_retried(self._context.core, data.id)
                 if retried > data.preamble.retried:
                     data.preamble = msgspec.structs.replace(data.preamble, retried=retried)
+                    data.briefed.clear()
+                g = self._context.core.graphs.get(data.id)
+                if data.preamble.is_known and not (g and g.harmless):
+                    data.preamble = msgspec.structs.replace(data.preamble, is_known=False)
                     data.briefed.clear()
                 if self.id not in data.briefed:
                     data.briefed.add(self.id)
@@ -324,7 +352,11 @@ class WorkerSession(Party):
                     borrows = views.borrows(self._context.core, data.id)
                     is_kept = views.is_kept(self._context.core, data.id)
                     preamble = msgspec.structs.replace(
-                        data.preamble, age=age, borrows=borrows, is_kept=is_kept
+                        data.preamble,
+                        age=age,
+                        borrows=borrows,
+                        is_kept=is_kept,
+                        stored=dict(data.stored),
                     )
                     outgoing.append(preamble)
                     data.warned.discard(self.id)
@@ -332,10 +364,6 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
-                    doubts = self._context.mounts.suspects(self.id)
-                    if doubts != self._doubts and (doubts or not self._context.core.returning):
-                        self._doubts = doubts
-                        outgoing.append(Doubts(doubts))
                     outgoing += self._context.files.heirs_in(message, data.user)
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
@@ -359,12 +387,16 @@ class WorkerSession(Party):
         self._context.inbox.post(FromWorker(self.id, [Returned(assign.graph, assign.tasks, names)]))
         self._context.inbox.post(SpoolFailed(assign.graph, assign.tasks))
 
-    def _refuse_pull(self, pull: PullBlob) -> None:
+    def _refuse_pull(self, missing: BlobPiece) -> None:
         """It does not say whose it is. The runs fail first, so that their error names the disk."""
         inbox = self._context.inbox
-        if tasks := stakes.runs_on(self._context.core, pull.graph, self.id):
-            inbox.post(SpoolFailed(pull.graph, tasks))
-        inbox.post(partial(self.send, [missing_piece(pull)]))
+        graphs = [missing.graph]
+        if missing.graph >= FIRST_STORED:
+            graphs = [data.id for data in self._context.graphs if data.lacks_stored]
+        for graph in graphs:
+            if tasks := stakes.runs_on(self._context.core, graph, self.id):
+                inbox.post(SpoolFailed(graph, tasks))
+        inbox.post(partial(self.send, [missing]))
 
     def client_ended(self, client: int) -> None:
         if client in self._served:

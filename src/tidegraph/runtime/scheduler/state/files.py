@@ -35,8 +35,10 @@ from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 from tidegraph.version import VERSION
 
-STATE_VERSION: Final = 4
+STATE_VERSION: Final = 5
 """Raise it when anything that is saved changes its meaning. New and renamed fields are noticed."""
+
+_EARLIER: Final = {2: "1cd855f5", 3: "b8afc49f", 4: "feddce34"}  # the ``fields`` that were released
 
 ABOUT: Final = "about.json"
 
@@ -64,12 +66,9 @@ class About(msgspec.Struct):
         return cls(STATE_VERSION, _digest_of_fields(), VERSION, cluster.seals.state_name)
 
     @property
-    def is_format_2(self) -> bool:
-        return (self.version, self.fields) == (2, "1cd855f5")
-
-    @property
-    def is_format_3(self) -> bool:
-        return (self.version, self.fields) == (3, "b8afc49f")
+    def earlier(self) -> int:
+        """Its format, if that is one which is upgraded, or else 0."""
+        return self.version if _EARLIER.get(self.version) == self.fields else 0
 
 
 class Header(msgspec.Struct):
@@ -132,8 +131,7 @@ def read_about(state: Path, ours: About) -> About | None:
         return None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise unreadable(state, f"its version cannot be read ({error})", "") from None
-    is_earlier = about.is_format_2 or about.is_format_3
-    if (about.version, about.fields) != (ours.version, ours.fields) and not is_earlier:
+    if (about.version, about.fields) != (ours.version, ours.fields) and not about.earlier:
         theirs, own = (f"{x.version} ({x.fields})" for x in (about, ours))
         raise unreadable(state, f"it has version {theirs}, and not {own}", about.release)
     return about
@@ -208,6 +206,16 @@ def file_user_data(unfiled: Mapping[Path, Iterable[object]], epoch: int, steps: 
         sync_path(path)
 
 
+def logged_data(state: Path, ledger: Ledger, logs: list[LogFile]) -> dict[int, list[bytes]]:
+    """The messages that are in no file yet, of each graph that is ``whole``."""
+    found: dict[int, list[bytes]] = {}
+    for log in logs:
+        for frame in read_frames(log_path(state, log.number), log.length):
+            if frame.time == USER_DATA and (graph := ledger.graphs.get(frame.mark)) and graph.whole:
+                found.setdefault(frame.mark, []).append(frame.payload)
+    return found
+
+
 def filed_data(ledger: Ledger) -> dict[str, int]:
     """The files that a restart reads, and how many messages each has."""
     return {
@@ -248,6 +256,13 @@ def remove_unneeded(state: Path, snapshot: int, graphs: Mapping[int, GraphEntry]
             (state / name).unlink()
 
 
+def fields_of(kind: type) -> set[str]:
+    """The attributes that its constructor sets."""
+    code = getattr(kind.__init__, "__code__", None)  # type: ignore[misc]
+    steps = dis.get_instructions(code) if code else ()
+    return {step.argval for step in steps if step.opname == "STORE_ATTR"}
+
+
 @functools.cache
 def _digest_of_fields() -> str:
     """Unpickling does not notice that a class has gained an attribute, until it is used."""
@@ -257,8 +272,6 @@ def _digest_of_fields() -> str:
     ]:
         for kind in vars(module).values():
             if isinstance(kind, type) and kind.__module__ == module.__name__:
-                code = getattr(kind.__init__, "__code__", None)  # type: ignore[misc]
-                steps = dis.get_instructions(code) if code else ()
-                fields = sorted({step.argval for step in steps if step.opname == "STORE_ATTR"})
+                fields = sorted(fields_of(kind))
                 names.add(f"{kind.__name__} {fields} {getattr(kind, '__struct_fields__', ())}")
     return hashlib.blake2b("\n".join(sorted(names)).encode(), digest_size=4).hexdigest()

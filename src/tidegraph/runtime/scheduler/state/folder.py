@@ -56,6 +56,7 @@ class StateFolder:
         self.root = root.absolute()
         self.path = self.root  # of the state, once it has been claimed
         self.awake_until = math.inf  # after which the pulse stops, since the scheduler has hung
+        self.news = b""  # for standbys: the pulse's second line
         self._expected: int | None = None
         self._lock: int | None = None
         self._closed = threading.Event()
@@ -160,7 +161,8 @@ class StateFolder:
         for count in itertools.count():
             with contextlib.suppress(OSError):
                 if time.monotonic() < self.awake_until:
-                    overwrite(self.path / _PULSE, f"{self.path.name} {count:20}\n".encode())
+                    beat = f"{self.path.name} {count:20}\n".encode()
+                    overwrite(self.path / _PULSE, beat + self.news + b"\n")
             if self._closed.wait(PULSE_SECONDS):
                 return
 

@@ -9,7 +9,6 @@ outputs then come from one run. Whatever is in doubt counts as unfinished, and t
 """
 
 import logging
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -232,16 +231,13 @@ def user_data(
     state: Path, ledger: Ledger, logs: list[files.LogFile]
 ) -> Iterator[tuple[GraphEntry, list[BlobPiece | Uploaded]]]:
     """What a collector needs of each job. One whose data is damaged is no longer ``whole``."""
-    logged = defaultdict[int, list[bytes]](list)
-    for log in logs:
-        for frame in files.read_frames(files.log_path(state, log.number), log.length):
-            if frame.time == files.USER_DATA and frame.mark in ledger.graphs:
-                logged[frame.mark].append(frame.payload)
+    logged = files.logged_data(state, ledger, logs)
     for graph in ledger.graphs.values():
         filed = {files.user_data_path(state, graph.id, n): k for n, k in graph.filed.items()}
+        graph.filed = {}
         if graph.whole and all(map(files.is_intact, filed, filed.values())):
             payloads = (frame.payload for path in filed for frame in FrameReader(path))
-            yield graph, [*_collectable(payloads), *_collectable(logged[graph.id])]
+            yield graph, [*_collectable(payloads), *_collectable(logged.get(graph.id, ()))]
         else:
             logger.error("the saved data of graph %d is damaged", graph.id)
             graph.whole = False

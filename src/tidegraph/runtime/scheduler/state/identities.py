@@ -16,9 +16,9 @@ from typing import Final
 
 import msgspec
 
+from tidegraph.graph.mounts import mount_table
 from tidegraph.runtime.checkpoints.folders import MARKER
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.confinement.paths import mount_table
 from tidegraph.runtime.scheduler.state.files import ABOUT
 from tidegraph.runtime.scheduler.state.folder import overwrite, sync_path
 

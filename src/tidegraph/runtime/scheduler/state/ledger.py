@@ -8,8 +8,19 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
-from tidegraph.protocol.begun import FileEnded, FileEntry
-from tidegraph.protocol.names import client_of
+from tidegraph.protocol.begun import (
+    Aside,
+    Change,
+    Changed,
+    ChangeLog,
+    FileEnded,
+    FileEntry,
+    FileNote,
+    How,
+    LogEnded,
+    Stage,
+)
+from tidegraph.protocol.names import FIRST_STORED, client_of
 from tidegraph.protocol.turns import (
     DoubtBegan,
     DoubtChanged,
@@ -51,6 +62,13 @@ class GraphEntry(_Entry):
     whole: bool = True  # unless some of its user data found no room, or could not be read back
     messages: int = 0  # of user data, up to the last step
     filed: dict[int, int] = {}  # how many of them each snapshot has put in a file
+    digest: bytes = b""  # if it is no graph, but a blob that is kept: see ``sessions.stored``
+
+
+class Discarded(_Entry):
+    """This stored blob."""
+
+    graph: int
 
 
 class Unsaved(_Entry):
@@ -86,12 +104,12 @@ Entry = (
     | ClientEntry
     | GraphEntry
     | Unsaved
+    | Discarded
     | Heard
     | TurnNote
     | Drew
     | Cached
-    | FileEntry
-    | FileEnded
+    | FileNote
 )
 Note = Entry | UserData
 
@@ -108,6 +126,9 @@ class Ledger(msgspec.Struct):
     draws: dict[str, dict[int, Draw]] = {}  # by user, and then by name
     files: dict[bytes, FileEntry] = {}
     cached: dict[int, Cached] = {}  # by client
+    logs: dict[int, ChangeLog] = {}
+    changes: dict[int, dict[int, Change]] = {}  # by log, and then by number
+    aside: dict[int, Aside] = {}
 
     def enter(self, entry: Entry) -> None:
         match entry:
@@ -115,6 +136,8 @@ class Ledger(msgspec.Struct):
                 self.clients[entry.client].heard = entry.count
             case Unsaved() if entry.graph in self.graphs:
                 self.graphs[entry.graph].whole = False
+            case Discarded() if entry.graph in self.graphs:
+                self.graphs[entry.graph].digest = b""  # so it goes at the next pruning
             case GraphEntry():
                 self.graphs[entry.id] = entry
             case TurnEntry():
@@ -140,17 +163,40 @@ class Ledger(msgspec.Struct):
                 self.files[entry.key] = entry
             case FileEnded():
                 self.files.pop(entry.key, None)
+            case ChangeLog():
+                self.logs[entry.id] = entry
+                if entry.stage is Stage.SETTLED:
+                    self.changes.pop(entry.id, None)
+            case Changed():
+                changes = self.changes.setdefault(entry.log, {})
+                for change in entry.changes:
+                    changes[change.number] = change
+                    if change.how is How.VOID:
+                        del changes[change.number]
+            case LogEnded():
+                self.logs.pop(entry.log, None)
+                self.changes.pop(entry.log, None)
+            case Aside():
+                self.aside[entry.id] = entry
+                if not entry.folders:
+                    del self.aside[entry.id]
             case WorkerEntry():
                 self.workers[entry.id] = entry
             case ClientEntry():
                 self.clients[entry.id] = entry
                 self.last_client = entry.id
 
+    def jobs(self) -> list[GraphEntry]:
+        """Without the stored blobs."""
+        return [entry for entry in self.graphs.values() if entry.id < FIRST_STORED]
+
     def prune(self, core: SchedulerCore) -> None:
         """Forget whatever the core has."""
         self.workers = {n: entry for n, entry in self.workers.items() if n in core.workers}
         self.clients = {n: entry for n, entry in self.clients.items() if n in core.clients}
-        self.graphs = {n: g for n, g in self.graphs.items() if views.owner(core, n) is not None}
+        self.graphs = {
+            n: g for n, g in self.graphs.items() if g.digest or views.owner(core, n) is not None
+        }
         clients = {*self.clients, *map(client_of, self.graphs)}
         self.cached = {n: saved for n, saved in self.cached.items() if n in clients}
         self.draws = {

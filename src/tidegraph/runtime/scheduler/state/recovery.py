@@ -19,10 +19,9 @@ from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.frames import FrameReader, LogError
 from tidegraph.eventlog.writer import digest
-from tidegraph.net.auth.clusterfile import write_private
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.wire import Mark
-from tidegraph.runtime.scheduler.state import files, format_2, format_3, stakes, upgrade
+from tidegraph.runtime.scheduler.state import changes, files, format_2, stakes, upgrade
 from tidegraph.runtime.scheduler.state.files import About, LogFile
 from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
@@ -52,8 +51,7 @@ class Recovered:
     core: SchedulerCore
     ledger: Ledger
     logs: list[LogFile] = field(default_factory=list)  # since the snapshot
-    is_format_2: bool = False  # its files have yet to be rewritten
-    is_format_3: bool = False  # its ``about.json`` has yet to be
+    earlier: int = 0  # the format of its files, until they have been upgraded
     elsewhere: dict[Path, Path] = field(default_factory=dict)  # user data that it has no room for
 
     def user_data(self) -> Iterator[UserData]:
@@ -120,12 +118,10 @@ def claim_and_recover(
         state = _replace(folder, mirror, "it lacks steps that the mirror has", copy)
     if state is not None and mirror.root is not None:
         _mend(state, folder, mirror)
-    if state is not None and (state.is_format_2 or state.is_format_3):
+    if state is not None and state.earlier:
         logger.info("upgrading the state in %s, which earlier releases cannot undo", folder.root)
-    if state is not None and state.is_format_3:
-        write_private(state.path / files.ABOUT, ours, make_folder=False)
-    if state is not None and state.is_format_2:
-        data = format_2.user_data(state.path, state.ledger, state.logs)
+        read = format_2.user_data if state.earlier == 2 else changes.user_data
+        data = read(state.path, state.ledger, state.logs)
         state.logs = [upgrade.rewrite(state.path, ours, state.core, state.ledger, data)]
     return state
 
@@ -137,8 +133,7 @@ def _require_readable(folder: StateFolder, mirror: NoMirror, ours: About) -> Non
         with contextlib.suppress(OSError):
             path = mirror.earlier()
     about = files.read_about(path, ours) if path else None
-    is_earlier = about and (about.is_format_2 or about.is_format_3)
-    if path and about and is_earlier and about.cluster == ours.cluster:
+    if path and about and about.earlier and about.cluster == ours.cluster:
         with contextlib.suppress(LogError):
             _read(path, about)
 
@@ -171,6 +166,14 @@ def holds_jobs(path: Path, ours: About, known: Iterable[int]) -> bool:
         return True
 
 
+def has_signed(path: Path, about: About) -> bool:
+    """Whether this state has results or checkpoints that only its cluster's keys can check."""
+    with contextlib.suppress(LogError):
+        graphs = _read(path, about)[0].core.graphs.values()
+        return any(g.shelf.place or any(g.copies.saved) for g in graphs)
+    return False
+
+
 def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:
     """Replace what is damaged of the graphs' data, in a state that is otherwise sound."""
     for name, count in files.filed_data(state.ledger).items():
@@ -179,7 +182,7 @@ def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:
         for other in (folder.root / SET_ASIDE, *mirror.predecessors()):
             if files.is_intact(other / name, count, state.ledger):
                 size = size_of([other / name])
-                if size > Room(state.path, state.core).look() and not state.is_format_2:
+                if size > Room(state.path, state.core).look() and state.earlier != 2:
                     state.elsewhere[state.path / name] = other / name
                     break
                 logger.warning("taking %s from its copy in %s", name, other)
@@ -263,28 +266,32 @@ def give_up(folder: StateFolder, why: str, foreign: str = "") -> None:
 
 def _read(path: Path, about: About) -> tuple[Recovered, int]:
     """With the number of the first log that is missing, or does not carry on."""
-    if not about.is_format_2:
-        upgrade.finish(path)
+    if about.earlier != 2:
+        upgrade.finish(path, about)
     saved = sorted(files.numbers(path, "snapshot") + files.numbers(path, "spare"))
     if not saved:
         raise LogError("its snapshot is missing")
     logs: list[LogFile] = []
     steps = files.read_steps(path, saved[-1], logs)
-    load = snapshots.load_inert if about.is_format_2 else partial(snapshots.load, trusted=True)
+    load = changes.load_snapshot if about.earlier else partial(snapshots.load, trusted=True)
+    if about.earlier == 2:
+        load = snapshots.load_inert
     try:
         core, ledger = _load_snapshot(path, saved[-1], load)
     except snapshots.Unloadable as error:
         raise files.unreadable(path, str(error), about.release) from error
-    if about.is_format_2:
-        state = Recovered(path, *format_2.read(path, core, ledger, steps), logs, is_format_2=True)
+    if about.earlier == 2:
+        state = Recovered(path, *format_2.read(path, core, ledger, steps), logs, about.earlier)
     else:
-        state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger), logs)
-        state.is_format_3 = about.is_format_3
-        format_3.fill(core)
+        decode = changes.decode if about.earlier else msgspec.msgpack.decode
+        state = Recovered(path, core, decode(ledger, type=Ledger), logs, about.earlier)
         for step in steps:
             _replay(state, step, about)
         for g in core.graphs.values():  # some of which only the log has
-            g.queues.is_inherited |= about.is_format_3
+            g.queues.is_inherited |= about.earlier == 3
+        if about.earlier:
+            changes.adopt_graphs(core)
+            core.pool.has_seats = True
     return state, saved[-1] + len(logs)
 
 
@@ -327,12 +334,13 @@ def _do_without_log(state: Recovered, number: int, last: Mark | None) -> None:
 
 def _replay(state: Recovered, step: files.Step, about: About) -> None:
     ledger, (now, decided, stimuli) = state.ledger, step.stimuli
+    decode = partial(changes.decode, type=list[Entry]) if about.earlier else _ENTRIES.decode
     try:
         for note in step.notes:
             if note.time == files.USER_DATA and note.mark in ledger.graphs:
                 ledger.graphs[note.mark].messages += 1
             elif note.time == files.ENTRIES:
-                for entry in _ENTRIES.decode(note.payload):
+                for entry in decode(note.payload):
                     ledger.enter(entry)
         if digest(state.core.step(now, _STIMULI.decode(stimuli))) != decided:
             raise ValueError("a step now decides differently")
@@ -340,7 +348,7 @@ def _replay(state: Recovered, step: files.Step, about: About) -> None:
         raise
     except Exception as error:
         why = f"it was not stopped cleanly, and its log does not replay ({error!r})"
-        if about.is_format_3:
+        if about.earlier:
             raise StateError(
                 f"cannot upgrade the state in {state.path.parent}: {why}. Run the release that "
                 f"wrote it ({about.release}), stop that with SIGTERM, and start this one again"

@@ -47,7 +47,8 @@ def give_up(cluster_file: Path, folder: Path) -> None:
     """Let the next start do without what was in a folder. That may hang, and is not touched."""
     with as_owner(cluster_file):
         register, name = Register.read(cluster_file), os.path.abspath(folder)
-        if (known := {site.given for site in register.sites}) and name not in known:
+        known = {site.given for site in register.sites}
+        if known and name not in {*known, os.path.abspath(cluster_file)}:
             raise StateError(f"{name} is not one of this cluster's: {', '.join(sorted(known))}")
         register.given_up.append(name)
         register.write(cluster_file)

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Final
 
 from tidegraph.core.scheduler import SchedulerCore, views
+from tidegraph.protocol.names import FIRST_STORED
 from tidegraph.runtime.scheduler.state.files import user_data_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry
 
@@ -64,9 +65,12 @@ class Room:
         if self._since + size > _LOOK_BYTES or not self._has(size, total):
             self.look()
         if not self._has(size, total):
-            for graph in [n for n in self._unfiled if views.owner(self._core, n) is None]:
+            for graph in [n for n in self._unfiled if self._has_ended(n)]:
                 self._all_unfiled -= self._unfiled.pop(graph)
         return self._has(size, total)
+
+    def _has_ended(self, graph: int) -> bool:
+        return graph < FIRST_STORED and views.owner(self._core, graph) is None
 
     def is_tight(self) -> bool:
         """Whether a snapshot had better file what has been logged, while there is room to."""

@@ -37,7 +37,7 @@ from tidegraph.net.auth.clusterfile import ClusterFile, write_private
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.protocol.wire import Mark, Uploaded
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.scheduler.state import files, stakes
+from tidegraph.runtime.scheduler.state import files, hearing, stakes
 from tidegraph.runtime.scheduler.state.files import LogFile
 from tidegraph.runtime.scheduler.state.folder import (
     StateError,
@@ -189,7 +189,7 @@ class StateWriter(NoState):
         self._fail = fail
         self._marks = Marks(cluster_file, cluster, mirror)
         self._loop = asyncio.get_running_loop()
-        self._disk = DaemonPool(1, "state-sync")  # one thread, which keeps the order
+        self._disk = DaemonPool(1, "state-sync", linger=0.05)  # one thread, which keeps the order
         self._slow = DaemonPool(1, "state-snapshot")  # work that must not hold up the syncs
         self._closed = False
 
@@ -306,7 +306,7 @@ class StateWriter(NoState):
                 if graph.id in self._unlogged:
                     continue
                 part = frames.encode(files.USER_DATA, note.graph, _encode(note))
-                data = self._graphs.get(graph.id)
+                data = self._graphs.find(graph.id)
                 total = data.size if data else 0
                 fits = self._room.fits(len(part), total) or self._moves_for_room(total)
                 # A job whose client is still sending it has not been confirmed.
@@ -335,7 +335,10 @@ class StateWriter(NoState):
         return False
 
     def _vital(self) -> set[int]:
-        return stakes.with_sources(self._core, stakes.confirmed_jobs(self._core, self._graphs))
+        return self._with_sources(stakes.confirmed_jobs(self._core, self._graphs))
+
+    def _with_sources(self, jobs: list[int]) -> set[int]:
+        return self._graphs.with_stored(stakes.with_sources(self._core, jobs))
 
     def _leave_unsaved(self, graph: GraphEntry) -> None:
         if graph.whole:
@@ -345,7 +348,7 @@ class StateWriter(NoState):
         self._notices.append(Unsaved(graph.id))
 
     def obstacle(self, graph: int) -> str:
-        entries = map(self.ledger.graphs.get, stakes.with_sources(self._core, [graph]))
+        entries = map(self.ledger.graphs.get, self._with_sources([graph]))
         if graph in self._core.graphs and any(entry and not entry.whole for entry in entries):
             return self.lapse or f"there is no room for its data in {self._root}"
         return self.lapse
@@ -361,8 +364,9 @@ class StateWriter(NoState):
             self._snapshot.add_done_callback(lambda _: action())
 
     def shortage(self) -> str:
-        unsaved = (n for n, entry in self.ledger.graphs.items() if not entry.whole)
-        living = filter(None, map(self._graphs.get, self._core.graphs.keys() & unsaved))
+        unsaved = {n for n, entry in self.ledger.graphs.items() if not entry.whole}
+        graphs = filter(None, map(self._graphs.get, self._core.graphs if unsaved else ()))
+        living = (x for x in graphs if not unsaved.isdisjoint([x.id, *x.stored.values()]))
         if count := sum(not data.is_bare for data in living):
             return f"no room in {self._root} for {count} graphs, which a restart may fail"
         return ""
@@ -504,6 +508,7 @@ class StateWriter(NoState):
 
     def tick(self) -> None:
         self._folder.awake_until = time.monotonic() + self._core.settings.lease / 3
+        self._folder.news = hearing.news_of(self._core)
         self._tell_impatient()
         now, slow = time.monotonic(), self.is_stalled and not self.stands_still()
         if self._snapshot is not None or self._closed:
@@ -577,7 +582,7 @@ class StateWriter(NoState):
         left_out.update(note.graph for note in self._notices)
         self._unlogged.clear()
         for n, graph in graphs.items():
-            data, filed = self._graphs.get(n), sum(graph.filed.values())
+            data, filed = self._graphs.find(n), sum(graph.filed.values())
             if data is None or data.broken:
                 graph.whole = False
                 graphs[n] = msgspec.structs.replace(graph, filed={})  # which are of no more use
@@ -640,14 +645,15 @@ class StateWriter(NoState):
         if not (graphs and self._mirror.path and self._is_mirrored()):
             return set()
         sizes, room, found = self._sizes(), Room(self._mirror.path, self._core).look(), set()
-        for graph in graphs.intersection(sizes).difference(stakes.detached_jobs(self._core)):
+        jobs = self._graphs.with_stored(stakes.detached_jobs(self._core))
+        for graph in graphs.intersection(sizes).difference(jobs):
             if 2 * sizes[graph] < room:
                 room -= sizes[graph]
                 found.add(graph)
         return found
 
     def _sizes(self) -> dict[int, int]:
-        return {n: data.size for n in self.ledger.graphs if (data := self._graphs.get(n))}
+        return {n: data.size for n in self.ledger.graphs if (data := self._graphs.find(n))}
 
     def _next_log(self) -> None:
         header = files.Header(self._epoch, self._logs[-1].length if self._logs else 0)
@@ -736,7 +742,7 @@ class StateWriter(NoState):
     async def _consider_moving(self) -> None:
         sizes, graphs = self._sizes(), self.ledger.graphs
         if self._mirror.stands_in:
-            jobs = stakes.with_sources(self._core, stakes.detached_jobs(self._core))
+            jobs = self._with_sources(stakes.detached_jobs(self._core))
             needed = sum(sizes.get(n, 0) for n in (jobs if jobs or self.lapse else sizes))
             if await self._slow.run(partial(self._prepare_return, 2 * needed)):
                 self._begin_moving(self.lapse or f"cannot write to {self._folder.root}")

@@ -4,7 +4,7 @@ import functools
 import itertools
 import logging
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Final
 
 from msgspec import Raw
@@ -50,6 +50,8 @@ class GraphData:
         self.id, self.owner, self.user = graph, owner, user
         self.preamble = Preamble(self.id, b"", self.owner.id)
         self.description: Description | None = None
+        self.stored: dict[bytes, int] = {}  # as in ``Preamble``: those ``named`` that are there
+        self.named: Collection[bytes] = ()
         self.briefed: set[int] = set()  # workers that have the preamble
         self.late = False  # its turn at writing is over
         self.warned: set[int] = set()  # workers that know that
@@ -68,6 +70,10 @@ class GraphData:
     def size(self) -> int:
         return sum(spool.size for spool in self.spools)
 
+    @property
+    def lacks_stored(self) -> bool:
+        return len(self.stored) < len(self.named)
+
     def add(self, message: UserData) -> None:
         read: Callable[[], UserData] | None = None
         if isinstance(message, Uploaded):
@@ -83,6 +89,7 @@ class GraphData:
                 self.key_blobs.append(message.blob)
         elif isinstance(message, Description):
             self.description, read = message, functools.partial(replace, message)
+            self.named = dict.fromkeys(message.stored)
         elif message.retried and len(message.data) + len(self.preamble.data) <= ITEM_BYTES:
             self.preamble = replace(self.preamble, data=message.data + self.preamble.data)
             read = functools.partial(replace, message)
@@ -91,7 +98,13 @@ class GraphData:
         elif len(message.prefix) > LONGEST_PREFIX:
             raise ProtocolError("an environment's path is too long")
         else:
-            self.preamble = Preamble(self.id, message.data, self.owner.id, prefix=message.prefix)
+            self.preamble = Preamble(
+                self.id,
+                message.data,
+                self.owner.id,
+                prefix=message.prefix,
+                is_known=message.is_known,
+            )
             read = functools.partial(replace, self.preamble)
         self._readers.append(read)
 
@@ -121,6 +134,7 @@ class Graphs:
         self._disk = disk
         self._broke = broke
         self._graphs: dict[int, GraphData] = {}
+        self.stored: dict[int, GraphData] = {}  # see ``sessions.stored``
         self._by_client: Counter[int] = Counter()
         self._draws: dict[str, OrderedDict[int, Draw]] = {}  # by user, and then by name
         self.get = self._graphs.get
@@ -136,6 +150,21 @@ class Graphs:
         if self.folders is not None:
             self.folders.expect(data.id)
         return data
+
+    def create_stored(
+        self, number: int, owner: Principal, user: str, on_failure: Callable[[int, OSError], bool]
+    ) -> GraphData:
+        failed = functools.partial(on_failure, number)
+        self.stored[number] = GraphData(number, 0, owner, user, lambda: Spool(self._disk, failed))
+        return self.stored[number]
+
+    def find(self, number: int) -> GraphData | None:
+        """A graph's, or a stored blob's."""
+        return self._graphs.get(number) or self.stored.get(number)
+
+    def with_stored(self, graphs: Collection[int]) -> set[int]:
+        found = filter(None, map(self._graphs.get, graphs))
+        return {*graphs, *(number for data in found for number in data.stored.values())}
 
     def forget(self, graph: int) -> None:
         """Its files close once the last delivery from them is over."""
@@ -160,8 +189,9 @@ class Graphs:
 
     def piece(self, pull: PullBlob, principal: Principal) -> BlobPiece:
         """Raises ``OSError``, which is no proof that anything is lost."""
-        data = self.visible(pull.graph, principal)
-        return missing_piece(pull) if data is None else data.blobs.piece(pull)
+        if (data := self.find(pull.graph)) is None or not principal.may_read(data.owner.id):
+            return missing_piece(pull)
+        return data.blobs.piece(pull)
 
     def spool_failed(self, graph: int, error: OSError) -> bool:
         """Gives whether the graph lives on, for the sake of its values."""

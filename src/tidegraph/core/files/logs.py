@@ -1,0 +1,320 @@
+"""Keep what each run has changed, until it returns or its task will not be run again.
+
+    running --it returns, or keeps its files--> ended
+       +--it raises or is lost--> raised or lost --its task is over--> ended
+                                     +--its task's next run--> undoing --> settled
+    settled --a run of its task returns, or that task is over--> ended
+
+Only a task's next run undoes a log, so no run is undone that will not run again. Once a log has
+been handed to that one, its own run may change nothing more.
+
+A run *holds* a file that it has emptied or made. Another that would empty or remove it waits for
+its turn, and is refused if it would wait for ever. An update that asks for a turn waits only until
+the file is closed, unless that is a scratch file. Any other change of one path by two runs is noted
+in both logs, so that neither is undone over the other's work. So is a later job's look at a file,
+which then stays.
+"""
+
+from collections.abc import Iterator
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from tidegraph.core.files.facts import Facts
+from tidegraph.core.files.records import folder_of, upwards
+from tidegraph.protocol.begun import (
+    MOST_CHANGES,
+    TURN_SECONDS,
+    BegunFile,
+    Change,
+    Changed,
+    ChangeLog,
+    Changes,
+    FileNews,
+    FileNewsHeard,
+    Filling,
+    How,
+    LogEnded,
+    Run,
+    Settlement,
+    Stage,
+)
+
+_MOST_NAMED: Final = 21  # one more than an error shows
+_MOST_FOLDERS: Final = 512  # that a run is told of: the oldest
+_WRITES: Final = How.MAKE, How.REMOVE, How.MOVE, How.EMPTY, How.EDIT
+
+
+class _Wait(NamedTuple):
+    holder: int
+    since: float
+
+
+class Logs:
+    def __init__(self, facts: Facts) -> None:
+        self.by_id: dict[int, ChangeLog] = {}
+        self.changes: dict[int, dict[int, Change]] = {}  # by log, and then by number
+        self.by_task: dict[tuple[int, int], dict[int, None]] = {}  # the oldest first
+        self.calls: dict[int, str] = {}  # of those that have one: the user, by log
+        self.discards: list[tuple[int, bytes]] = []  # folders, each with the worker that made it
+        self._facts = facts
+        self._by_path: dict[bytes, dict[int, dict[int, Change]]] = {}  # then by log and number
+        self._taken: dict[bytes, int] = {}  # the log of each folder
+        self._filling: dict[str, dict[int, set[bytes]]] = {}  # by user and running log
+        self._editions: dict[str, int] = {}  # of those, by user
+        self._waits: dict[int, _Wait] = {}  # by log
+
+    def of_task(self, run: Run) -> list[ChangeLog]:
+        return [self.by_id[log] for log in self.by_task.get(run[:2], ())]
+
+    def written_by(self, user: str, graph: int, task: int) -> list[bytes]:
+        """What its unfinished runs have left changed, the latest first."""
+        paths = {
+            change.path: None
+            for log in self.by_task.get((graph, task), ())
+            if self.by_id[log].user == user
+            for change in self.changes[log].values()
+            if change.how in _WRITES and not change.is_cache
+        }
+        return list(reversed(paths))[:_MOST_NAMED]
+
+    def edition(self, user: str) -> int:
+        """It changes as ``filling`` grows, and is 0 while that is empty."""
+        return self._editions.get(user, 0)
+
+    def filling(self, user: str) -> Filling:
+        own = self._filling.get(user, {})
+        folders = dict.fromkeys(x for folders in own.values() for x in sorted(folders))
+        since = min((self.by_id[log].began for log in own), default=0.0)
+        return Filling(tuple(folders)[:_MOST_FOLDERS], since)
+
+    def see(self, user: str, run: Run, file: BegunFile) -> None:
+        """Only the first sight counts: if its writer changes the file, that was a race."""
+        sight = Change(0, How.SEEN, file.path, file.place, file.before)
+        for log in {x.id: x for x, _ in self._others_at(run, sight)}.values():
+            if log.user != user or log.stage is not Stage.RUNNING or self._has(log.id, sight):
+                continue
+            if len(self.changes[log.id]) < MOST_CHANGES:
+                self._save(Changed(log.id, [replace(sight, number=-self._facts.next_number())]))
+            elif 0 not in self.changes[log.id]:
+                reason = b"other jobs have used too many of its files for it to be undone"
+                self._save(Changed(log.id, [Change(0, How.UNKNOWN, reason)]))
+
+    def change(self, worker: int, user: str, news: FileNews) -> FileNewsHeard | None:
+        """None if it has to wait."""
+        facts, about = self._facts, news.about
+        assert type(about) is Changes
+        standing, log = facts.of(news.run), self.by_id.get(about.log)
+        if log is None:
+            if not (about.is_first and standing.may_write):
+                return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))
+            log = ChangeLog(about.log, user, news.run, worker, news.time, facts.now, news.time)
+        is_its_own = (log.run, log.worker, log.stage) == (news.run, worker, Stage.RUNNING)
+        if not is_its_own or len(self.changes.get(log.id, ())) > 2 * MOST_CHANGES:
+            return self._unwaited(about.log, FileNewsHeard(0, is_superseded=True))
+        for change in about.changes if news.is_awaited else ():
+            is_read_back = change.reads_back and change.wants_turn
+            if is_read_back and self._has(log.id, Change(0, How.FOREIGN, change.path)):
+                return self._unwaited(log.id, FileNewsHeard(0, contested=change.path))
+            if holder := self._holder_against(log, change):
+                if self._may_wait(log.id, holder):
+                    return None
+                return self._unwaited(log.id, FileNewsHeard(0, contested=change.path))
+        if log.id not in self.by_id or (about.kept and about.kept != log.kept):
+            self._save(replace(log, kept=about.kept))
+        self._save(Changed(log.id, about.changes))
+        for change in about.changes if news.is_awaited else ():
+            self._note_others(log, change)
+        taken = [
+            folder
+            for change in about.changes
+            for folder in upwards(change.path)
+            if self._taken and folder != change.path and folder in self._taken
+            if self.by_id[self._taken[folder]].run[:2] != log.run[:2]
+        ]
+        return self._unwaited(log.id, FileNewsHeard(0, repeats=standing.repeats, taken=taken))
+
+    def keep(self, run: Run, log: int) -> bool:
+        """False if it is too late."""
+        if not ((found := self.by_id.get(log)) and found.stage is Stage.RUNNING):
+            return found is None and self._facts.of(run).may_write
+        if found.run == run:
+            self._save(LogEnded(log))
+        return True
+
+    def returned(self, run: Run) -> bool:
+        """False if a later run has taken over, and may need what this one kept."""
+        logs = self.of_task(run)
+        is_handed_on = any(x.run == run and x.may_grow and x.stage < Stage.SETTLED for x in logs)
+        if is_handed_on or self._facts.of(run).is_replaced:
+            return False
+        for log in logs:
+            if log.stage is not Stage.RUNNING:  # or else its recorder discards them
+                self.discards += [(log.worker, folder) for folder in log.discardable]
+            self._save(LogEnded(log.id))
+        return True
+
+    def stopped(self, news: FileNews, stage: Stage) -> None:
+        for log in self.of_task(news.run):
+            if log.run == news.run and log.stage is Stage.RUNNING:
+                log = replace(log, stage=stage, time=news.time, call=news.call)
+            elif log.run == news.run and log.stage is Stage.LOST and log.may_grow:
+                log = replace(log, time=news.time, may_grow=False)
+            elif news.call:
+                log = replace(log, call=news.call)
+            else:
+                continue
+            self._save(log)
+
+    def hand_over(self, user: str, news: FileNews) -> list[tuple[ChangeLog, list[Change]]]:
+        """To a run that is about to start."""
+        for log in [self.by_id[x] for x, owner in self.calls.items() if owner == user]:
+            if log.call == news.call and log.run[:2] != news.run[:2]:
+                self._save(replace(log, run=news.run._replace(assignment=log.run.assignment)))
+        for log in self.of_task(news.run):
+            if log.stage is Stage.RUNNING:
+                self._give_up(log)
+        logs = reversed(self.of_task(news.run))
+        return [(log, list(self.changes[log.id].values())) for log in logs]
+
+    def settle(self, run: Run, settlement: Settlement, stage: Stage) -> ChangeLog | None:
+        log = self.by_id.get(settlement.log)
+        if log is None or log.run[:2] != run[:2] or log.stage is Stage.RUNNING:
+            return None
+        kept = [] if settlement.is_undone else log.kept  # which the undoer discards
+        self._save(
+            replace(log, stage=stage, debts=settlement.debts, taken=settlement.taken, kept=kept)
+        )
+        return log
+
+    def lose(self, worker: int) -> None:
+        for log in [x for x in self.by_id.values() if x.worker == worker]:
+            if log.stage is Stage.RUNNING:
+                self._give_up(log)
+
+    def survey(self) -> None:
+        facts = self._facts
+        for log in list(self.by_id.values()):
+            if log.stage is Stage.RUNNING:
+                if not facts.worker(log.worker).is_member:
+                    self._give_up(log)
+            elif not facts.may_be_retried(log.run, log.call):
+                self.discards += [(log.worker, folder) for folder in log.discardable]
+                self._save(LogEnded(log.id))
+
+    def restore(self, note: ChangeLog | Changed | LogEnded) -> None:
+        if type(note) is Changed:
+            for change in note.changes:
+                self._forget(note.log, change.number)
+                if change.how is not How.VOID:
+                    self.changes[note.log][change.number] = change
+                    self._note_filling(self.by_id[note.log], change)
+                    for path in filter(None, (change.path, change.source)):
+                        by_log = self._by_path.setdefault(path, {})
+                        by_log.setdefault(note.log, {})[change.number] = change
+        elif type(note) is ChangeLog:
+            self._unindex(note.id, note)
+            self.by_id[note.id] = note
+            self.changes.setdefault(note.id, {})
+            self.by_task.setdefault(note.run[:2], {})[note.id] = None
+            self._taken |= dict.fromkeys(note.taken, note.id)
+            if note.call:
+                self.calls[note.id] = note.user
+        elif type(note) is LogEnded:
+            self._unindex(note.log, None)
+            del self.by_id[note.log], self.changes[note.log]
+
+    def _note_filling(self, log: ChangeLog, change: Change) -> None:
+        is_a_file = change.how in (How.MAKE, How.EMPTY) and change.after
+        is_filled = (is_a_file or change.how is How.LIST) and not change.is_cache
+        if is_filled and log.stage is Stage.RUNNING:
+            folder = folder_of(change.path) if is_a_file else change.path + b"/"
+            if folder not in (own := self._filling.setdefault(log.user, {})).get(log.id, ()):
+                own.setdefault(log.id, set()).add(folder)
+                self._editions[log.user] = self._facts.next_number()
+
+    def _unindex(self, log: int, successor: ChangeLog | None) -> None:
+        if (old := self.by_id.get(log)) is None:
+            return
+        if successor is None or successor.stage is Stage.SETTLED:
+            for number in list(self.changes[log]):
+                self._forget(log, number)
+        if successor is None or successor.run[:2] != old.run[:2]:
+            del self.by_task[old.run[:2]][log]
+            if not self.by_task[old.run[:2]]:
+                del self.by_task[old.run[:2]]
+        is_over = successor is None or successor.stage is not Stage.RUNNING
+        if is_over and (own := self._filling.get(old.user, {})).pop(log, False) and not own:
+            del self._filling[old.user], self._editions[old.user]
+        for folder in old.taken:
+            self._taken.pop(folder, None)
+        self.calls.pop(log, None)
+
+    def _forget(self, log: int, number: int) -> None:
+        if change := self.changes[log].pop(number, None):
+            for path in {change.path, change.source or change.path}:
+                del (by_log := self._by_path[path])[log][number]
+                if not by_log[log]:
+                    del by_log[log]
+                if not by_log:
+                    del self._by_path[path]
+
+    def _save(self, note: ChangeLog | Changed | LogEnded) -> None:
+        self.restore(note)
+        self._facts.instructions.append(note)
+
+    def _give_up(self, log: ChangeLog) -> None:
+        time = self._facts.end_of(log.time, log.since, log.worker)
+        self._save(replace(log, stage=Stage.LOST, time=time, may_grow=True))
+
+    def _others_at(self, run: Run, change: Change) -> Iterator[tuple[ChangeLog, Change]]:
+        """Other tasks' changes of those paths, and of folders whose contents they only list."""
+        for own in filter(None, (change.path, change.source)):
+            for path in upwards(own):
+                for other, theirs in self._by_path.get(path, {}).items():
+                    if self.by_id[other].run[:2] != run[:2]:
+                        for x in theirs.values():
+                            is_met = x.how in _WRITES if path == own else x.how is How.LIST
+                            if is_met and x.place.disk == change.place.disk:
+                                yield self.by_id[other], x
+
+    def _holder_against(self, log: ChangeLog, change: Change) -> int:
+        if change.wants_turn:
+            for other, theirs in self._others_at(log.run, change):
+                is_held = theirs.holds and (theirs.how is not How.LIST or change.before)
+                is_over = change.how is How.EDIT and theirs.after and not change.is_scratch
+                if is_held and not is_over and other.stage is Stage.RUNNING:
+                    return other.id
+        return 0
+
+    def _may_wait(self, log: int, holder: int) -> bool:
+        if log not in self._waits or self._waits[log].holder != holder:
+            self._waits[log] = _Wait(holder, self._facts.now)
+        awaited = {holder}
+        while holder in self._waits and self._waits[holder].holder not in awaited:
+            awaited.add(holder := self._waits[holder].holder)
+        return log not in awaited and self._facts.now < self._waits[log].since + TURN_SECONDS
+
+    def _unwaited(self, log: int, answer: FileNewsHeard) -> FileNewsHeard:
+        self.stop_waiting(log)
+        return answer
+
+    def stop_waiting(self, log: int) -> None:
+        self._waits.pop(log, None)
+
+    def _note_others(self, log: ChangeLog, change: Change) -> None:
+        others = list(self._others_at(log.run, change)) if change.how in _WRITES else []
+        for other, theirs in others:
+            for path in filter(None, (change.path, change.source)):
+                self._note_foreign(other.id, path, change)
+                if other.stage is Stage.RUNNING and theirs.how is not How.LIST:
+                    self._note_foreign(log.id, path, change)
+
+    def _has(self, log: int, like: Change) -> bool:
+        known = self._by_path.get(like.path, {}).get(log, {})
+        return any(x.how is like.how for x in known.values())
+
+    def _note_foreign(self, log: int, path: bytes, change: Change) -> None:
+        """Its number is below those of the run's own."""
+        if not self._has(log, note := Change(0, How.FOREIGN, path, change.place)):
+            self._save(Changed(log, [replace(note, number=-self._facts.next_number())]))

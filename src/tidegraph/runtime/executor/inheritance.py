@@ -1,0 +1,143 @@
+"""What a run takes over from its task's earlier ones: it undoes them, and then owes their files."""
+
+import contextlib
+import os
+import secrets
+import socket
+import time
+from collections.abc import Callable, Hashable
+from typing import Final
+
+from tidegraph.protocol.begun import (
+    Aside,
+    BegunFile,
+    Change,
+    ChangeLog,
+    Changes,
+    Debt,
+    Event,
+    How,
+    Repeats,
+    Run,
+    Settlement,
+    Stage,
+    Start,
+)
+from tidegraph.runtime.executor import holding
+from tidegraph.runtime.executor.file_news import Teller
+from tidegraph.runtime.executor.left_files import UnfinishedFile, listed
+from tidegraph.runtime.executor.recording import Account
+from tidegraph.runtime.executor.undoing import SetAside, Undoing, Unmended
+
+_MOST_NAMED: Final = 100
+_MOST_DEBTS: Final = 5000  # that are saved of one run: the earliest, which are skipped first
+_LONGEST_KEY: Final = 200
+
+
+class SkippedFile(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"{listed(self.args)} may be missing or short: an earlier run of this task wrote it "
+            "and was undone, and this run did not write all of that again. `tidegraph aside` gets "
+            "it back. If the task keeps a note elsewhere of what it has done, or draws its files' "
+            "names at random, have it call tidegraph.keep_files() after each"
+        )
+
+
+class RemovedFile(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"this run did without {listed(self.args)}, so the files that it wrote may be short: "
+            "an earlier run of this task had moved or removed it, and could not be undone. "
+            "`tidegraph aside` may get it back"
+        )
+
+
+class UnwatchedRun(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"an earlier run of this task was lost, and may have left files half written: "
+            f"{self.args[0]}. If it is safe to run again, give it retries, or side_effects=False"
+        )
+
+
+class Inheritance:
+    def __init__(
+        self,
+        teller: Teller,
+        await_lease: Callable[[], None],
+        key: Callable[[], Hashable],
+        unwatched: str,
+    ) -> None:
+        self._teller, self._await_lease, self._key = teller, await_lease, key
+        self._unwatched = unwatched
+        self._repeatable = 0  # a graph whose runs may all be repeated blindly
+        self.forget()
+
+    def forget(self) -> None:
+        self.debts: list[Debt] = []
+        self.has_records = False  # which only its return can end
+
+    def receive(self, call: int) -> list[BegunFile]:
+        """Undo what can be undone. Gives the unfinished files that may remain."""
+        heard = self._teller.ask(Event.INHERITS, call=call)
+        self.has_records = bool(heard.logs)
+        arrays = {file.path for file in heard.left if file.start is Start.PARTIAL}
+        for log, changes in heard.logs:
+            reasons = [os.fsdecode(change.path) for change in changes if change.how is How.UNKNOWN]
+            if reasons and log.stage is not Stage.RAISED and not heard.repeats:
+                raise UnwatchedRun(reasons[0])
+            is_settled = log.stage is Stage.SETTLED
+            self.debts += log.debts if is_settled else self._settle(log, changes, arrays)
+        return heard.left
+
+    def admit_blindness(self, run: Run) -> None:
+        """For a run that has no recorder."""
+        if run.graph != self._repeatable:
+            reason = f"workers on {socket.gethostname()} cannot watch files ({self._unwatched})"
+            change = Change(1, How.UNKNOWN, reason.encode())
+            news = Changes(secrets.randbits(62), [change], is_first=True)
+            if self._teller.ask(Event.CHANGES, about=news).repeats is Repeats.ALL:
+                self._repeatable = run.graph
+            self.has_records = True
+
+    def conclude(self, account: Account) -> None:
+        """The run has returned. Raises if it has skipped what an earlier one did."""
+        if left := [os.fsdecode(debt.path) for debt in account.owed if debt.left_as]:
+            raise UnfinishedFile(*left)
+        if removed := [os.fsdecode(debt.path) for debt in account.owed if debt.was_removed]:
+            raise RemovedFile(*removed)
+        if account.owed:
+            raise SkippedFile(*(os.fsdecode(debt.path) for debt in account.owed))
+        aside = SetAside()
+        for path in account.litter:
+            with contextlib.suppress(OSError):
+                aside.put(path)
+        self._report(aside)
+
+    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes]) -> list[Debt]:
+        aside = SetAside()
+        self._teller.ask(Event.UNDOES, about=Settlement(log.id))
+        try:
+            settled = Undoing(log, changes, aside, self._await_lease, arrays).settle()
+        except Unmended as error:
+            paths = {os.fsdecode(x.path): None for x in changes if x.how is not How.FOREIGN}
+            raise UnfinishedFile(*paths) from error.__cause__
+        finally:
+            self._report(aside)
+        debts = settled.debts[-_MOST_DEBTS:] if settled.is_undone else settled.debts[:_MOST_DEBTS]
+        about = Settlement(
+            log.id, settled.is_undone, debts, settled.taken[-_MOST_DEBTS:], settled.unseen
+        )
+        self._teller.put(Event.SETTLES, about)
+        if settled.is_undone:
+            holding.discard(log.kept)
+        return settled.debts
+
+    def _report(self, aside: SetAside) -> None:
+        if not aside.paths:
+            holding.discard(aside.holding.folders)
+            return
+        who = time.time(), socket.gethostname(), ascii(self._key())[:_LONGEST_KEY]
+        what = aside.holding.folders, aside.paths[:_MOST_NAMED], len(aside.paths)
+        self._teller.put(Event.SETS_ASIDE, Aside(secrets.randbits(40), *who, *what))

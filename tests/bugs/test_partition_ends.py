@@ -1,0 +1,57 @@
+"""V143 and N171: steps after a sort whose serial partitions cannot be known."""
+
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+
+from tests.client.test_unknown_ends import serially
+from tidegraph import GraphError
+
+pytestmark = pytest.mark.slow
+
+NAMES = pd.DataFrame({"k": range(9), "label": range(20, 29)})
+
+
+def readings():
+    random = np.random.default_rng(5)
+    columns = {"t": random.permutation(6000), "k": random.integers(0, 9, 6000)}
+    rows = pd.DataFrame(columns | {"v": random.integers(0, 1000, 6000)}).to_dict("records")
+    return db.from_sequence(rows, npartitions=6).persist().to_dataframe().persist().set_index("t")
+
+
+def written(frame, path):
+    frame.to_csv(path, single_file=True, index=False)
+    return path.read_text()
+
+
+SEEING = {
+    "query": lambda x: x.query("v > v.mean()").compute().index.tolist(),
+    "eval": lambda x: x.eval("z = v - v.mean()").z.compute().tolist(),
+    "concat": lambda x: dd.concat([x, x], interleave_partitions=True).compute().index.tolist(),
+    "shuffle": lambda x: x.shuffle("k", ignore_index=True).compute().index.tolist(),
+    "divisions": lambda x: x.divisions,
+}
+BLIND = {
+    "itertuples": lambda x, _: list(map(tuple, x.itertuples())),
+    "iterrows": lambda x, _: [row.v for _, row in x.iterrows()],
+    "file without the index": lambda x, path: written(x.reset_index(), path),
+    "head of a merge": lambda x, _: x.merge(NAMES, on="k").head().to_dict(),
+    "nunique": lambda x, _: x.reset_index().v.nunique().compute(),
+}
+
+
+@pytest.mark.parametrize("step", SEEING)
+def test_a_step_gives_the_serial_answer_or_is_refused(client, step):
+    serial = serially(lambda: SEEING[step](readings()))
+    try:
+        assert SEEING[step](readings()) == serial
+    except GraphError as error:
+        assert "divisions=" in str(error)
+
+
+@pytest.mark.parametrize("step", BLIND)
+def test_a_step_that_cannot_see_the_ends_is_not_refused(client, tmp_path, step):
+    serial = serially(lambda: BLIND[step](readings(), tmp_path / "serial.csv"))
+    assert BLIND[step](readings(), tmp_path / "ours.csv") == serial

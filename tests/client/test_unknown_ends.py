@@ -1,0 +1,240 @@
+"""Where a serial run may end partitions elsewhere, each step gives its answer or is refused."""
+
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from dask.dataframe.dask_expr import _repartition, _shuffle
+
+from tests.rewrites.comparing import exchanging
+from tidegraph import GraphError, wait
+from tidegraph.graph.dask import serial_sizes
+
+ROWS = 4000
+NAMES = pd.DataFrame({"k": range(7), "label": range(10, 17)})
+
+
+def table(rows=ROWS, seed=0):
+    random = np.random.default_rng(seed)
+    columns = {"t": random.permutation(rows), "k": random.integers(0, 7, rows), "v": range(rows)}
+    return pd.DataFrame(columns)
+
+
+def with_text(rows=ROWS):
+    flags = pd.Series(np.random.default_rng(1).choice(["a", "bb"], rows))
+    return table(rows).assign(flag=flags.mask(flags.index == 7))
+
+
+def unnamed():
+    return (
+        db.from_sequence(table().to_dict("records"), npartitions=4)
+        .persist()
+        .to_dataframe()
+        .persist()
+    )
+
+
+def sorted_in_doubt():
+    return unnamed().set_index("t")
+
+
+def cut_in_doubt():
+    shuffled = dd.from_pandas(with_text(), 4).shuffle("v")
+    with exchanging(False):
+        size = shuffled.memory_usage_per_partition(deep=True).compute().max() - 1
+    return shuffled.repartition(partition_size=size)
+
+
+def serially(function):
+    with exchanging(False):
+        answer = function()
+    _shuffle.divisions_lru.clear()
+    _repartition.mem_usages_lru.clear()
+    return answer
+
+
+def assert_same(ours, serial):
+    assert ours.equals(serial) if hasattr(ours, "equals") else ours == serial
+
+
+SEEING = {
+    "map_partitions": lambda x: x.map_partitions(len).compute(),
+    "dd.map_partitions": lambda x: dd.map_partitions(len, x).compute(),
+    "map_overlap": lambda x: x.map_overlap(pd.DataFrame.copy, 1, 0).compute(),
+    "reduction": lambda x: x.reduction(len, aggregate=max, meta=int).compute(),
+    "reset_index": lambda x: x.reset_index().compute(),
+    "reset twice": lambda x: x.reset_index(drop=True).reset_index()["index"].sum().compute(),
+    "broadcast merge": lambda x: x.merge(NAMES, on="k").compute(),
+    "sample": lambda x: x.sample(frac=0.1, random_state=0).compute(),
+    "partition": lambda x: x.partitions[1].compute(),
+    "loop": lambda x: [len(part) for part in x.partitions],
+    "counted loop": lambda x: [len(x.get_partition(n)) for n in range(x.npartitions)],
+    "to_delayed": lambda x: x.to_delayed(),
+    "to_bag": lambda x: x.to_bag(),
+    "array": lambda x: x.to_dask_array(lengths=True),
+    "melt": lambda x: x.melt(id_vars="k").compute(),
+    "short head": lambda x: x[x.v % 500 == 0].assign(u=1).cummax().head(7),
+    "sizes": lambda x: x.memory_usage_per_partition().compute(),
+    "persisted": lambda x: x.persist().map_partitions(len).compute(),
+    "persisted twice": lambda x: x.persist().assign(u=1).persist().reset_index().compute(),
+    "optimized": lambda x: x.optimize().map_partitions(len).compute(),
+    "joined": lambda x: x.repartition(npartitions=2).map_partitions(len).compute(),
+}
+BLIND = {
+    "compute": lambda x: x.compute(),
+    "len": len,
+    "head": lambda x: x.head(3),
+    "tail": lambda x: x.tail(3),
+    "row by row": lambda x: x[x.k > 2].assign(u=x.v * 2).compute(),
+    "sums of rows": lambda x: x[["k", "v"]].sum(axis=1).compute(),
+    "apply": lambda x: x.v.apply(abs, meta=("v", int)).compute(),
+    "cumsum": lambda x: x.v.cumsum().compute(),
+    "shift": lambda x: x.v.shift(1).compute(),
+    "diff": lambda x: x.v.diff().compute(),
+    "groupby": lambda x: x.groupby("k").v.sum().compute(),
+    "reset and group": lambda x: x.reset_index().groupby("k").agg({"v": "max"}).compute(),
+    "reset and count": lambda x: len((y := x.reset_index())[y.k > 2]),
+    "reset and index": lambda x: x.reset_index().set_index("v").k.compute(),
+    "group and reset": lambda x: x.groupby("k").v.sum().reset_index().compute(),
+    "merge and group": lambda x: x.merge(NAMES, on="k").groupby("label").v.sum().compute(),
+    "merge all and group": lambda x: x.merge(NAMES, on="k").groupby("label").count().compute(),
+    "one partition": lambda x: x.repartition(npartitions=1).map_partitions(len).compute(),
+    "persisted": lambda x: x.persist().v.max().compute(),
+    "given divisions": lambda x: (
+        x.set_index("v", divisions=[0, 99, ROWS]).map_partitions(len).compute()
+    ),
+}
+
+
+@pytest.mark.filterwarnings("ignore:Insufficient elements", "ignore:Dask currently has limited")
+@pytest.mark.parametrize("step", SEEING)
+@pytest.mark.parametrize(
+    ("build", "remedy"), [(sorted_in_doubt, "divisions="), (cut_in_doubt, "npartitions=")]
+)
+def test_a_step_that_can_see_the_ends_is_refused(client, build, remedy, step):
+    if step == "short head" and build is cut_in_doubt:
+        use = lambda x: x.head(ROWS)  # noqa: E731
+    elif step == "reset twice" and build is cut_in_doubt:
+        use = lambda x: x.reset_index(drop=True).reset_index().compute()  # noqa: E731
+    else:
+        use = SEEING[step]
+    with pytest.raises(GraphError, match=f"than in a serial run.*{remedy}"):
+        use(build())
+
+
+@pytest.mark.parametrize("step", BLIND)
+@pytest.mark.parametrize("build", [sorted_in_doubt, cut_in_doubt])
+def test_any_other_gives_the_serial_answer(client, build, step):
+    serial = serially(lambda: BLIND[step](build()))
+    assert_same(BLIND[step](build()), serial)
+
+
+def test_so_do_those_that_only_a_sort_puts_in_doubt(client):
+    for use in (lambda x: x.v.quantile(0.3), lambda x: x.describe()):
+        with pytest.raises(GraphError, match="divisions="):
+            use(sorted_in_doubt()).compute()
+    with pytest.raises(GraphError, match="starts again in each partition"):
+        sorted_in_doubt().reset_index().groupby("k").v.idxmax().compute()
+    with pytest.raises(GraphError, match="starts again in each partition"):
+        unnamed().sort_values("t", ignore_index=True).persist().compute()
+    assert unnamed().sort_values("t").t.compute().tolist() == list(range(ROWS))
+
+
+def test_every_row_can_be_written(client, tmp_path):
+    build = sorted_in_doubt
+    build().to_csv(tmp_path / "*.csv")
+    build().reset_index(drop=True).to_parquet(tmp_path / "table", write_index=False)
+    build().to_parquet(tmp_path / "indexed")
+    tables = [dd.read_parquet(tmp_path / name) for name in ("table", "indexed")]
+    build().to_json(tmp_path / "*.json")
+    build().reset_index().to_orc(tmp_path / "orc", write_index=False)
+    build().to_sql("rows", url := f"sqlite:///{tmp_path}/rows.db")
+    tables += dd.read_json(tmp_path / "*.json"), dd.read_orc(str(tmp_path / "orc"))
+    serially(lambda: build().to_sql("serial", url))
+    assert pd.read_sql_table("rows", url).equals(pd.read_sql_table("serial", url))
+    for found in (dd.read_csv(tmp_path / "*.csv"), *tables):
+        assert sorted(found.v.compute()) == list(range(ROWS))
+
+
+def test_a_cut_in_doubt_shows_in_no_file_sum_or_order_of_groups(client, tmp_path):
+    for use in (
+        lambda x: x.to_csv(tmp_path / "*.csv"),
+        lambda x: x.to_json(tmp_path / "*.json"),
+        lambda x: x.to_parquet(tmp_path / "table"),
+        lambda x: (x.persist().v / 3).sum().compute(),
+        lambda x: x.groupby("t").count().compute(),
+    ):
+        with pytest.raises(GraphError, match=r"than in a serial run.*npartitions=\d"):
+            use(cut_in_doubt())
+    assert not [x for x in tmp_path.rglob("*") if x.is_file()]
+    cut_in_doubt().to_csv(tmp_path / "ours.csv", single_file=True)
+    serially(lambda: cut_in_doubt().to_csv(tmp_path / "serial.csv", single_file=True))
+    assert (tmp_path / "ours.csv").read_text() == (tmp_path / "serial.csv").read_text()
+
+
+def test_the_order_of_ties_is_refused_only_where_it_shows(client, tmp_path):
+    tied = unnamed().assign(t=lambda x: x.t // 9).set_index("t").persist()
+    wait(tied)
+    assert tied.groupby("k").v.sum().compute().equals(table().groupby("k").v.sum())
+    for use in (tied.compute, tied.head, tied.v.cumsum().max().compute):
+        with pytest.raises(GraphError, match=r"a sort's ties.*divisions="):
+            use()
+    with pytest.raises(GraphError, match="a sort's ties"):
+        tied.to_parquet(tmp_path)
+
+
+def test_a_shuffle_is_refused_if_the_number_of_partitions_is_in_doubt(client):
+    other = dd.from_pandas(table(), 4)
+    for use in (
+        lambda x: x.shuffle("k").persist().compute(),
+        lambda x: x.drop_duplicates(split_out=True).compute(),
+        lambda x: x.merge(other, on="t").groupby("k_y").first().compute(),
+    ):
+        with pytest.raises(GraphError, match=r"order of shuffled rows.*npartitions="):
+            use(cut_in_doubt())
+    assert cut_in_doubt().merge(other, on="t").groupby("k_y").count().flag.sum().compute() == 3999
+
+
+def shuffled_text():
+    return dd.from_pandas(with_text(), 8).shuffle("v")
+
+
+def categories():
+    names = pd.Categorical([f"station {number}" for number in range(ROWS)])
+    return dd.from_pandas(table().assign(name=names), 8).persist()
+
+
+SOURCES = {
+    "numbers": lambda _: dd.from_pandas(table(), 8).shuffle("v"),
+    "text": lambda _: dd.from_pandas(with_text(), 8),
+    "shuffled": lambda _: shuffled_text(),
+    "filtered": lambda _: (x := shuffled_text().persist())[x.k > 2],
+    "joined": lambda _: shuffled_text().repartition(npartitions=3),
+    "merged": lambda _: shuffled_text().merge(dd.from_pandas(with_text(), 4), on="t"),
+    "series": lambda _: shuffled_text().flag,
+    "by text": lambda _: shuffled_text().dropna().set_index("flag"),
+    "categories": lambda _: categories(),
+    "files": lambda folder: (x := dd.read_parquet(folder))[x.k > 2],
+}
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_the_serial_sizes_lie_within_the_bounds_and_a_clear_cut_is_allowed(
+    client, tmp_path, source
+):
+    def sizes():
+        return _repartition._get_mem_usages(SOURCES[source](tmp_path).optimize().expr)
+
+    def lengths():
+        frame = SOURCES[source](tmp_path).repartition(partition_size=int(2.5 * serial.mean()))
+        return frame.map_partitions(len).compute().tolist()
+
+    serially(lambda: dd.from_pandas(with_text(), 8).to_parquet(tmp_path))
+    serial = serially(sizes)
+    expected, ours = serially(lengths), sizes()
+    least, most = map(np.array, ours.attrs.get(serial_sizes._BOUNDS, (ours, ours)))
+    assert all(least <= serial) and all(serial <= most)
+    assert (list(least) == list(most)) == (source in ("numbers", "files"))
+    if source != "categories":  # whose table is most of each partition
+        assert lengths() == expected

@@ -1,0 +1,185 @@
+"""Undoing on confined workers, when machines, the scheduler, the disk or tracing itself fail."""
+
+import errno
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.faults import half_writers
+from tests.faults.half_writers import is_named, text, tree, unless_there, values
+from tests.faults.rig import AMPLE, PATIENCE
+from tests.support.waiting import eventually
+from tidegraph import TaskError
+from tidegraph.eventlog.reader import find_logs
+from tidegraph.eventlog.replay import check
+from tidegraph.runtime.executor import system_calls
+from tidegraph.runtime.executor.recording import unrecorded
+
+crash = half_writers.crash
+
+WITHOUT_PTRACE = """
+import os, sys
+from tidegraph.runtime.confinement import privileges
+ptrace = {"x86_64": 101, "aarch64": 117}[os.uname().machine]
+privileges.install([(0x20, 0), (0x15, ptrace, 2, 3), (6, 0x50001), (6, 0x7FFF0000)])
+os.execv(sys.argv[1], sys.argv[1:])
+"""
+
+
+def night(top, midway):
+    """A bit of everything that can be undone. It is wrong to do any of it twice, or in part."""
+    if not (out := top / "out").exists():
+        out.mkdir()
+        for day in range(50):
+            text(out / str(day), bool)
+        (top / "status").write_text((top / "status").read_text() + " new")
+        (top / "input").rename(top / "used")
+        (top / "stale").unlink()
+        with open(top / "manifest", "a") as manifest:
+            print("night", file=manifest)
+        text(out / "last", midway)
+
+
+def prepared(top):
+    top.mkdir()
+    for name in ("status", "input", "stale", "manifest"):
+        (top / name).write_text(name)
+    return top
+
+
+def serially(tmp_path):
+    night(top := prepared(tmp_path / "serial"), bool)
+    return tree(top)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["death", "death and restart", "restart and death", "silence"])
+def test_a_run_is_undone_whatever_becomes_of_its_machine(rig, diary, fault):
+    rig.start(1, 4 if fault == "silence" else AMPLE)
+    top, (first,) = prepared(rig.folder / "data"), rig.workers
+    future = rig.client.submit(night, top, lambda: diary.wait("gate"))
+    eventually(diary.runs, PATIENCE)
+    rig.add_worker()
+    if fault == "restart and death":
+        rig.restart()
+        rig.await_state(first, "active")
+    if fault == "death and restart":
+        rig.scheduler.kill()
+    first.freeze() if fault == "silence" else first.kill()
+    if fault == "death and restart":
+        rig.start_scheduler()
+    eventually(lambda: len(diary.runs()) > 1 or future.done(), PATIENCE)
+    diary.open("gate")
+    future.result(PATIENCE)
+    first.thaw()  # and it finishes its last file
+    eventually(lambda: not os.path.exists(f"/proc/{diary.runs()[0].executor}"), PATIENCE)
+    assert tree(top) == serially(rig.folder)
+    rig.restart()
+    eventually(lambda: rig.client.list_aside(), PATIENCE)
+    (aside,) = rig.client.list_aside()
+    assert aside.total == 53
+    logs = [x for x in find_logs(rig.folder, of_files_too=True) if x.kind == "files"]
+    assert sum(check(log).steps for log in logs) > 50
+
+
+@pytest.mark.slow
+def test_no_change_is_made_while_the_scheduler_is_away(rig, diary):
+    def write():
+        diary.wait("gate")
+        diary.note()
+        text(rig_folder / "day", bool)
+
+    rig.start(1)
+    rig_folder = rig.folder
+    future = rig.client.submit(write)
+    eventually(diary.runs, PATIENCE)
+    rig.scheduler.kill()
+    diary.open("gate")
+    run = eventually(lambda: diary.runs()[1:], PATIENCE)[0]
+    eventually(lambda: "tracing stop" in Path(f"/proc/{run.executor}/status").read_text())
+    rig.launch_worker().kill()  # which takes a while
+    assert not (rig.folder / "day").exists()
+    rig.start_scheduler()
+    future.result(PATIENCE)
+    assert values(text, rig.folder / "day") == [1, 1] and len(diary.runs()) == 2
+
+
+@pytest.mark.slow
+def test_it_needs_no_privileges(rig, crash):
+    ordinary = "unshare", "--map-user=65534", "--map-group=65534"
+    if not os.geteuid() and subprocess.run([*ordinary, "true"], capture_output=True).returncode:
+        pytest.skip("this machine gives no user namespaces")
+    rig.start()
+    rig.add_worker(within=() if os.geteuid() else ordinary)
+    status = rig.client.submit(Path("/proc/self/status").read_text).result(PATIENCE)
+    assert "CapEff:\t0000000000000000" in status and "TracerPid:\t0" not in status
+    rig.client.submit(night, top := prepared(rig.folder / "data"), crash).result(PATIENCE)
+    assert tree(top) == serially(rig.folder)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("options", [{}, {"retries": 1}, {"side_effects": False}], ids=str)
+def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, options, capfd):
+    def once():
+        if not (marker := rig_folder / "marker").exists():
+            marker.touch()
+            crash()
+        return 1
+
+    rig.start()
+    rig_folder = rig.folder
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    assert rig.client.submit(abs, -1).result(PATIENCE) == 1
+    rig.command("status")
+    assert "Files are not watched on worker 1" in capfd.readouterr().out
+    if options:
+        assert rig.client.get({"a": (once,)}, "a", **options) == 1
+    else:
+        with pytest.raises(TaskError, match=r"cannot watch files.*retries, or side_effects=False"):
+            rig.client.get({"a": (once,)}, "a")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("lack", ["size=1m", "nr_inodes=200"])
+def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack):
+    def fill_and_crash():
+        with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+            for number in range(999):
+                with unrecorded():
+                    (disk / f"ballast{number}").write_bytes(bytes(1 << 14))
+        os._exit(1)
+
+    namespace = "unshare", "--map-root-user", "--mount"
+    if subprocess.run([*namespace, "true"], capture_output=True).returncode:
+        pytest.skip("this machine gives no mount namespaces")
+    if rerun(*namespace):
+        return
+    (disk := rig.folder / "disk").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", lack, "tmpfs", disk], check=True)
+    rig.start(1)
+    error = rig.client.submit(night, top := prepared(disk / "data"), fill_and_crash).exception(
+        PATIENCE
+    )
+    assert is_named("/out", error)
+    assert (top / "status").read_text() == "status new" and len(os.listdir(top / "out")) == 51
+    assert is_named(
+        "last", rig.client.submit(unless_there, text, top / "out/last", bool).exception()
+    )
+
+
+@pytest.mark.parametrize(
+    ("machine", "header"),
+    [("x86_64", "x86_64-linux-gnu/asm/unistd_64.h"), ("aarch64", "asm-generic/unistd.h")],
+)
+def test_the_calls_have_the_kernels_numbers(machine, header):
+    if not (path := Path("/usr/include", header)).exists():
+        pytest.skip("needs the kernel's headers")
+    defined = dict(re.findall(r"#define __NR(?:3264)?_(\w+) (\d+)", path.read_text()))
+    defined.setdefault("newfstatat", defined.get("fstatat"))
+    calls = system_calls.MACHINES[machine].calls
+    wanted = defined.keys() & system_calls.MACHINES["x86_64"].calls.keys()
+    assert calls == {name: int(defined[name]) for name in wanted}

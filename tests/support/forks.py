@@ -1,0 +1,1 @@
+../bugs/kit/forks.py

@@ -1,0 +1,135 @@
+"""Random programs of file operations, cut short anywhere and undone, with no processes.
+
+Each call is planned by the real ``RunLog``, and its news is lost or kept as a death would leave it.
+"""
+
+import contextlib
+import os
+import random
+import time
+
+import pytest
+
+from tests.faults.half_writers import tree
+from tidegraph.protocol.begun import ASIDE_FILES, ChangeLog, How, Run, Stage
+from tidegraph.runtime.executor import run_log
+from tidegraph.runtime.executor.debts import Payments
+from tidegraph.runtime.executor.run_log import Call, RunLog
+from tidegraph.runtime.executor.system_calls import Kind
+from tidegraph.runtime.executor.undoing import SetAside, Undoing
+
+FILES = ["a", "b", "c", "d/x", "d/y", "e/x", "d/f/x", "e/f/y"]
+FOLDERS = ["d", "e", "d/f", "e/f"]
+FLAGS = [os.O_TRUNC, os.O_TRUNC, os.O_APPEND, os.O_EXCL]
+
+
+class Died(Exception):
+    pass
+
+
+class Program:
+    def __init__(self, top, chance):
+        self.top, self.chance, self.log = top, chance, RunLog(Payments(), b"")
+        self.recorded, self.left = {}, chance.randrange(1, 80)
+
+    def step(self):
+        if news := self.log.take_news():
+            self.recorded |= {change.number: change for change in news.changes}
+        self.left -= 1
+        if not self.left:
+            raise Died
+
+    def call(self, kind, make, path, source=b"", flags=0):
+        plan = self.log.plan(Call(kind, path, source, flags, 0o777))
+        self.step()
+        try:
+            result = make(*filter(None, (source, path)))
+        except OSError:
+            result = False
+        if plan:
+            plan.done(plan.is_listed or result is not False)
+        self.step()
+        return plan, result
+
+    def write(self, path):
+        flags = os.O_WRONLY | os.O_CREAT | self.chance.choice(FLAGS)
+        plan, file = self.call(Kind.OPEN, lambda x: os.open(x, flags), path, flags=flags)
+        if file is not False:
+            size = os.write(file, self.chance.randbytes(self.chance.randrange(1, 9)))
+            os.close(file)
+            if flags & os.O_APPEND:
+                self.log.appended(plan.opens, size)
+            self.step()
+            self.log.note_open(lambda _: False, lambda _: False)
+
+    def some(self, among):
+        return [bytes(self.top / name) for name in self.chance.sample(among, 2)]
+
+    def run(self):
+        while True:
+            (one, other), (folder, another) = self.some(FILES), self.some(FOLDERS)
+            verb = self.chance.choice(["write"] * 4 + ["move", "mkdir"] * 2 + [*"ldfr"])
+            if verb == "write":
+                self.write(one)
+            elif verb == "move":
+                self.call(Kind.RENAME, os.rename, one, other)
+            elif verb == "mkdir":
+                self.call(Kind.MKDIR, os.mkdir, folder)
+            elif verb == "l":
+                self.call(Kind.LINK, os.link, one, other)
+            elif verb == "d":
+                self.call(Kind.UNLINK, os.unlink, one)
+            elif verb == "f":
+                self.call(Kind.UNLINK, os.rmdir, folder)
+            else:
+                self.call(Kind.RENAME, os.rename, folder, another)
+
+
+def play(top, seed):
+    """Gives whether it was undone."""
+    chance = random.Random(seed)
+    top.mkdir()
+    for name in (x for x in FOLDERS + FILES if chance.random() < 0.4):
+        with contextlib.suppress(OSError):
+            (top / name).mkdir() if name in FOLDERS else (top / name).write_text(f"old {name}")
+    before, program = tree(top), Program(top, chance)
+    with pytest.raises(Died):
+        program.run()
+    program.log.close()
+    left, aside = tree(top), SetAside()
+    log = ChangeLog(1, "ada", Run(1, 0, 1), 1, time.time(), stage=Stage.LOST)
+    changes = [change for change in program.recorded.values() if change.how is not How.VOID]
+    settled = Undoing(log, changes, aside, bool).settle()
+    saved = [x for folder in aside.holding.folders for x in os.walk(folder + b"/" + ASIDE_FILES)]
+    contents = [open(b"%s/%s" % (at, x), "rb").read() for at, _, names in saved for x in names]  # noqa: SIM115
+    now = tree(top)
+    if settled.is_undone:
+        assert now == before
+    else:
+        inputs = sum(x.was_removed and x.path in aside.paths for x in settled.debts)
+        assert now.items() <= left.items() and len(left) - len(now) == len(contents) - inputs <= 1
+    for content in {*left.values()} - {True, b"", *now.values(), *contents}:
+        assert any(
+            content == old + new for old in before.values() if old is not True for new in contents
+        )
+    return settled.is_undone
+
+
+@pytest.mark.parametrize("listed_from", [2, 32])
+@pytest.mark.parametrize(
+    "seeds", [range(200), pytest.param(range(200, 3000), marks=pytest.mark.slow)]
+)
+def test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost(
+    tmp_path, monkeypatch, seeds, listed_from
+):
+    monkeypatch.setattr(run_log, "_LISTED_FROM", listed_from)
+    monkeypatch.setattr(run_log, "_SETTLING_SECONDS", 0)
+    (tmp_path / ".tidegraph").mkdir()
+    failures = []
+    for seed in seeds:
+        try:
+            failures += [] if play(tmp_path / str(seed), seed) else [seed]
+        except Exception as error:
+            error.add_note(f"seed {seed}")
+            raise
+    assert len(failures) < len(seeds) / 100, failures
