@@ -89,6 +89,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [When an absent chunk is a fill value](absent-chunks.md)
 - [A cached copy is compared, not dated](comparing-cached-copies.md)
 - [Declared shared folders](declared-folders.md)
+- [Files out of reach](files-out-of-reach.md)
 - [A worker that lacks the data's mount](blind-workers.md)
 - [Real storage, and graphs that should stream](real-storage.md)
 - [Waiting out storage's passing errors](passing-errors-of-storage.md)

@@ -19,6 +19,6 @@ An executor's recorder hears of each removal and rename before it happens. If on
 | A hard link, or an open descriptor, to tell moving from deleting | Programs see the link, NFS shows the descriptor as a hidden file, and `mv * old/` spoils an array just as well |
 
 **What it costs.** Each write reads one small note and looks at one path. A program outside the graph that takes finished files from the folder as they come now fails the graph. Only a hidden entry in the folder could tell it from `find -delete`, and that is T88.
-Where tracing is refused, only Zarr's chunks are witnesses, since tasks' own moves would not be seen. A retried job takes a new witness. A folder has none once a task that follows all its writes has begun, since that may do as it likes there.
+Where tracing is refused, [audit events](files-out-of-reach.md) stand in for the recorder. A retried job takes a new witness. A folder has none once a task that follows all its writes has begun, since that may do as it likes there.
 
 **Tests.** `tests/client/test_emptied_folders.py`, and the first in `tests/bugs/test_lasting_folder.py`.

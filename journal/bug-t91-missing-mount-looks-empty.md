@@ -1,4 +1,4 @@
-# T91: a missing mount looks empty (partly open)
+# T91: a missing mount looks empty
 
 **Found by:** An independent tester.
 
@@ -19,8 +19,8 @@ systemd's enabled mount units now count as `/etc/fstab` does: `test_and_what_sys
 
 **Declared folders.** All of that is closed for [a folder that is declared, and by comparing mounts](declared-folders.md) where none is. The guess, and the questions to other workers, have gone.
 
-**A folder that confinement refuses** also looked empty to C code, and to a program whose arguments did not name it. The recorder now judges those (`executor/unseen_paths.py`). The words of commands are read only where tracing is refused.
-A confined executor that runs a user's code stops at each `open` of a folder. Its programs stop at every `open`: the filter tells them from the executor by the address from which the call comes. Stopping at all of them would tax each chunk that any task reads. That was tried from the first program on, and took an `open` from 4 µs to 470 µs on a busy machine.
+**A folder that confinement refuses** also looked empty to C code, and to a program whose arguments did not name it. The recorder now judges those (`executor/unseen_paths.py`).
+A confined executor that runs a user's code stops at each `open` of a folder. Its programs stopped at every `open`: the filter told them from the executor by the address from which the call came. Stopping at all of them would tax each chunk that any task reads. That was tried from the first program on, and took an `open` from 4 µs to 470 µs on a busy machine.
 There, on a confined worker against an unconfined one, a task's `open` takes 4 µs on both, a listing 170 to 620 µs against 11, and starting Python 90 ms against 45.
 
 | Not counted | Why |
@@ -31,7 +31,4 @@ There, on a confined worker against an unconfined one, a task's `open` takes 4 �
 
 The test is `test_no_program_or_compiled_code_finds_a_refused_folder_empty`.
 
-**Still open.** C code inside the executor that opens a refused *file*, and ignores the error, is not seen. Its call comes from the same address as Python's. Stopping the opens without `O_CLOEXEC`, which Python always gives, would catch only part of them, and was not tried.
-Where tracing is refused, C code's listings and programs that work out their paths are not seen either. Failing closed there would refuse every program. The test is `test_what_no_recorder_sees_of_a_refused_folder`.
-
-**On the file server.** An independent tester found that a client's own disk is compared only under the same kernel. So if every worker lacks the mount of it, and none has it in `/etc/fstab`, a task lists an empty folder with no error. `test_a_clients_disk_that_every_worker_lacks_is_not_found_empty` is expected to fail for that.
+**The last seven forms** are closed by [the rules for files out of reach](files-out-of-reach.md).

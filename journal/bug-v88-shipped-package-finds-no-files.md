@@ -14,7 +14,7 @@ Each graph now also carries up to 500 names from the folders that its modules we
 
 That left C code, and Python's `open` under an `except`. A socket in a file's place shows only what lies beside a module, and no error from the kernel makes `access` say anything but no.
 So once a module is loaded without its own folder, the recorder stops at the executor's looks, and judges them by the hooks' rule (`executor/near_modules.py`). The run fails at its end. The kernel cannot tell an import's search from a task's, so the hooks hide those from it.
-An archive in memory is now eight folders deep too. Where tracing is refused only the hooks are left, since refusing every module there would refuse ordinary programs.
+An archive in memory is now eight folders deep too. Where tracing is refused, [a module is given its own folder, or is refused](files-out-of-reach.md).
 
 **Test.** `tests/bugs/analyst/shipped_package_finds_no_files_beside_it.py`, `test_a_shipped_module_finds_a_file_beside_it_or_raises` and `test_a_shipped_module_is_refused_only_what_lies_beside_its_original`. `test_no_look_near_a_module_misses_a_file` has C code and programs.
 

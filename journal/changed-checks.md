@@ -1986,3 +1986,10 @@ These changes have no row.
 - A gate's mark in `test_worker_process.py` is unrecorded, with the same assertions.
 
 Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
+
+## The last forms of T91
+
+| Check | Change | Verdict |
+|---|---|---|
+| `test_a_clients_disk_that_every_worker_lacks_is_not_found_empty` | Its expected failure must now pass | Stricter |
+| `test_what_no_recorder_sees_of_a_refused_folder` | It is now `test_what_no_hook_sees_of_a_refused_folder`. It allowed the right answer or an error, and had two expected failures. It now demands the right answer without tracing, and the error with it | Stricter |

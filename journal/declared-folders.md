@@ -35,7 +35,7 @@
 | `/etc/fstab`? | As before, a task raises if it uses such a folder | Pausing a single machine for a stale entry |
 | Every cluster must declare? | No | It breaks every start script, and most have nothing to fear |
 
-The comparison cannot tell an NFS 3 server's further disk, which must be mounted by hand at its own path, from one that comes on demand. Nor does it miss a local disk that is taken from the only worker's container during a run.
+At first the comparison missed an NFS 3 server's further disk, a disk that left the only worker's container during a run, and the client's own disks. [Those came later](files-out-of-reach.md).
 A retry still reads the paths of unfinished writes from their pickles, in the client. A miss there only refuses the retry.
 
 **Limits of the rule.** A mount that goes and comes back, with the same number, before its worker has been scheduled once is missed. NFS and automounters were not tried: the tests use bind mounts and tmpfs, and a table of an automounter's.

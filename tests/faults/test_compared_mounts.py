@@ -17,7 +17,6 @@ import pyarrow.fs as arrow
 import pytest
 import xarray as xr
 
-from tests.bugs.marks import expect, open_bug
 from tests.faults.network import require_namespaces
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.faults.test_undoing_machines import WITHOUT_PTRACE
@@ -208,11 +207,7 @@ def test_a_lone_worker_does_not_find_its_mount_empty(rig, cover):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_near",
-    [True, pytest.param(False, marks=open_bug("T91: another machine's disks are not compared"))],
-    ids=["beside the worker", "on the file server"],
-)
+@pytest.mark.parametrize("is_near", [True, False], ids=["beside the worker", "on the file server"])
 def test_a_clients_disk_that_every_worker_lacks_is_not_found_empty(rig, is_near):
     (data := rig.folder / "data").mkdir()
     (kernel := rig.folder / "kernel").write_text(str(uuid.uuid4()))
@@ -226,7 +221,7 @@ def test_a_clients_disk_that_every_worker_lacks_is_not_found_empty(rig, is_near)
     rig.start(1)
     command = [*within, sys.executable, "-c", script, rig.cluster_file, data]
     shown = subprocess.check_output(command, text=True, timeout=PATIENCE)
-    expect("lacks the mount" in shown, shown)
+    assert "lacks the mount" in shown
 
 
 @pytest.mark.slow
@@ -342,15 +337,8 @@ def opened_by_c():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "command",
-    [
-        "ls /srv/days",
-        pytest.param("cd /; ls sr?/days", marks=open_bug("T91: no word names it")),
-        pytest.param("", marks=open_bug("T91: the executor's own opens are not stopped")),
-    ],
-)
-def test_what_no_recorder_sees_of_a_refused_folder(rig, command):
+@pytest.mark.parametrize("command", ["ls /srv/days", "cd /; ls sr?/days", ""])
+def test_what_no_hook_sees_of_a_refused_folder(rig, command):
     data = fill(rig.folder / "data")
     untraced = (sys.executable, "-c", WITHOUT_PTRACE) * bool(command)
     rig.start(0, AMPLE, "--no-compare-mounts")
@@ -359,9 +347,11 @@ def test_what_no_recorder_sees_of_a_refused_folder(rig, command):
         pytest.skip("this machine cannot confine tasks")
     listed = lambda: "0.npy" in subprocess.getoutput(f"{command} 2>&-")  # noqa: E731
     call = rig.client.submit(listed if command else opened_by_c)
-    error = call.exception(PATIENCE)
-    assert error is None or "went on without" in str(error)
-    expect(error or call.result(), "it found nothing")
+    assert call.result(PATIENCE) if command else "went on without" in str(call.exception(PATIENCE))
+
+
+BY_HAND = "nfs 0:9 / rw,vers=3,mountaddr=192.0.2.1,mountvers=3"
+LAB = f"/lab {BY_HAND}", f"/lab/x {BY_HAND}"
 
 
 def machine(kernel, *entries):
@@ -396,6 +386,10 @@ def machine(kernel, *entries):
         (machine("a", "/lab nfs"), [machine("b", "/lab nfs", "/lab/x nfs")], []),
         (machine("a", "/lab nfs"), [machine("b", "/lab nfs", "/lab/x lustre")], ["/lab/x"]),
         (machine("a", "/lab nfs"), [machine("b", "/lab nfs", "/lab/x nfs other")], ["/lab/x"]),
+        (machine("a", "/lab nfs"), [machine("b", "/lab nfs", f"/lab/x {BY_HAND}")], ["/lab/x"]),
+        (machine("a", *LAB), [machine("b", *LAB)], []),
+        (machine("a", *LAB), [machine("b", *LAB, "/lab/x/y nfs")], []),
+        (machine("a", *LAB), [machine("b", *LAB, f"/lab/x/y {BY_HAND}")], ["/lab/x/y"]),
         (machine("a", "/lab nfs"), [machine("b", "/lab/x nfs")], []),
         (machine("a", "/ nfs"), [machine("b", "/ nfs", "/data nfs")], ["/data"]),
         (machine("a"), [machine("b", "/bob fuse.sshfs 0:9 / rw,user_id=4711")], []),

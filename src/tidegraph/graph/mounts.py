@@ -21,6 +21,7 @@ class Mount(NamedTuple):
     is_remote: bool = False  # by its type, so other machines may share it, and it may hang
     kind: str = ""
     owner: int | None = None  # of a FUSE mount that admits no other account
+    is_by_hand: bool = False  # of NFS 3. One that came on being entered names no mount daemon
 
 
 def mount_table() -> tuple[Mount, ...]:
@@ -46,7 +47,7 @@ def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
         is_remote = bool(_REMOTE.search(line))
         kind = unescaped(line.partition(b" - ")[2].partition(b" ")[0])
         own = b",allow_other" not in line and re.search(rb",user_id=(\d+)", line)
-        more = tuple(shown), is_remote, kind, int(own[1]) if own else None
+        more = tuple(shown), is_remote, kind, int(own[1]) if own else None, b",mountaddr=" in line
         return Mount(device_name, places[0], places[1], places[2], *more)
 
     return tuple(map(parsed, table.splitlines()))

@@ -23,6 +23,7 @@ ADVICE: Final = (
 _WHO: Final = "who"
 _REMOTE: Final = "~"  # which its kind follows. Other storage is a kind, a device and a folder
 _AUTOMATIC: Final = "~autofs"
+_NESTED: Final = " nested"  # in another remote mount
 _UNUSED: Final = "-"  # it comes on demand, or is another account's, or is for spilling
 _MOST: Final = 256
 _NO_DATA: Final = re.compile(
@@ -48,6 +49,23 @@ def remote(view: View) -> View:
 
 def kernel_of(view: View) -> str:
     return view.get(_WHO, "").partition(" ")[0]
+
+
+def is_elsewhere(ours: View, theirs: View) -> bool:
+    """Whether both are known, and are of different namespaces."""
+    return bool(ours and theirs) and ours[_WHO] != theirs[_WHO]
+
+
+def disks(view: View) -> list[str]:
+    """Its own machine's, apart from the root's."""
+    return [x for x, storage in likeness(view) if x != "/" and not storage.startswith(_REMOTE)]
+
+
+def may_lack(ours: View, theirs: View, folder: str) -> bool:
+    """One on another machine's own disk. Not if we have, or can get, a mount at that very place."""
+    point, storage = _around(ours, folder)
+    is_far = bool(ours) and kernel_of(ours) != kernel_of(theirs)
+    return is_far and point != folder and storage not in (_UNUSED, _AUTOMATIC)
 
 
 def likeness(view: View) -> frozenset[tuple[str, str]]:
@@ -81,7 +99,8 @@ def _missed(ours: View, theirs: View) -> list[str]:
         if instead in (_UNUSED, _AUTOMATIC):
             return False
         if instead.startswith(_REMOTE):  # of which theirs may be a part, unless it is nested
-            return storage.startswith(_REMOTE) and point != path and instead != storage
+            is_other = instead != storage or storage.endswith(_NESTED)
+            return storage.startswith(_REMOTE) and point != path and is_other
         if storage.startswith(_REMOTE):
             return True
         return is_near and point != path and _place(ours, path) != _place(theirs, path)
@@ -128,8 +147,8 @@ def _described(mounts: tuple[Mount, ...], private: tuple[str, ...]) -> View:
     exports = [(x.device, x.point, x.exported) for x in mounts if x.kind.startswith("nfs")]
 
     def is_crossed(x: Mount) -> bool:
-        """A server's further disks are mounted as they are entered."""
-        return any(
+        """A server's further disks are mounted as they are entered, if it allows that."""
+        return not x.is_by_hand and any(
             device == x.device and top.rstrip("/") + x.point[len(point) :] == x.exported
             for device, point, top in exports
             if x.point.startswith(f"{point}/")
@@ -143,7 +162,7 @@ def _described(mounts: tuple[Mount, ...], private: tuple[str, ...]) -> View:
         if is_crossed(x) or x.owner not in (None, os.geteuid()):
             return _UNUSED
         if x.is_remote and x.point != "/":
-            return _REMOTE + x.kind.replace("nfs4", "nfs") + " nested" * x.point.startswith(shared)
+            return _REMOTE + x.kind.replace("nfs4", "nfs") + _NESTED * x.point.startswith(shared)
         return f"{x.kind} {x.device} {ascii(x.root)[1:-1]}"
 
     kept = (x for x in mounts if x.point.isprintable() and not _NO_DATA.match(x.point))

@@ -2,7 +2,8 @@
 
 Its fence lies elsewhere, and so survives that. It notes the first file that the graph put in place,
 its *witness*, and each later write looks for that. The kernel says when one of the graph's own
-tasks takes the witness away, as a pipeline may, and the folder then has none.
+tasks takes the witness away, as a pipeline may, and the folder then has none. Where tracing is
+refused, ``runtime.executor.removals`` says so instead.
 """
 
 import contextlib
@@ -12,8 +13,8 @@ from typing import Final
 
 _NOTE: Final = "witness"
 _EXCUSE: Final = "witness-excused"
-
-sees_tasks = False  # this executor has a recorder, and so can ``excuse``
+_LOAN: Final = "witness-lent-"  # to a run whose program may be taking it. No chunk is lent
+_CHUNK: Final = b"chunk"
 
 
 class Emptied(OSError):
@@ -44,12 +45,12 @@ class Excuses:
         return {os.fsdecode(os.path.realpath(x)): os.fsdecode(y) for x, y in self._named.items()}
 
 
-def confirm(fence: str, folder: str, written: str) -> None:
+def confirm(fence: str, folder: str, written: str, *, is_chunk: bool) -> None:
     """That file has just been put in place. Raises if an earlier one has gone."""
     if not (name := _name_in(fence)):
         name = os.path.relpath(written, folder)
         with contextlib.suppress(OSError), open(note := f"{fence}/{_NOTE}", "xb") as file:
-            file.write(os.fsencode(name) + b"\0")
+            file.write(os.fsencode(name) + b"\0" + _CHUNK * is_chunk)
             os.chmod(note, 0o644)
     elif _has_gone(fence, folder, name):
         raise Emptied(os.path.join(folder, name))
@@ -68,18 +69,41 @@ def excuse(fence: str, folder: str, path: str) -> None:
             os.mkdir(f"{fence}/{_EXCUSE}")
 
 
-def _name_in(fence: str) -> str:
+def lend(fence: str) -> None:
+    """This process has started a program, and cannot see what that removes."""
+    with contextlib.suppress(OSError):
+        os.mkdir(f"{fence}/{_LOAN}{_borrower()}")
+
+
+def take_back(fence: str, folder: str) -> None:
+    """The run that it was lent to has ended. If it has gone, that run is taken to have done it."""
+    if not (name := _name_in(fence)) or _is_listed(folder, name):
+        os.rmdir(f"{fence}/{_LOAN}{_borrower()}")
+
+
+def _borrower() -> str:
+    return f"{os.uname().nodename}-{os.getpid()}"
+
+
+def _note_in(fence: str) -> tuple[bytes, bytes]:
     with contextlib.suppress(OSError), open(f"{fence}/{_NOTE}", "rb") as file:
-        return os.fsdecode(file.read().rpartition(b"\0")[0])  # it may be half written
-    return ""
+        return file.read().rpartition(b"\0")[::2]  # it may be half written
+    return b"", b""
+
+
+def _name_in(fence: str) -> str:
+    return os.fsdecode(_note_in(fence)[0])
 
 
 def _has_gone(fence: str, folder: str, name: str) -> bool:
     """NFS remembers for a while that a name was absent, but a listing is always fresh."""
     if os.path.lexists(f"{folder}/{name}") or os.path.lexists(f"{fence}/{_EXCUSE}"):
         return False
+    excuses = _EXCUSE if _note_in(fence)[1] else (_EXCUSE, _LOAN)
     try:
-        return not _is_listed(folder, name) and _EXCUSE not in os.listdir(fence)
+        return not (
+            _is_listed(folder, name) or any(x.startswith(excuses) for x in os.listdir(fence))
+        )
     except OSError:  # the fence has served, or this account may not look
         return False
 

@@ -62,12 +62,9 @@ def require_turn(target: str) -> None:
 
 
 def confirm(target: str, *, is_chunk: bool = False) -> None:
-    """It has been put in place. Raises if the folder has lost what the graph put there before.
-
-    Tasks may move whole files on, so those count only where that would be seen.
-    """
-    if (is_chunk or witnesses.sees_tasks) and (folder := folder_over(target)):
-        witnesses.confirm(current().by_folder[folder], folder, target)
+    """It has been put in place. Raises if the folder has lost what the graph put there before."""
+    if folder := folder_over(target):
+        witnesses.confirm(current().by_folder[folder], folder, target, is_chunk=is_chunk)
 
 
 def placed(staging_folder: str) -> str:

@@ -207,8 +207,8 @@ def probe() -> tuple[Policy, list[str]]:
     """
     version = landlock.version()
     sample = Policy(mounts=True, hidden=("/dev/zero",))
-    no_mounts = _failure_of(lambda: confine(sample))
-    no_filter = _failure_of(lambda: confine(Policy(filter_calls=True)))
+    no_mounts = failure_of(lambda: confine(sample))
+    no_filter = failure_of(lambda: confine(Policy(filter_calls=True)))
     gaps = []
     if no_mounts and version < landlock.PATHS_FROM:
         gaps.append(f"reach all files, credentials too (no mount namespace: {no_mounts})")
@@ -219,11 +219,11 @@ def probe() -> tuple[Policy, list[str]]:
         gaps.append("signal other processes (Linux is older than 6.12)")
     if no_filter:
         gaps.append(f"lower other processes' limits (no seccomp: {no_filter})")
-    no_gates = no_mounts or _failure_of(gates.try_one)
+    no_gates = no_mounts or failure_of(gates.try_one)
     return Policy(not no_mounts, version, not no_filter, has_gates=not no_gates), gaps
 
 
-def _failure_of(attempt: Callable[[], object]) -> str:
+def failure_of(attempt: Callable[[], object]) -> str:
     """Why it fails in a child process, or nothing if it works."""
     reader, writer = os.pipe()
     if (child := os.fork()) == 0:

@@ -59,7 +59,7 @@ def install(policy: Policy) -> None:
 
 
 def are_possible() -> bool:
-    return bool(_advice and _policy.landlock)
+    return bool(_advice) and "/" not in _policy.readable
 
 
 def advice_for(path: str) -> str:

@@ -30,6 +30,7 @@ from tidegraph.runtime.executor import (
 )
 from tidegraph.runtime.executor.file_watch import Finish, Use, report
 from tidegraph.runtime.executor.journal import RUNNING
+from tidegraph.runtime.executor.system_calls import JUDGED_FROM
 
 _MOST_READ: Final = 4096
 _WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
@@ -141,14 +142,26 @@ def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) 
 def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:
     if named.get("dir_fd") is None:
         report(path, Use.LOOK)
+        if near_modules.told and file_watch.minds_reads() and _can_mark(original, path):
+            return original(path, *args, **{**named, "dir_fd": JUDGED_FROM})
     return _passes(original, path, *args, **named)
 
 
 def _passes(original: Any, path: Any, *args: Any, **named: Any) -> Any:
     if not near_modules.told:
         return original(path, *args, **named)
-    with near_modules.unseen(path, is_judged=near_modules.is_resolving()):
+    if (is_judged := file_watch.thread.is_ours or near_modules.is_resolving()) and _can_mark(
+        original, path
+    ):
+        return original(path, *args, **{**named, "dir_fd": JUDGED_FROM})
+    with near_modules.unseen(path, is_judged=is_judged):
         return original(path, *args, **named)
+
+
+def _can_mark(original: Any, path: Any) -> bool:
+    """So that the recorder is not woken."""
+    is_named = isinstance(path, str | bytes | os.PathLike)
+    return is_named and original.__name__ != "lexists" and os.path.isabs(path)
 
 
 def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
@@ -169,7 +182,7 @@ def _report_words(command: Any, folder: Any) -> None:
         words = {x for text in map(os.fsdecode, parts) for x in (text, *_WORD.findall(text))}
         top = os.fsdecode(folder or "")
         paths = [os.path.join(top, x) for x in sorted(words) if not _NO_PATH.fullmatch(x)]
-    for path in paths if near_modules.beside or near_modules.lacking else ():
+    for path in paths if near_modules.beside or near_modules.lacking or near_modules.disks else ():
         near_modules.refuse_look(os.path.abspath(path), Use.LIST if "*" in path else Use.PASS)
 
 

@@ -79,6 +79,7 @@ class OpenGraph(Record):
     owner: str = ""  # as in ``Preamble``
     view: dict[str, str] = {}  # the worker's, if it is to be compared with the client's
     former: dict[str, str] = {}  # that as this executor began, if it has changed since
+    gone: list[str] = []  # the mounts that the worker has had, and has no longer
 
 
 class CloseGraph(Record):

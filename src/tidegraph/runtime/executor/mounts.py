@@ -16,7 +16,7 @@ from typing import Final
 from tidegraph.errors import PythonMismatch
 from tidegraph.graph import views
 from tidegraph.graph.recipes.anchors import HOME
-from tidegraph.graph.recipes.environment import unpack_preamble
+from tidegraph.graph.recipes.environment import AND_MORE, Environment, unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.wire import Look
@@ -45,6 +45,30 @@ def require(ours: views.View, clients: views.View) -> None:
             f"this worker lacks the mount {lacking[0]}, which the client has, so tasks could take "
             f"it for an empty folder. {views.ADVICE}"
         )
+
+
+def lacked_disks(
+    ours: views.View, gone: list[str], client: Environment
+) -> tuple[dict[str, set[bytes]], list[str]]:
+    """The client's own disks, and mounts that have gone from here, with the names that we lack.
+
+    Then those of them that were surely meant to be mounted here.
+    """
+    theirs, lacked, meant = dict(client.mounts), {}, []
+    for folder, names, is_served in client.disks:
+        if views.may_lack(ours, theirs, folder) and (absent := _absent(ours, folder, names)):
+            if (has_place := os.path.isdir(folder)) or is_served:
+                lacked[folder] = absent
+            meant += [folder] * (has_place and is_served and _is_bare(folder))
+    gone = [x for x in gone if views.is_elsewhere(ours, theirs) and _is_bare(x)]
+    return lacked | {x: {AND_MORE} for x in gone}, meant + gone
+
+
+def _absent(ours: views.View, folder: str, names: tuple[bytes, ...]) -> set[bytes]:
+    """On a network's storage, only a whole further disk can be. It may come on being entered."""
+    if views.storage_at(ours, folder)[0] and (not _is_bare(folder) or os.path.ismount(folder)):
+        return set()
+    return {x for x in names if x == AND_MORE or not os.path.lexists(f"{folder}/{os.fsdecode(x)}")}
 
 
 def is_too_old(former: views.View, preamble: bytes) -> bool:

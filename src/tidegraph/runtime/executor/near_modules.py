@@ -1,7 +1,8 @@
-"""What the script has near a module must never seem to be missing where a worker lacks it.
+"""What the script has near a module, or on a disk, must not seem missing where a worker lacks it.
 
-Hooks judge the looks of Python code, which then raises at once. Once a module is without its own
-folder, the recorder judges those of C code and programs too, and the run fails at its end.
+Hooks judge the looks of Python code, which then raises at once. Once there is such a place, the
+recorder judges those of C code and programs too, and the run fails at its end. Without a recorder
+the run is refused, unless the operator has said which folders tasks need.
 """
 
 import contextlib
@@ -17,10 +18,11 @@ from types import FrameType
 from typing import Any, Final
 
 from tidegraph.graph.recipes.environment import AND_MORE
+from tidegraph.graph.views import ADVICE
 from tidegraph.runtime.executor import path_uses, recording, shipped
 from tidegraph.runtime.executor.file_watch import Use, thread, unwatched
 from tidegraph.runtime.executor.recording import Missed, Near
-from tidegraph.runtime.executor.system_calls import stop_at
+from tidegraph.runtime.executor.system_calls import stop_at, stop_at_unjudged_looks
 from tidegraph.values.unsent import refuse_run
 
 _AND_MORE: Final = os.fsdecode(AND_MORE)
@@ -30,6 +32,15 @@ beside: tuple[bytes, ...] = ()
 
 lacking: list[str] = []
 """Folders that hold the running graph's modules for the script, and that this worker lacks."""
+
+disks: dict[str, set[bytes]] = {}
+"""Mounts that this worker lacks, with the names at their tops that it lacks, or ``AND_MORE``."""
+
+is_compared = False
+"""Nobody has said which folders the running graph's tasks need."""
+
+shipped_from: tuple[bytes, ...] = ()
+"""The running graph's."""
 
 mind_looks: Callable[[], object] = bool
 """Set by an executor. Has ``refuse_look`` told of listings and of tests for a path too."""
@@ -48,14 +59,35 @@ def note_lacking(module_folder: str) -> str:
 
 
 def trace() -> None:
-    """As a module is loaded that is not in its own folder. Looks are slower from then on."""
+    """For a lacking disk, or a module away from its own folder. Looks are slower from then on."""
     global _is_traced
+    if lacking:
+        require_tracing(lacking[0])
     mind_looks()
     if recording.is_on and not _is_traced:
         stop_at(looks=False)
-        stop_at(looks=True)
+        stop_at_unjudged_looks()
         _is_traced = True
     tell()
+
+
+def require_tracing(lacked: str) -> None:
+    if is_compared and not recording.is_on:
+        refuse_run(
+            f"this worker lacks {lacked}, and may not trace its tasks, so it could not tell if "
+            f"your code went on without a file there. Allow ptrace there. {ADVICE}"
+        )
+
+
+def place_untraced(copy: str) -> str:
+    """For a shipped module's ``__file__``. Nobody would see C code look beside the copy."""
+    name = copy.partition(f"{shipped.DEPTH}/")[2]
+    for folder in map(os.fsdecode, shipped_from):
+        if shipped.can_read(original := os.path.join(folder, name)):
+            return original
+        if lacked := note_lacking(folder):
+            require_tracing(lacked)
+    return copy
 
 
 def tell() -> None:
@@ -67,7 +99,7 @@ def tell() -> None:
     searched = [x for x in sys.path if type(x) is str and is_within(x, folders)]
     copy = root.removesuffix(shipped.DEPTH) if shipped.holds(root) else ""
     missing, copies, ways = ([os.fsencode(x) for x in y if x] for y in (folders, [copy], searched))
-    near = Near(missing, copies, ways, beside)
+    near = Near(missing, copies, ways, beside, disks)
     if (wanted := near if near.lacking or near.copies else None) != told:
         recording.ask(near)
         told = wanted
@@ -76,8 +108,8 @@ def tell() -> None:
 def _folders() -> list[str]:
     """Those that are lacking, and an archive in memory by both its names."""
     if shipped.folder or not (root := shipped.root_on_path()):
-        return lacking
-    return [*lacking, root.removesuffix(shipped.DEPTH), shipped.IN_MEMORY]
+        return [*disks, *lacking]
+    return [*disks, *lacking, root.removesuffix(shipped.DEPTH), shipped.IN_MEMORY]
 
 
 def take_refusal() -> str:
@@ -94,7 +126,7 @@ def refuse_look(path: str, use: Use) -> None:
         return
     if (is_shipped := shipped.holds(path)) or is_within(path, _folders()):
         with unwatched(), unseen(path, is_judged=True):
-            reason = _refusal(path, use, _folders(), beside if is_shipped else None)
+            reason = _refusal(path, use, _folders(), beside if is_shipped else None, disks)
         if reason and path_uses.is_tasks():
             refuse_run(reason)
 
@@ -130,10 +162,16 @@ def judge(near: Near, named: bytes, *, opens: bool, is_a_programs: Callable[[], 
     has_all_names = AND_MORE not in near.beside and shipped.DEPTH in path  # if only as sockets
     use = Use.PASS if opens and not has_all_names and os.path.isdir(path) else Use.LOOK
     names = near.beside if is_within(path, copies) else None
-    return _refusal(path, use, list(map(os.fsdecode, near.lacking)), names)
+    return _refusal(path, use, list(map(os.fsdecode, near.lacking)), names, near.disks)
 
 
-def _refusal(path: str, use: Use, folders: list[str], names: tuple[bytes, ...] | None) -> str:
+def _refusal(
+    path: str,
+    use: Use,
+    folders: list[str],
+    names: tuple[bytes, ...] | None,
+    disks: dict[str, set[bytes]],
+) -> str:
     """``names`` lie beside the originals of shipped modules, if the path is near their copies."""
     if path.endswith((".py", ".pyc")) or "/__pycache__" in path:  # as for a traceback
         return ""
@@ -142,7 +180,9 @@ def _refusal(path: str, use: Use, folders: list[str], names: tuple[bytes, ...] |
             f"{name} a shipped module, but was not shipped with it. Put both in a package and ship "
             "that, or keep it where workers can read it"
         )
-    lacked = next((x for x in folders if is_within(path, [x])), "")
+    if disk := next((x for x, absent in disks.items() if _misses(path, use, x, absent)), ""):
+        return f"this worker cannot see {path}: it lacks the mount {disk}. {ADVICE}"
+    lacked = next((x for x in folders if x not in disks and is_within(path, [x])), "")
     if not lacked or "/." in path[len(lacked) :] or os.path.lexists(path):
         return ""
     if lacked.startswith(("/proc/", shipped.IN_MEMORY)):
@@ -154,6 +194,20 @@ def _refusal(path: str, use: Use, folders: list[str], names: tuple[bytes, ...] |
     return (
         f"this worker cannot see {path}, which lies near one of your modules. Put both in a "
         "package and ship that with modules=, or keep them where workers can read them"
+    )
+
+
+def _misses(path: str, use: Use, disk: str, absent: set[bytes]) -> bool:
+    if not is_within(path, [disk]) or "/." in path[len(disk) :]:
+        return False
+    if path == disk:
+        return use is Use.PASS or not os.path.lexists(path)
+    sought, _, below = path[len(disk) + 1 :].partition("/")
+    if use is Use.LIST and not below:
+        return any(x == AND_MORE or fnmatch(os.fsdecode(x), sought) for x in absent)
+    is_the_scripts = AND_MORE in absent or os.fsencode(sought) in absent
+    return is_the_scripts and not os.path.lexists(
+        os.path.dirname(path) if use is Use.LIST else path
     )
 
 

@@ -7,29 +7,24 @@ import functools
 import glob
 import os
 import posix
-import re
-import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any, Final
+
+from tidegraph.runtime.executor.system_calls import JUDGED, JUDGED_FROM
 
 
 class Outcome(enum.Enum):
     MISSING = enum.auto()
     REFUSED = enum.auto()  # to a reader
     LISTED = enum.auto()
-    GIVEN = enum.auto()  # to a program, which may have met any of those
     MADE = enum.auto()  # or is about to be
 
 
 Watcher = Callable[[str, Outcome], None]
 
-_WORD: Final = re.compile(r"""[^\s'"=;|&<>()]+""")
-_PATTERN: Final = re.compile(r"[^/]*[*?\[].*")
-_TOP: Final = re.compile(r"/\w+/?")
-_LISTERS: Final = frozenset({"ls", "find", "du"})
 _SEARCHERS: Final = (
     *("importlib", "pkgutil", "pkg_resources", "linecache", "tokenize", "inspect"),
     *(f"{__package__}.{name}" for name in ("mounts", "module")),
@@ -37,9 +32,12 @@ _SEARCHERS: Final = (
 )
 _GO_BETWEENS: Final = sys.stdlib_module_names | {"tidegraph", "zipp"}
 
-_LISTDIR: Final = posix.listdir
+_LISTDIR, _OPEN = posix.listdir, posix.open
 
 _busy: Final = threading.local()
+
+marks_reads = False
+"""The recorder stops at each ``open`` that is not marked as one that the watcher hears of."""
 
 
 def watch(watcher: Watcher) -> None:
@@ -48,26 +46,6 @@ def watch(watcher: Watcher) -> None:
     _replace("open", watcher, lambda flags=0, *_, **__: flags & os.O_ACCMODE)
     for name in ("listdir", "access"):
         _replace(name, watcher)
-
-
-def watch_commands(watcher: Watcher) -> None:
-    """Where no recorder sees what programs open, their words are all that there is to go by."""
-    start, system = subprocess.Popen.__init__, os.system
-
-    @functools.wraps(start)
-    def starting(process: Any, args: Any, *rest: Any, **named: Any) -> None:
-        _tell_of_command(
-            watcher, args if isinstance(args, list | tuple) else [args], named.get("cwd")
-        )
-        start(process, args, *rest, **named)
-
-    @functools.wraps(system)
-    def running(command: Any) -> int:
-        _tell_of_command(watcher, [command], None)
-        return system(command)
-
-    running.__module__ = "os"
-    subprocess.Popen.__init__, os.system = starting, running  # type: ignore[method-assign, assignment]
 
 
 def watch_imports(watcher: Watcher) -> None:
@@ -100,17 +78,22 @@ def _replace(name: str, watcher: Watcher, writes: Callable[..., object] | None =
 
 def _wrapped(original: Any, watcher: Watcher, writes: Callable[..., object] | None) -> Any:
     lists = original.__name__ in ("listdir", "scandir")
+    takes_opener = original.__name__ == "open" and original is not _OPEN
 
     @functools.wraps(original)
     def wrapper(*args: Any, **named: Any) -> Any:
         path = args[0] if args else named.get("path", named.get("file", "."))
-        if type(path) is int or named.get("dir_fd") is not None:
+        if type(path) is int or named.get("dir_fd") not in (None, JUDGED_FROM):
             return original(*args, **named)
         if writes and writes(*args[1:], **named):
             _tell(watcher, path, Outcome.MADE)
             return original(*args, **named)
         if lists:
             _tell(watcher, path, Outcome.LISTED)
+        elif marks_reads and takes_opener and len(args) < 8:
+            named.setdefault("opener", _open_marked)
+        elif marks_reads and original is _OPEN and args[1:]:
+            args = path, args[1] | JUDGED, *args[2:]
         try:
             result = original(*args, **named)
         except FileNotFoundError:
@@ -126,17 +109,8 @@ def _wrapped(original: Any, watcher: Watcher, writes: Callable[..., object] | No
     return wrapper
 
 
-def _tell_of_command(watcher: Watcher, arguments: Iterable[Any], cwd: Any) -> None:
-    texts = [os.fsdecode(x) for x in arguments if isinstance(x, str | bytes | os.PathLike)]
-    words = [*_WORD.findall(os.path.expandvars(" ".join(texts))), *texts[1:]]
-    is_listing = not _LISTERS.isdisjoint(words) and not any("/" in x for x in words)
-    if _LISTERS.isdisjoint(words):  # as in ``df /home``, or a pattern of ``sed``
-        words[1:] = [x for x in words[1:] if not _TOP.fullmatch(x)]
-    for word in dict.fromkeys(words[1:] + ["."] * is_listing):
-        if len(word) > 1 or word in ("*", "."):
-            path = os.path.expanduser(_PATTERN.sub("", word))
-            if path or word.startswith("*"):
-                _tell(watcher, os.path.join(os.fsdecode(cwd or "."), path), Outcome.GIVEN)
+def _open_marked(path: str | bytes, flags: int) -> int:
+    return _OPEN(path, flags | JUDGED, 0o666)
 
 
 def _tell(watcher: Watcher, path: Any, outcome: Outcome) -> None:

@@ -14,7 +14,6 @@ from typing import Any, Final
 import msgspec
 
 from tidegraph import kernel
-from tidegraph.graph.recipes import witnesses
 from tidegraph.protocol.begun import Debt, Filling, Run
 from tidegraph.protocol.names import Record
 from tidegraph.runtime.executor import system_calls
@@ -96,6 +95,7 @@ class Near(Record):
     copies: list[bytes]  # folders of shipped modules
     searched: list[bytes]  # for modules, among those that are lacking
     beside: tuple[bytes, ...]
+    disks: dict[str, set[bytes]] = {}  # which are among the lacking
 
 
 class Missed(Record):
@@ -181,12 +181,6 @@ def unrecorded() -> Iterator[None]:
     finally:
         _thread.exempt_in = 0
         ask(Exempt(False))
-
-
-def mind_fences(by_folder: dict[str, str]) -> None:
-    witnesses.sees_tasks = is_on
-    if is_on and by_folder:
-        ask(Fenced({os.fsencode(x): os.fsencode(y) for x, y in by_folder.items()}))
 
 
 def keep_files(*paths: str | os.PathLike[str]) -> None:

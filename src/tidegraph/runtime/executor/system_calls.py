@@ -9,13 +9,14 @@ import enum
 import errno
 import functools
 import os
-import re
 from typing import Final, NamedTuple
 
 from tidegraph.runtime.confinement import privileges
 
 WRITING: Final = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+JUDGED: Final = 0x20  # a flag that the kernel keeps for itself, and clears if ``open`` is given it
 NO_DESCRIPTOR: Final = -0x7467
+JUDGED_FROM: Final = -0x7468  # a folder's descriptor, which a look at an absolute path ignores
 NO_FOLLOW: Final = 0x100  # of a look's flags
 OTHER_MACHINE: Final = 1  # what the filter says of a call by a convention that we do not know
 
@@ -26,7 +27,6 @@ _OTHER_CONVENTION: Final = 0x40000000  # x32
 _ALL_THREADS: Final = 1
 _EMPTY_PATH: Final = 0x1000  # a look at a descriptor
 _UNSEEN: Final = 425, 437  # io_uring_setup and openat2. Programs do without them on older kernels
-_CALLER_AT: Final = 8  # the instruction pointer, whose low word comes first
 
 
 class Kind(enum.Enum):
@@ -165,28 +165,21 @@ def stop_at(*, looks: bool) -> None:
     privileges.install(program(machine(), for_looks=looks), _ALL_THREADS)
 
 
+def stop_at_unjudged_looks() -> None:
+    """As ``stop_at`` does, but not at those from ``JUDGED_FROM``."""
+    lines = [(_LOAD, _ARGUMENTS_AT), (_IF_EQUAL, JUDGED_FROM % (1 << 32), 2, 3), (_RETURN, _ALLOW)]
+    rest = program(machine(), for_looks=True)
+    lines += [(*line[:2], *(target + 3 for target in line[2:])) for line in rest]
+    privileges.install(lines, _ALL_THREADS)
+
+
 def stop_at_reads() -> None:
-    """Each ``open`` of a folder, and each of a file that comes from another program's code."""
+    """Each ``open`` but those that a hook has marked as ``JUDGED``."""
     lines: list[tuple[int, ...]] = [(_LOAD, _CALL_AT)]
     for number, shape in shapes(machine()).items():
-        if shape.kind is not Kind.OPEN:
-            continue
-        own, at = _own_code(), len(lines)
-        stop = at + 4 + 5 * len(own)
-        lines += [(_IF_EQUAL, number, at + 1, stop + 2), (_LOAD, _ARGUMENTS_AT + 8 * shape.flags)]
-        lines += [(_IF_SET, os.O_PATH, stop + 1, at + 3), (_IF_SET, os.O_DIRECTORY, stop, at + 4)]
-        for start, end in own:
-            at, (high, low) = len(lines), divmod(start, 1 << 32)
-            lines += [(_LOAD, _CALLER_AT + 4), (_IF_EQUAL, high, at + 2, at + 5)]
-            lines += [(_LOAD, _CALLER_AT), (_IF_AT_LEAST, low, at + 4, at + 5)]
-            lines += [(_IF_AT_LEAST, min(low + end - start, (1 << 32) - 1), at + 5, stop + 1)]
-        lines += [(_RETURN, _TRACE), (_RETURN, _ALLOW)]
+        if shape.kind is Kind.OPEN:
+            at = len(lines)
+            lines += [(_IF_EQUAL, number, at + 1, at + 5), (_LOAD, _ARGUMENTS_AT + 8 * shape.flags)]
+            lines += [(_IF_SET, os.O_PATH | JUDGED, at + 4, at + 3)]
+            lines += [(_RETURN, _TRACE), (_RETURN, _ALLOW)]
     privileges.install([*lines, (_RETURN, _ALLOW)], _ALL_THREADS)
-
-
-@functools.cache
-def _own_code() -> list[tuple[int, int]]:
-    """Where this process has the C library and the loader. Each program has them elsewhere."""
-    with open("/proc/self/maps", "rb") as file:
-        mapped = re.findall(rb"(?m)^(\w+)-(\w+) r-xp .*/(?:libc|libpthread|ld)[-.]", file.read())
-    return [(int(start, 16), int(end, 16)) for start, end in mapped[:4]]

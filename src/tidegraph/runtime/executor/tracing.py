@@ -187,6 +187,20 @@ class Tracer:
         self.processes.discard(thread)
 
 
+def try_tracing() -> None:
+    """Raises ``OSError`` if this process may not trace a child. It forks."""
+    system_calls.machine()
+    reader, writer = os.pipe()
+    if (child := os.fork()) == 0:
+        os.close(writer)
+        os._exit(len(os.read(reader, 1)))
+    try:
+        kernel.call("ptrace", _SEIZE, child, 0, _OPTIONS)
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+
+
 def _span_of(memory: ctypes.Array | ctypes.c_int) -> ctypes.Array[ctypes.c_size_t]:  # type: ignore[type-arg]
     return (ctypes.c_size_t * 2)(ctypes.addressof(memory), ctypes.sizeof(memory))
 

@@ -4,7 +4,8 @@ Code often takes a path that is refused or missing for one that holds nothing. S
 it is used, and a run fails if confinement kept it from data, or its machine lacks a mount that it
 is set up to have. That holds even if the task catches the error.
 
-Hooks judge Python's calls. The recorder judges C code's listings, and all that a program opens.
+Hooks judge Python's calls. The recorder judges all else that is opened or listed. Without one, no
+user's code runs where confinement could refuse it a read.
 """
 
 import contextlib
@@ -20,7 +21,7 @@ from tidegraph.runtime.confinement.paths import is_within
 from tidegraph.runtime.executor import due_mounts, path_uses, recording
 from tidegraph.runtime.executor.journal import UNSEEN
 from tidegraph.runtime.executor.path_uses import Outcome
-from tidegraph.runtime.executor.system_calls import stop_at_reads
+from tidegraph.runtime.executor.system_calls import JUDGED, stop_at_reads
 
 _MOST_NOTED: Final = 1000
 # Libraries try such places for their own settings, and rightly do without.
@@ -37,26 +38,40 @@ class UnseenPaths:
     def __init__(self, words: memoryview, lacking_cwd: Callable[[], str]) -> None:
         """Those words are ``Journal.run``."""
         self.reason = ""  # why the run under way must not succeed
-        self._is_watching_closely = self._is_tracing = False
+        self.is_known = self._is_watching_closely = False
         self._due: list[str] = []
+        self.empty: list[str] = []  # of those
         self._words, self._lacking_cwd = words, lacking_cwd
         path_uses.watch(self._judge)
-        if not recording.is_on:
-            path_uses.watch_commands(self._judge)
-        os.register_at_fork(after_in_child=self.end_batch)
+        os.register_at_fork(after_in_child=self._disown)
 
     def start_batch(self, *, is_known: bool) -> None:
-        self._due = due_mounts.lacking()
+        self.is_known, due = is_known, due_mounts.lacking()
+        self.empty = [x for x in due if not (is_known or _NO_DATA.search(x)) and _is_empty(x)]
+        self._due = due  # only now, since those looks are no task's
         if self._due and not self._is_watching_closely:
             self._is_watching_closely = True
             path_uses.watch_closely(self._judge)
-        if not (is_known or self._is_tracing) and recording.is_on and _may_be_any():
-            self._is_tracing = True
+        if not (is_known or path_uses.marks_reads) and recording.is_on and refusals.are_possible():
+            path_uses.marks_reads = True
             path_uses.watch_imports(self._judge)
             stop_at_reads()
 
+    def require_sight(self) -> None:
+        """Before a batch's first run."""
+        if not (self.is_known or recording.is_on) and refusals.are_possible():
+            raise UnseenPathError(
+                "this worker may not trace its tasks, so it could not tell if your code went on "
+                "without a file that confinement refuses. Allow ptrace there, or let tasks read "
+                "all but secrets by starting workers with --read-only /"
+            )
+
     def end_batch(self) -> None:
         self._due = []
+
+    def _disown(self) -> None:
+        """Only the recorder can report on a task's fork."""
+        self._due, path_uses.marks_reads = [], False
 
     def take(self) -> str:
         """After a run: why it must not succeed, if it must not."""
@@ -65,15 +80,15 @@ class UnseenPaths:
         searched = *sys.path, *os.environ.get("PYTHONPATH", "").split(os.pathsep)
         for path, is_pythons in ((os.fsdecode(x), own) for x, own in noted):
             if not (is_pythons and any(_is_at(x, path) for x in searched)):
-                reason = reason or _refused(path) or _lacked(path, due_mounts.lacking())
+                reason = reason or _refused(path)
         return reason
 
     def _judge(self, named: str, outcome: Outcome) -> None:
-        may_be_refused = outcome in (Outcome.REFUSED, Outcome.GIVEN)
+        may_be_refused = outcome is Outcome.REFUSED
         if not (may_be_refused or self._due):
             return
         if not path_uses.is_tasks():
-            if self._words[UNSEEN] and outcome in (Outcome.REFUSED, Outcome.MISSING):
+            if self._words[UNSEEN] and may_be_refused:
                 recording.ask(recording.Unseen(os.fsencode(os.path.realpath(named))))
             return
         path = os.path.realpath(os.path.join(self._lacking_cwd(), named))
@@ -92,21 +107,19 @@ class Reads:
         self.noted: list[tuple[bytes, bool]] = []
         self._threads = f"/proc/{executor}/task"
 
-    def minds(self, thread: int, flags: int) -> bool:
-        if flags & os.O_PATH or len(self.noted) >= _MOST_NOTED or not _may_be_any():
-            return False
-        return bool(flags & os.O_DIRECTORY) or not self._is_the_executors(thread)
+    def minds(self, flags: int) -> bool:
+        is_judged = flags & (os.O_PATH | JUDGED)
+        return not is_judged and len(self.noted) < _MOST_NOTED and refusals.are_possible()
 
     def note(self, thread: int, opened: bytes | None, flags: int) -> bool:
         if opened is None or opened.endswith((b".py", b".pyc")):  # as for a traceback
             return False
         path = os.fsdecode(os.path.realpath(opened) if os.path.islink(opened) else opened)
-        is_own, is_listing = self._is_the_executors(thread), bool(flags & os.O_DIRECTORY)
-        if not (_refused(path) or (not is_own and _lacked(path, due_mounts.lacking()))):
+        if not _refused(path):
             return False
-        if not is_listing and os.path.isdir(path):  # as `find` keeps its working folder
-            return False
-        is_pythons = is_listing and not is_own and _is_python(thread)
+        if not (is_listing := bool(flags & os.O_DIRECTORY)) and os.path.isdir(path):
+            return False  # as `find` keeps its working folder
+        is_pythons = is_listing and not self._is_the_executors(thread) and _is_python(thread)
         if is_pythons and _is_at(f"/proc/{thread}/cwd", path):
             return False
         self.noted.append((os.fsencode(path), is_pythons))
@@ -122,10 +135,6 @@ class Reads:
 
     def _is_the_executors(self, thread: int) -> bool:
         return os.path.exists(f"{self._threads}/{thread}")
-
-
-def _may_be_any() -> bool:
-    return refusals.are_possible() or bool(due_mounts.lacking())
 
 
 def _refused(path: str) -> str:

@@ -144,7 +144,7 @@ class Executor:
         self._acts: list[Waiter] = []  # that await leave
         self.handover = Handover(pool.segments)
         self._pool = pool
-        self._graphs: set[int] = set()
+        self._graphs: dict[int, bytes] = {}  # with their preambles
         self._allowance = Allowance()
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self.handover.pin)
         self.libraries = pool.server.libraries
@@ -182,14 +182,23 @@ class Executor:
     def open_graph(self, graph: int, preamble: bytes, owner: str = "") -> None:
         if graph not in self._graphs:
             assert client_of(graph) == self.client
-            self._graphs.add(graph)
+            self._graphs[graph] = preamble
             view = self._pool.mounts.view
             former = self._view if view and views.used(view) != views.used(self._view) else {}
-            self.send(OpenGraph(graph, preamble, owner, view, former))
+            self.send(OpenGraph(graph, preamble, owner, view, former, [*self._pool.mounts.gone]))
+
+    def has_lost_since(self, old: views.View) -> bool:
+        """Whether one of its graphs may miss a mount that the worker had with that view."""
+        for preamble in self._graphs.values():
+            with contextlib.suppress(PythonMismatch, ValueError):  # then it has run nothing
+                client = dict(unpack_preamble(preamble)[1].mounts)
+                if self._pool.mounts.has_taken_from(client, old):
+                    return True
+        return False
 
     def close_graph(self, graph: int) -> None:
         if graph in self._graphs:
-            self._graphs.remove(graph)
+            del self._graphs[graph]
             self.send(CloseGraph(graph))
 
     def end_batch(self) -> None:
@@ -573,6 +582,10 @@ class ExecutorPool:
                     executor.warmed_after = None
                     return executor
         return None
+
+    def having_lost(self, old: views.View) -> list[Holder]:
+        """Of the executors that may miss a mount which the worker had with that view."""
+        return [executor.holder for executor in self._living if executor.has_lost_since(old)]
 
     def retire_all(self) -> None:
         """There is more to hide from tasks than there was when these executors were confined."""

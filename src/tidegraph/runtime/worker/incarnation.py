@@ -204,7 +204,8 @@ class Incarnation:
         self._shared = SharedFolders(self._folders_changed)
         self._spill_dir = config.spill_dir
         self._executors.has_folders = lambda: self._shared.check() and self._compared.check()
-        self._executors.mounts = self._compared = Comparison(self._spill_dir, self._mounts_changed)
+        self._compared = Comparison(self._spill_dir, self._mounts_changed, self._mounts_moved)
+        self._executors.mounts = self._compared
         self._shared.declare(welcome.shared)
         self._compared.begin(welcome.compares_mounts)
         if remains:
@@ -737,6 +738,12 @@ class Incarnation:
 
     def _folders_changed(self) -> None:
         self._mounts_changed(self._shared.are_there)
+
+    def _mounts_moved(self, old: dict[str, str]) -> None:
+        if holders := self._executors.having_lost(old):
+            for slot in (x for x in self._slots if x in holders):
+                slot.void()
+            self._executors.retire_all()  # so that each graph is opened with the new mounts
 
     def _mounts_changed(self, may_have_gained: bool) -> None:
         if not self._shared.are_there or self._compared.has_lost:

@@ -38,12 +38,18 @@ def watch(opened: contextlib.ExitStack, wake: Callable[[], object]) -> select.po
 
 
 class Comparison:
-    def __init__(self, spill_dir: Path | None, changed: Callable[[bool], None]) -> None:
-        """That is told whether this worker has gained a mount that it lacked."""
+    def __init__(
+        self,
+        spill_dir: Path | None,
+        changed: Callable[[bool], None],
+        moved: Callable[[View], None] = lambda _: None,
+    ) -> None:
+        """Those are told whether it has gained a mount that it lacked, and of its former view."""
+        self.gone: set[str] = set()
         self.view: View = {}  # empty unless the cluster compares them
         self.lacking: dict[str, str] = {}  # with why
         self.has_lost = False  # one of those, since its runs began
-        self._spill_dir, self._changed = spill_dir, changed
+        self._spill_dir, self._changed, self._moved = spill_dir, changed, moved
         self._others: list[View] = []
         self._changes, self._opened = select.poll(), contextlib.ExitStack()
 
@@ -75,9 +81,19 @@ class Comparison:
             self._look()
         return not self.has_lost
 
+    def has_taken_from(self, client: View, old: View) -> bool:
+        """Whether that client's tasks may now find less than they did with that view."""
+        before, now = (
+            views.lacking_for_client(x, client, lambda _: True) for x in (old, self.view)
+        )
+        is_less = not (self.gone.isdisjoint(old) and set(now) <= set(before))
+        return is_less and views.is_elsewhere(self.view, client)
+
     def _look(self) -> None:
         old, self.view = self.view, self.now() or self.view
         if old and views.likeness(old) != views.likeness(self.view):
+            self.gone = self.gone.union(views.used(old)).difference(self.view)
+            self._moved(old)
             self._conclude(is_own=True)
 
     def _conclude(self, *, is_own: bool) -> None:

@@ -161,7 +161,8 @@ class _Worker:
         self._roster = self._analysts
         if self._analysts and not self._protection.has_analysts:
             self._protection.has_analysts = True
-            if self._gaps and self._policy.protects_paths and not self._policy.mounts:
+            is_bare = self._gaps and self._policy.protects_paths and not self._policy.mounts
+            if is_bare or self._protection.is_untraced:
                 self._protect_again()
         for server, principal in list(self._servers.items()):
             if not self._is_welcome(principal):

@@ -1,6 +1,7 @@
 """Decide what is hidden inside the ``allowance``. ``runtime.confinement`` holds tasks to both."""
 
 import contextlib
+import dataclasses
 import functools
 import logging
 import os
@@ -14,8 +15,9 @@ from msgspec.structs import replace
 from tidegraph.net.auth import issuing
 from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_folder
 from tidegraph.protocol.wire import NOT_CONFINED, Welcome
-from tidegraph.runtime.confinement import Policy, probe
+from tidegraph.runtime.confinement import Policy, failure_of, probe
 from tidegraph.runtime.confinement.paths import is_within, outermost, real_path
+from tidegraph.runtime.executor.tracing import try_tracing
 from tidegraph.runtime.worker.allowance import allow, busiest, links_among, named
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.library_cache import LibraryCache
@@ -44,6 +46,9 @@ class Protection:
         self._cache: LibraryCache | None = None
         if config.confine:
             self._allowed, self._gaps = probe()
+        # An unseen refusal might pass for a missing file, and an administrator may read all.
+        self.is_untraced = self._allowed.protects_paths and bool(failure_of(try_tracing))
+        self._unrefusing = self._allowed
 
     def policy(self, welcome: Welcome, log_folder: Path | None) -> tuple[Policy, list[str]]:
         """For executors from now on, and what their tasks can do all the same."""
@@ -53,10 +58,18 @@ class Protection:
         if not self._allowed.data:
             allowed, self._needed, alterable = allow(self._allowed, self._config)
             self._require_hidden(allowed)
+            everything = dataclasses.replace(
+                self._config, read_only=(*self._config.read_only, Path("/"))
+            )
+            wider = allow(self._allowed, everything).policy if self.is_untraced else allowed
             self._cache = LibraryCache()
             self._allowed = replace(allowed, cache=self._cache.path)
+            self._unrefusing = replace(wider, cache=self._cache.path)
             self._gaps += self._gap("alter", alterable)
         config, policy, gaps = self._config, self._allowed, list(self._gaps)
+        if self.is_untraced and not self.has_analysts and not policy.shows("/"):
+            policy = self._unrefusing
+            gaps.append("read undeclared folders (tracing is refused, and there are no analysts)")
         for folder in filter(None, own := (log_folder, config.log.ship_to, config.spill_dir)):
             with contextlib.suppress(OSError):  # only what exists can be hidden
                 folder.mkdir(parents=True, exist_ok=True)
@@ -107,7 +120,7 @@ class Protection:
         ), gaps
 
     def issued_in_sight(self) -> list[str]:
-        return list(filter(self._allowed.shows, issuing.named_in(*self._lists)))
+        return list(filter(self._unrefusing.shows, issuing.named_in(*self._lists)))
 
     def close(self) -> None:
         if self._cache is not None:

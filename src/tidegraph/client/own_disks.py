@@ -1,0 +1,51 @@
+"""Name what this machine's own storage holds, since it may be the workers' file server.
+
+Nothing says which of it tasks need. A worker that lacks some fails the runs that look for it.
+"""
+
+import contextlib
+import functools
+import os
+import re
+from pathlib import Path
+from typing import Final
+
+from tidegraph.graph import views
+from tidegraph.graph.recipes.environment import AND_MORE, Disk
+from tidegraph.graph.recipes.sources import Version, version_of
+
+_EXPORTS: Final = "/var/lib/nfs/etab"  # what an NFS server is serving
+_SOFTWARE: Final = re.compile(r"/(opt|var|nix)(/|$)")  # where libraries try for optional parts
+_MOST_NAMES: Final = 500
+
+
+def describe(view: views.View) -> tuple[Disk, ...]:
+    """Each disk or exported folder that is not empty."""
+    served = {x for x in _exported(version_of(_EXPORTS)) if not views.storage_at(view, x)[0]}
+    folders = sorted(served.union(x for x in views.disks(view) if not _SOFTWARE.match(x)))
+    return _listed(tuple((x, x in served, version_of(x)) for x in folders))
+
+
+@functools.lru_cache(1)
+def _exported(_version: Version) -> list[str]:
+    with contextlib.suppress(OSError):
+        named = re.findall(r"(?m)^/\S+", os.fsdecode(Path(_EXPORTS).read_bytes()))
+        return [x for name in named if (x := name.replace(r"\040", " ")).isprintable()]
+    return []
+
+
+@functools.lru_cache(1)
+def _listed(folders: tuple[tuple[str, bool, Version], ...]) -> tuple[Disk, ...]:
+    found, room = [], _MOST_NAMES
+    for folder, is_served, _ in folders:
+        names: list[bytes] = []
+        with contextlib.suppress(OSError), os.scandir(os.fsencode(folder)) as entries:
+            for entry in entries:
+                names += [entry.name] * (not entry.name.startswith((b".", b"lost+found")))
+                if len(names) > room:
+                    names = [AND_MORE]
+                    break
+        if names:
+            found.append(Disk(folder, tuple(names), is_served))
+            room = max(room - len(names), 0)
+    return tuple(found)
