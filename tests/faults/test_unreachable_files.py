@@ -165,8 +165,8 @@ def as_a_file_server(rig, monkeypatch, data, kind):
         (exports := rig.folder / "etab").write_text(f"{data}\t*(rw,sync)\n")
         monkeypatch.setattr(own_disks, "_EXPORTS", str(exports))
     monkeypatch.setattr(views, "own", lambda: view)
-    listed = own_disks.describe(view)
-    monkeypatch.setattr(own_disks, "describe", lambda _: listed)
+    listed = own_disks.describe(view, "")
+    monkeypatch.setattr(own_disks, "describe", lambda *_: listed)
     return data.rename(rig.folder / "served")
 
 
@@ -194,6 +194,33 @@ def test_what_only_the_scripts_machine_has_is_not_found_missing(rig, monkeypatch
     assert run(rig.client, scratch) == (["a"], False, f"{data}/days")
     (served / "days").rename(data / "days")
     assert all(run(rig.client, look) for look in looks)
+
+
+def test_nor_is_what_lies_in_its_working_folder(rig):
+    script = """if True:
+        import glob, os, subprocess, sys, tidegraph
+        here = os.getcwd()
+        looks = (
+            lambda: glob.glob("*.nc"),
+            lambda: os.path.exists(f"{here}/a.nc"),
+            lambda: subprocess.getoutput("cat a.n? 2>&-"),
+            lambda: os.path.exists("optional.cfg") or glob.glob("*.csv"),
+            lambda: subprocess.check_output([sys.executable, "-c", "import csv"]),
+        )
+        with tidegraph.Client(sys.argv[1]) as client:
+            for look in looks:
+                print("cannot see" in str(client.submit(look).exception()))
+    """
+    (top := rig.folder / "laptop").mkdir()
+    (kernel := rig.folder / "kernel").write_text(str(uuid.uuid4()))
+    within = mounting(
+        f"-t tmpfs none {top} && mkdir {top}/own && cd {top}/own && touch a.nc"
+        f" && mount --bind {kernel} /proc/sys/kernel/random/boot_id"
+    )
+    rig.start(1)
+    command = [*within, sys.executable, "-c", script, rig.cluster_file]
+    shown = subprocess.check_output(command, text=True, timeout=PATIENCE)
+    assert shown.split() == ["True"] * 3 + ["False"] * 2
 
 
 @pytest.mark.parametrize("kind", ["disk", "export"])

@@ -19,25 +19,27 @@ _SOFTWARE: Final = re.compile(r"/(opt|var|nix)(/|$)")  # where libraries try for
 _MOST_NAMES: Final = 500
 
 
-def describe(view: views.View) -> tuple[Disk, ...]:
-    """Each disk or exported folder that is not empty."""
-    served = {x for x in _exported(version_of(_EXPORTS)) if not views.storage_at(view, x)[0]}
-    folders = sorted(served.union(x for x in views.disks(view) if not _SOFTWARE.match(x)))
-    return _listed(tuple((x, x in served, version_of(x)) for x in folders))
+def describe(view: views.View, cwd: str) -> tuple[Disk, ...]:
+    """Those that are not empty. No network's storage is touched, since it may hang."""
+    kinds = dict.fromkeys(filter(None, (cwd, os.path.expanduser("~"))), "folder")
+    kinds |= {x: "disk" for x in sorted(views.disks(view)) if not _SOFTWARE.match(x)}
+    kinds |= dict.fromkeys(_exported(version_of(_EXPORTS)), "served")
+    own = (x for x in kinds if x.isprintable() and views.is_local(view, x))
+    return _listed(tuple((x, kinds[x], version_of(x)) for x in own))
 
 
 @functools.lru_cache(1)
 def _exported(_version: Version) -> list[str]:
     with contextlib.suppress(OSError):
         named = re.findall(r"(?m)^/\S+", os.fsdecode(Path(_EXPORTS).read_bytes()))
-        return [x for name in named if (x := name.replace(r"\040", " ")).isprintable()]
+        return [name.replace(r"\040", " ") for name in named]
     return []
 
 
 @functools.lru_cache(1)
-def _listed(folders: tuple[tuple[str, bool, Version], ...]) -> tuple[Disk, ...]:
+def _listed(folders: tuple[tuple[str, str, Version], ...]) -> tuple[Disk, ...]:
     found, room = [], _MOST_NAMES
-    for folder, is_served, _ in folders:
+    for folder, kind, _ in folders:
         names: list[bytes] = []
         with contextlib.suppress(OSError), os.scandir(os.fsencode(folder)) as entries:
             for entry in entries:
@@ -46,6 +48,6 @@ def _listed(folders: tuple[tuple[str, bool, Version], ...]) -> tuple[Disk, ...]:
                     names = [AND_MORE]
                     break
         if names:
-            found.append(Disk(folder, tuple(names), is_served))
+            found.append(Disk(folder, tuple(names), kind))
             room = max(room - len(names), 0)
     return tuple(found)

@@ -61,6 +61,11 @@ def disks(view: View) -> list[str]:
     return [x for x, storage in likeness(view) if x != "/" and not storage.startswith(_REMOTE)]
 
 
+def is_local(view: View, path: str) -> bool:
+    storage = _around(view, path)[1]
+    return bool(view) and not storage.startswith((_REMOTE, _UNUSED))
+
+
 def may_lack(ours: View, theirs: View, folder: str) -> bool:
     """One on another machine's own disk. Not if we have, or can get, a mount at that very place."""
     point, storage = _around(ours, folder)

@@ -20,6 +20,7 @@ from tidegraph.graph.recipes.environment import AND_MORE, Environment, unpack_pr
 from tidegraph.protocol.begun import LONGEST_PATH
 from tidegraph.protocol.control import Unseen
 from tidegraph.protocol.wire import Look
+from tidegraph.runtime.confinement import NOWHERE
 from tidegraph.runtime.executor.absent_arrays import is_absent
 
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
@@ -50,16 +51,22 @@ def require(ours: views.View, clients: views.View) -> None:
 def lacked_disks(
     ours: views.View, gone: list[str], client: Environment
 ) -> tuple[dict[str, set[bytes]], list[str]]:
-    """The client's own disks, and mounts that have gone from here, with the names that we lack.
+    """The client's own storage, and mounts that have gone from here, with the names that we lack.
 
     Then those of them that were surely meant to be mounted here.
     """
     theirs, lacked, meant = dict(client.mounts), {}, []
-    for folder, names, is_served in client.disks:
-        if views.may_lack(ours, theirs, folder) and (absent := _absent(ours, folder, names)):
-            if (has_place := os.path.isdir(folder)) or is_served:
+    for folder, names, kind in client.disks:
+        if kind == "folder":
+            may_lack = views.is_elsewhere(ours, theirs) and views.is_local(ours, folder)
+            if may_lack and not os.path.lexists(folder):
+                lacked[folder] = set(names)
+        elif views.may_lack(ours, theirs, folder) and (absent := _absent(ours, folder, names)):
+            if (has_place := os.path.isdir(folder)) or kind == "served":
                 lacked[folder] = absent
-            meant += [folder] * (has_place and is_served and _is_bare(folder))
+            meant += [folder] * (has_place and kind == "served" and _is_bare(folder))
+    if client.cwd in lacked and not os.path.lexists(client.cwd):  # so relative paths start there
+        lacked[os.path.realpath(NOWHERE)] = lacked[client.cwd]
     gone = [x for x in gone if views.is_elsewhere(ours, theirs) and _is_bare(x)]
     return lacked | {x: {AND_MORE} for x in gone}, meant + gone
 

@@ -181,6 +181,8 @@ def _refusal(
             "that, or keep it where workers can read it"
         )
     if disk := next((x for x, absent in disks.items() if _misses(path, use, x, absent)), ""):
+        if disk.startswith("/proc/"):  # where relative paths start
+            path, disk = f".{path[len(disk) :]}", "of your working folder"
         return f"this worker cannot see {path}: it lacks the mount {disk}. {ADVICE}"
     lacked = next((x for x in folders if x not in disks and is_within(path, [x])), "")
     if not lacked or "/." in path[len(lacked) :] or os.path.lexists(path):

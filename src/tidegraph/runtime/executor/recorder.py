@@ -297,10 +297,13 @@ class _Recorder:
 
     def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
         real = self._tracer.path(stop, *shape.path, _SOFTWARE)
+        opens = shape.kind is Kind.OPEN
+        if opens and (disk := os.fsdecode(real or b"")) in near.disks:
+            opens = self._reads.lists(stop.thread, disk, stop.arguments[shape.flags])
         self._missed = near_modules.judge(
             near,
             real or os.path.normpath(self._tracer.last_text),  # as for a path within an archive
-            opens=shape.kind is Kind.OPEN,
+            opens=opens,
             is_a_programs=lambda: not os.path.exists(f"/proc/{self._executor}/task/{stop.thread}"),
         )
 

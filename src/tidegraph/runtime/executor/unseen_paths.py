@@ -19,6 +19,7 @@ from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.confinement.paths import is_within
 from tidegraph.runtime.executor import due_mounts, path_uses, recording
+from tidegraph.runtime.executor.file_watch import unwatched
 from tidegraph.runtime.executor.journal import UNSEEN
 from tidegraph.runtime.executor.path_uses import Outcome
 from tidegraph.runtime.executor.system_calls import JUDGED, stop_at_reads
@@ -117,13 +118,19 @@ class Reads:
         path = os.fsdecode(os.path.realpath(opened) if os.path.islink(opened) else opened)
         if not _refused(path):
             return False
-        if not (is_listing := bool(flags & os.O_DIRECTORY)) and os.path.isdir(path):
-            return False  # as `find` keeps its working folder
-        is_pythons = is_listing and not self._is_the_executors(thread) and _is_python(thread)
-        if is_pythons and _is_at(f"/proc/{thread}/cwd", path):
+        is_listing = self.lists(thread, path, flags)
+        if not is_listing and os.path.isdir(path):
             return False
+        is_pythons = is_listing and not self._is_the_executors(thread) and _is_python(thread)
         self.noted.append((os.fsencode(path), is_pythons))
         return True
+
+    def lists(self, thread: int, folder: str, flags: int) -> bool:
+        """Not as ``find`` keeps its working folder, or as another Python searches its own."""
+        if not flags & os.O_DIRECTORY:
+            return False
+        is_pythons = not self._is_the_executors(thread) and _is_python(thread)
+        return not (is_pythons and _is_at(f"/proc/{thread}/cwd", folder))
 
     def take(self, withdrawn: bytes) -> list[tuple[bytes, bool]]:
         if not withdrawn:
@@ -159,6 +166,6 @@ def _is_python(thread: int) -> bool:
 
 
 def _is_empty(folder: str) -> bool:
-    with contextlib.suppress(PermissionError):
+    with unwatched(), contextlib.suppress(OSError):
         return not os.path.exists(folder) or set(os.listdir(folder)) <= {HOME}
     return False
