@@ -215,6 +215,7 @@ class Execute(Record):
     bulky: bool = False  # its graph has large values, so it may go on for longer
     retried: bool = False  # as in ``Assign``
     cores: int = 1  # slots that it takes, and so threads that it may use
+    turn: float = 0.0  # seconds for which it may go on, besides the usual few thousandths
 
     def unit_at(self, position: int) -> range:
         """The positions of the runs that are reported together with this one."""

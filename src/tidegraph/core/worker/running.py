@@ -72,6 +72,7 @@ SPILLING_STAGING_SHARE: Final = 0.1  # in place of ``STAGING_SHARE``, for inputs
 STARVED_AFTER: Final = 0.5
 BATCH_MICROS: Final = 3000
 BATCH_RUNS: Final = 256
+LONGEST_TURN_MICROS: Final = 40_000
 _MANY_READERS: Final = 8
 _FIRST: Final = 1 << 31  # more than any task's number
 _COMING: Final = WANTED, FETCHING, LOADING
@@ -324,7 +325,8 @@ def _slots_left(w: WorkerState, user: str) -> int:
 
 def _take_batch(w: WorkerState, lane: Lane, free: int) -> dict[int, Run]:
     """Take a slot's share of the ready runs, each followed by readers that it makes ready."""
-    runs, values, ready, limit = w.runs, w.values, lane.ready, lane.batch_limit
+    runs, values, ready = w.runs, w.values, lane.ready
+    limit = min(BATCH_RUNS, lane.batch_limit * (BATCH_MICROS + lane.passed_by) // BATCH_MICROS)
     share = -(-len(ready) // free)
     unmet: dict[int, int] = {}
     batch: dict[int, Run] = {}
@@ -391,8 +393,10 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             lane.bulky,
             lane.retried,
             needs.cores(first),
+            lane.passed_by / 1e6,
         )
     )
+    lane.passed_by = 0
 
 
 def on_grant(w: WorkerState, grant: Grant) -> None:
@@ -487,6 +491,8 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
         for run in w.runs.values():  # its neighbours may be as slow, whatever was expected
             if run.lane is lane:
                 run.micros = 0
+    if (longest := max(news.micros)) > BATCH_MICROS:
+        _lengthen_turns(w, lane, min(longest, LONGEST_TURN_MICROS))
     if lane.prompt and affordable >= len(news.micros):
         w.hurried = False  # that kept nobody waiting
     if uploads:
@@ -499,6 +505,16 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     if passed:
         w.counters["values passed on"] += len(passed)
         finished.passed_on = tuple(passed)
+
+
+def _lengthen_turns(w: WorkerState, passing: Lane, micros: int) -> None:
+    """A lane of quick tasks that has waited behind a long run has as long a turn itself.
+
+    Otherwise lanes would share turns, and not time. Nobody waits longer than for another such run.
+    """
+    for lane in w.turns.values():
+        if lane is not passing and not lane.bulky:
+            lane.passed_by = max(lane.passed_by, micros)
 
 
 def _requeue(w: WorkerState, slot: Slot, names: list[int]) -> None:

@@ -103,6 +103,7 @@ class Batch(Record):
     retried: bool = False  # as in ``Assign``
     edition: int = 0  # as in ``Heirs``
     is_known: bool = False  # as in ``Preamble``
+    turn: float = 0.0  # as in ``Execute``
 
 
 class Blob(Record):

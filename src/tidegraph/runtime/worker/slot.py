@@ -193,6 +193,7 @@ class Slot:
             submitted=submitted,
             retried=execute.retried,
             is_known=is_known,
+            turn=execute.turn,
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))
@@ -207,7 +208,7 @@ class Slot:
             self._loop.call_later(_WATCH_SECONDS, self._watch, 0, 0.0)
         if len(assignments) > 1:
             wait = _BULKY_HARVEST_SECONDS if execute.bulky else _HARVEST_SECONDS
-            self._harvest = self._loop.call_later(wait, self._harvest_early)
+            self._harvest = self._loop.call_later(execute.turn + wait, self._harvest_early)
 
     def kill(self, generation: int) -> None:
         if generation == self.generation and (executor := self._executor) is not None:

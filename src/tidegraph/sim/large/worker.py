@@ -139,7 +139,7 @@ class Worker(Machine):
             self._fleet.parts |= dict.fromkeys(order.assignments, len(graph.exchanges[0].parts))
         made = {x: combine(self.values[y][0] for y in ys) for x, ys in order.gathers.items()}
         for task, name, inputs in zip(order.tasks, order.assignments, order.inputs, strict=True):
-            limit = io.UNIT_SECONDS if len(runs) <= last_reader else _BATCH_SECONDS
+            limit = io.UNIT_SECONDS if len(runs) <= last_reader else _BATCH_SECONDS + order.turn
             if seconds >= limit or world.now >= self._lease_until:
                 break
             last_reader = max(last_reader, order.inner.get(name, -1))
@@ -154,9 +154,9 @@ class Worker(Machine):
         self._inner[order.slot] = {name for name, at in order.inner.items() if at < len(runs)}
         world.usage[order.graph][int(start)] += int(seconds * 1e6)
         report = partial(self._report_runs, order.slot, order.generation)
-        if seconds > _HARVEST_SECONDS and len(order.tasks) > 1:
+        if seconds > order.turn + _HARVEST_SECONDS and len(order.tasks) > 1:
             world.at(
-                start + _HARVEST_SECONDS,
+                start + order.turn + _HARVEST_SECONDS,
                 report,
                 len(runs) - order.unit_at(len(runs) - 1).start,
                 skipped,

@@ -62,7 +62,7 @@ class Batch:
         return [name for name in self.news.passed_on if self.order.inner[name] >= position]
 
     def may_go_on(self, now: float) -> bool:
-        is_early = self.seconds < _BATCH_SECONDS
+        is_early = self.seconds < _BATCH_SECONDS + self.order.turn
         if self.held(self.next):
             is_early = now < self.began + io.UNIT_SECONDS
         return is_early and self.next < self.allowed and not self.is_cut_short
