@@ -41,6 +41,7 @@ from tidegraph.runtime.executor.journal import (
     STOPPING,
     TASK,
     UNSEEN,
+    WOKEN,
     Journal,
     clock,
 )
@@ -171,6 +172,7 @@ class _Recorder:
         while True:
             is_looking = (self._log.unclosed or self._log.updated) and not self._is_stopping()
             stops = self._tracer.wait(max(due - time.monotonic(), 0) if is_looking else None)
+            self._words[WOKEN] = 1
             self._catch_up()
             if held := [(stop, call) for stop in stops if (call := self._consider(stop))]:
                 self._record(held)
