@@ -136,3 +136,16 @@ def test_a_later_user_waits_for_one_long_run_and_not_for_those_behind_it():
     world.run_for(9.0)
     runs = [executor.running() for w in world.workers.values() for executor in w.executors]
     assert sum(run[0] is later for run in runs if run) >= 3
+
+
+@pytest.mark.parametrize("seconds", [0.01, 0.02, 0.035])
+def test_a_chain_of_quick_tasks_shares_a_slots_time_and_not_its_turns(seconds):
+    world = cluster(1, audit_stride=1000)
+    world.add_client("ada").submit(flat("steady", 2000, seconds))
+    world.run_for(1.0)
+    inputs = [[], *([task] for task in range(2999))]
+    chain = Plan("chain", inputs, [4e-4] * 3000, [8] * 3000, [0] * 3000)
+    job, began = world.add_client("bob").submit(chain), world.now
+    while not job.outcome:
+        world.run_for(0.05)
+    assert job.outcome == "answered" and world.now - began < 1.35 * (2 * 1.2)
