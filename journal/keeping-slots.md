@@ -43,7 +43,7 @@ A scheduler that was killed leaves a log, which replays only if every step decid
 ## What is left
 
 - A block can still be queued behind a long run that has just begun. That is most of the 10 s beside tasks of 5 s.
-- Tasks shorter than a window (40 ms) are not kept out, and a worker's lanes take turns by batch and not by time. So one chain beside tasks of 20 ms takes 4.0 s for 1.2 s of work.
+- Tasks shorter than a window (40 ms) are not kept out. A worker's lanes took turns by batch and not by time, which [has been mended](why-chaos-missed-its-bound.md).
 - This adds two mechanisms to the many that share slots. One rule of slots for each user, which workers honour, should replace them all.
 
 ## Chaos still missed its bound once

@@ -32,7 +32,7 @@ A replay of the scheduler's log shows two graphs of one client, each of 100,000 
 
 So the two ran in turn, each at about 1,800 to 2,400 tasks a second, and as fast as the other client's. A task took about 0.47 ms of a slot. The user had some twenty graphs and 32 to 52 of the 80 slot-seconds in each 8 s, and all users together had only 44 to 59. Chaos used 3.9 of its 6 cores. With only large graphs left, the cluster ran up to 12,000 tasks a second.
 
-**The cause is not known.** Three things are worth trying, and none has been:
+[The causes](why-chaos-missed-its-bound.md) were found later. These were the guesses then:
 
 - Find where a third of the slots' time goes, since it is billed to nobody.
 - Compare a task's cost under chaos with that before the three designs, when this job met its bound. A quiet benchmark found 1.4 processor seconds against 1.2 to 1.5.

@@ -1,0 +1,44 @@
+# Why chaos missed its bound
+
+**The problem.** Promise 4 gives a graph 60 s after the last fault. A job of two graphs of 100,000 trivial tasks took 60 to 106 s in chaos, now and then with 0.3.0 and in every run after [the three designs](three-designs-through-ci.md). [Earlier fixes](keeping-slots.md) had all been to the scheduler's fair order.
+
+## How it was found
+
+The scheduler's log showed each large graph's clock at the floor of its user's queue, all the time. So the scheduler already put those graphs first, and no weight could help them.
+
+The workers' logs had not been replayed before. For 60 s of the failed run:
+
+| A large graph | |
+|---|---|
+| Seconds for which it had runs on a worker; for which some were ready and waited for a slot | 157; 154 |
+| Tasks in a batch | 7 |
+| Slot seconds that it held; that its tasks took | 73; 37 |
+
+So the graph waited in the workers. And a task that unites two small sets took 0.47 ms, which nobody had questioned. Dumps of executors' stacks had 23 of 55 samples within batches in `shipped.take_changes`.
+
+## Two causes
+
+1. **A worker's lanes shared turns, and not time.** A batch of quick tasks lasts 3 ms, and the next lane's task 20 to 100. Now a lane that has waited behind a run has a turn as much longer as that run, up to 40 ms (`running._lengthen_turns`). Nobody waits longer than for one more such run, and beside only quick tasks nothing changes.
+2. **An executor that runs as root looked at every shipped folder after every task,** since permissions do not bind it. That was 30 calls of `lstat` in chaos, and 170 of a task's 280 µs. 0.3.0 did the same. Now it looks only if its recorder has been woken since, or it has a file or program open. With no recorder it looks as before.
+
+## What each gained
+
+Chaos's loaded phase was run without faults on six cores, while tests kept the machine's other 26 busy. The figures are seconds for that job, and vary with those tests.
+
+| Neither | Turns alone | Both |
+|---|---|---|
+| 106, in chaos itself | 109, 66, 59 | 22 |
+
+With both, chaos's worst recovery on that busy machine was 30 s.
+
+In the simulator, a chain with 1.2 s of work shares one slot with tasks of 10, 20 or 35 ms. A fair share gives 2.4 s. It took 4.2, 3.8 and 18.8 s, and with the turns alone takes 2.5, 2.5 and 2.7.
+
+## Wrong guesses
+
+- That a waiting reader should lend its weight to its source. The source was already first.
+- That the unbilled third of the slots' time was the cause. It is the hand-over of short batches on full processors, and longer turns alone did not mend the job.
+
+## What is left
+
+- A graph of chains stays on the one or two workers where its chains began, since a theft weighs only the ready tasks and not what follows them.
+- Chaos starts about eight executors a second, and we did not find out why.
