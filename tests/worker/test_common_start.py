@@ -1,5 +1,6 @@
 """Workers whose executors share one copy of the libraries behave like any others."""
 
+import contextlib
 import os
 import signal
 import sys
@@ -54,7 +55,8 @@ def test_a_crash_is_blamed_on_its_task(client):
 def test_a_fork_server_is_replaced(cluster, tmp_path):
     for worker in cluster.worker_pids:
         for child in psutil.Process(worker).children():
-            child.kill()
+            with contextlib.suppress(psutil.NoSuchProcess):  # it went with an earlier one
+                child.kill()
     with Client(cluster) as client:
         assert set(on_each_worker(client, tmp_path, os.getppid)) == set(cluster.worker_pids)
 
