@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.half_writers import is_named, text, tree, unless_there, values
 from tests.faults.rig import AMPLE, PATIENCE
@@ -141,6 +142,17 @@ def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, 
     else:
         with pytest.raises(TaskError, match=r"cannot watch files.*retries, or side_effects=False"):
             rig.client.get({"a": (once,)}, "a")
+
+
+@pytest.mark.slow
+@open_bug("V220: nothing else watches files")
+def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash):
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    arguments = unless_there, text, rig.folder / "day", crash
+    assert rig.client.submit(*arguments).exception(PATIENCE)
+    error = rig.client.submit(*arguments).exception(PATIENCE)
+    expect(error or values(text, rig.folder / "day") == [1, 1], "half a file was skipped")
 
 
 @pytest.mark.slow
