@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.support.tasks import waits_for
-from tidegraph import CannotRetry, Client, FutureCancelled, as_completed
+from tidegraph import CannotRetry, Client, FutureCancelled, GraphError, as_completed
 
 
 def meet(own, other):
@@ -58,6 +58,8 @@ def test_an_error_reaches_the_future_and_its_readers(client):
     assert future.status == "error" and isinstance(future.exception(), ZeroDivisionError)
     with pytest.raises(CannotRetry, match="wait=False"):
         future.retry()
+    with pytest.raises(GraphError, match="wait=False"):
+        client.recreate_error_locally(future)
 
 
 def test_the_job_is_cancelled_with_its_last_future(client, tmp_path):

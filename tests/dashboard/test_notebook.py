@@ -5,6 +5,7 @@ import re
 from jupyter_client.manager import run_kernel
 
 from tidegraph.client.naming import job_name
+from tidegraph.graph.writes.staging import folder_beside
 
 CELL = """
 import pathlib, time
@@ -78,3 +79,7 @@ def test_a_cluster_shows_itself(cluster):
 
 def test_a_jobs_name_has_no_password_of_a_url():
     assert re.fullmatch(r"test_notebook.py:\d+ → db", job_name(["postgresql://ada:secret@host/db"]))
+
+
+def test_a_job_that_saves_netcdf_is_named_by_its_file_and_not_its_draft():
+    assert job_name([folder_beside("/out/a.nc") + "/a.nc"]).endswith(" → out/a.nc")

@@ -108,13 +108,16 @@ def explain(
             return GraphLost(f"the persisted data behind {key!r} has failed or been freed")
         case Ending.UNREADABLE if at_most_once:
             reason = "is marked at_most_once, and no worker can read its saved result. That is kept"
-            advice = "start a worker that sees --checkpoint-dir and has the memory, and retry"
+            advice = (
+                "start a worker that sees --checkpoint-dir or the bucket and has the memory, "
+                "and retry"
+            )
             return TaskError(key, f"{reason}: {advice}")
         case Ending.UNREADABLE:
             return GraphLost(
                 f"the persisted data behind {key!r} could not be made again as it was, and no "
                 "worker can read its checkpoint. That is kept: start a worker that sees "
-                "--checkpoint-dir and has the memory for it"
+                "--checkpoint-dir or the bucket, and has the memory for it"
             )
         case Ending.NAME_TAKEN:
             return KeyError("another dataset has taken that name meanwhile")

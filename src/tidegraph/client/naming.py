@@ -28,7 +28,8 @@ def job_name(written: Iterable[str]) -> str:
         frame = frame.f_back
     place = script_name() if frame is None else _place(frame)
     paths = [(urlsplit(x).path if "://" in x else x).lstrip("/") for x in written]
-    output = "/".join(posixpath.commonpath(paths or [""]).split("/")[-2:])
+    steps = posixpath.commonpath(paths or [""]).split("/")
+    output = "/".join([x for x in steps if ".tidegraph-" not in x][-2:])  # not a draft's folder
     return f"{place} → {output}" if output else place
 
 

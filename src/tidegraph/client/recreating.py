@@ -59,7 +59,10 @@ def _call_again(future: Future) -> Any:
     while earlier:
         call = earlier[0].call
         if call.again is None:
-            raise GraphError(f"call {call.name!r} is at_most_once, or its arguments are not kept")
+            raise GraphError(
+                f"call {call.name!r} is at_most_once, or its arguments are not kept, or it came "
+                "from compute(wait=False). For that, give the job from client.submit instead"
+            )
         earlier = [key for key in call.again.frozen.inputs if key.call.status == "error"]
     function, keywords, arguments, inputs = call.again.frozen
     small = marshal.dumps([None] * len(inputs))
