@@ -3,6 +3,10 @@
 import re
 from pathlib import Path
 
+import click
+
+from tidegraph.cli import tidegraph
+
 _DOCS = Path(__file__).resolve().parent
 _FIRST = [
     "index",
@@ -18,7 +22,7 @@ _FIRST = [
     "deploying",
     "operating",
 ]
-_LAST = ["glossary", "architecture", "api", "contributing", "changelog"]
+_LAST = ["glossary", "architecture", "api", "commands", "contributing", "changelog"]
 _LINK_OUT = re.compile(r"(?<!!)\[([^\]]+)\]\((\.\./[^)#]*)[^)]*\)")
 
 
@@ -29,8 +33,15 @@ def on_config(config):
     config.nav = [f"{name}.md" for name in order if name in pages]
 
 
+def _helps(command, name="tidegraph", parent=None):
+    context = click.Context(command, parent, name, terminal_width=100)
+    yield f"## {context.command_path}\n\n```text\n{command.get_help(context)}\n```\n"
+    for own_name, own in getattr(command, "commands", {}).items():
+        yield from _helps(own, own_name, context)
+
+
 def on_page_markdown(markdown, **_):
-    """The rest of the repository is not on the site, so a link into it becomes a path.
+    """Fill in the commands' help, and turn each link into the rest of the repository into a path.
 
     A link to something that does not exist is left for the build to complain of.
     """
@@ -41,4 +52,6 @@ def on_page_markdown(markdown, **_):
             return link[0]
         return f"`{path}`" if text.strip("`/") in path else f"{text} (`{path}`)"
 
+    if "<!-- commands -->" in markdown:
+        return markdown.replace("<!-- commands -->", "\n".join(_helps(tidegraph)))
     return _LINK_OUT.sub(as_path, markdown)

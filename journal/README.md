@@ -190,6 +190,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [Where the time goes](where-the-time-goes.md)
 - [The nights that 0.3.0's manual reported](nights-of-0.3.0.md)
+- [One graph at a time, beside other systems](one-graph-at-a-time.md)
 - [The night on many machines, with units](night-on-units.md)
 - [A thousand machines](a-thousand-machines.md)
 - [The rebuilt scheduler on real processes](runs-of-the-rebuilt-scheduler.md)
@@ -226,5 +227,6 @@ N for needless failures, and K for what had been written down as a limit.
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
 - [A short manual, and what left it](short-manual.md)
 - [A manual that an analyst can read](plain-manual.md)
+- [The manual's first independent reading](reading-the-manual.md)
 - [A first use, from the README alone](first-use.md)
 - [One of each, and a trial of the architecture page](one-of-each.md)

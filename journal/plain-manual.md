@@ -2,7 +2,7 @@
 
 **The problem.** After [the last shortening](short-manual.md), each fix added a clause. The manual had 27,000 words, hardly any examples, no page for the usual job and no glossary. An independent review could not learn from it what to do. The aim was plain sentences, in under 16,000 words, with no limit, reason or upgrade step lost.
 
-**The aim for its length is missed: it has 28,200 words,** with the new features. Most pages are lists of limits, and a limit in a plain sentence is longer than in a compressed one.
+**The aim for its length is missed: it has 28,200 words,** with the new features. [A second try](reading-the-manual.md) followed. Most pages are lists of limits, and a limit in a plain sentence is longer than in a compressed one.
 
 | Option | Words | Verdict |
 |---|---|---|

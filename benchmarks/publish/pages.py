@@ -9,13 +9,14 @@ from pathlib import Path
 
 from benchmarks.publish import tables
 
-_DOCS = Path(__file__).parents[2] / "docs"
+_ROOT = Path(__file__).parents[2]
 _BLOCK = re.compile(r"^(<!-- table: (\w+) -->\n).*?^<!-- end -->", re.DOTALL | re.MULTILINE)
 
 
 def stale_pages() -> dict[Path, str]:
     """The pages that are out of date, with what each should say."""
-    pages = {page: page.read_text() for page in _DOCS.glob("*.md")}
+    paths = [*_ROOT.glob("docs/*.md"), _ROOT / "journal" / "one-graph-at-a-time.md"]
+    pages = {page: page.read_text() for page in paths}
     return {page: new for page, old in pages.items() if (new := _BLOCK.sub(_filled, old)) != old}
 
 

@@ -52,7 +52,20 @@ class PythonMismatch(ClusterError):
 
 
 class CannotRetry(TidegraphError):
-    """What failed is no longer kept, or could not go on safely. Nothing was changed."""
+    """What failed is no longer kept, or could not go on safely. Nothing was changed.
+
+    It cannot go on if:
+
+    - an ``at_most_once`` task had begun and not finished;
+    - the target has been written since. In a bucket or database, only this cluster's writes are
+      seen;
+    - the failure undid the writes, as for a netCDF file;
+    - a future came from ``compute(wait=False)``, or its arguments had to make room;
+    - the graph was not all sent;
+    - the error is from only one step of a call, such as finding divisions before ``to_parquet``.
+      Only Dask's and xarray's own loads and writers can be resumed, and functions that end with
+      one. ``to_icechunk`` and ``np.asarray`` cannot.
+    """
 
 
 class JobCancelled(TidegraphError):

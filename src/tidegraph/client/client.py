@@ -401,6 +401,9 @@ class Client(Publishing, SettingAside):
         """Run the task that failed in this process, on its inputs, so that ``pdb`` can see them.
 
         It takes whatever ``retry`` does. If the task does not raise here, this returns its value.
+        Unseeded inputs may differ here, and your script's classes are used as they are now. It
+        makes none of Dask's writes. It refuses an ``at_most_once`` task, and a task whose lost
+        inputs would take over 2,000 tasks at once to make again.
         """
         from tidegraph.client.recreating import recreate  # which most programs never need
 

@@ -99,6 +99,9 @@ class Publishing:
         """What was published, with its chunks still on the cluster, or else ``KeyError``.
 
         **Opening another user's runs their code as you**, so you must name its ``owner``.
+        You then get copies of the owner's classes. In a dataset of your own, objects take the
+        classes and sentinels that now have the same names, in tasks too. Tasks raise if those
+        classes and their globals exceed 2 MiB.
         """
         connection = self._connection
         while True:

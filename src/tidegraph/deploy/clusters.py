@@ -29,7 +29,22 @@ class BatchCluster(Cluster):
         n_workers: how many to ask for at once.
         cluster_file: a running scheduler's own file, to give that the workers. They are then
             confined, and outlive this process if it is killed.
-        options: dask-jobqueue's, such as ``cores``, ``memory``, ``queue`` and ``walltime``.
+        options: those below. Any other is refused before a job is submitted.
+
+    - As in dask-jobqueue, and by their former names: ``cores``, ``memory``, ``processes``,
+      ``queue``, ``account``, ``walltime``, ``interface``, ``local_directory``, ``log_directory``,
+      ``job_name``, ``job_script_prologue``, ``job_extra_directives``, ``job_directives_skip``,
+      ``shebang``, ``python`` and ``config_name``.
+    - ``worker_extra_args``: those of ``tidegraph worker``. Leave out ``--lifetime``, since jobs
+      drain before their walltime by themselves.
+    - ``shared_temp_directory``: where the scheduler keeps its files until it closes, by default
+      the working folder. The nodes must see it.
+    - ``scheduler_options``: ``host``, ``interface``, ``port``, ``dashboard_address``,
+      ``checkpoint_dir``, ``shared`` and ``compare_mounts``.
+    - ``drain_grace``: seconds for a job to hand over its data, by default 30.
+    - ``commands``: a site's own, such as ``{"qsub": "site-qsub --fast"}``.
+    - ``name``, ``nanny``, ``death_timeout``, ``silence_logs``, ``security`` and ``protocol`` are
+      ignored. Links are always authenticated, and encrypted off loopback.
     """
 
     job_cls: ClassVar[type[BatchJob]]
