@@ -144,6 +144,26 @@ def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, 
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("write", [text, half_writers.by_netcdf4])
+def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not(rig, crash, write):
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    first, second, submit = rig.folder / "first", rig.folder / "second", rig.client.submit
+
+    def both():
+        unless_there(write, first, int)
+        unless_there(write, second, crash)
+
+    assert submit(both).exception(PATIENCE)
+    assert is_named(second, submit(both).exception(PATIENCE))
+    assert is_named(second, submit(second.read_bytes).exception(PATIENCE))
+    submit(first.read_bytes).result(PATIENCE)
+    submit(write, second, int).result(PATIENCE)
+    submit(both).result(PATIENCE)
+    assert values(write, first) == values(write, second) == [1, 1]
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("lack", ["size=1m", "nr_inodes=200"])
 def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack):
     def fill_and_crash():

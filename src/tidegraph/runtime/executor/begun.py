@@ -18,6 +18,7 @@ from tidegraph.protocol.begun import BegunFile, Event, Filling, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import (
+    blind_writes,
     file_uses,
     file_watch,
     recording,
@@ -100,6 +101,7 @@ class BegunFiles:
         if is_known or self._is_known:
             self._words[OUTLETS] = 1
         self.is_in_batch, self._is_known = True, is_known
+        blind_writes.is_on = not (recording.is_on or is_known)
         if recording.is_on and not is_known:
             stop_at(looks=False)
 
@@ -129,7 +131,7 @@ class BegunFiles:
             elif recording.is_on and (inherits or self._told != self._to_tell()):
                 self._tell_recorder(run)
             if self.left.watched:
-                file_uses.mind_listings()
+                file_uses.mind_listings() if recording.is_on else file_uses.mind_looks()
                 store_uses.mind_readers(self._wrote_chunk)
 
     def ask_leave(self, *, has_writers: bool) -> None:

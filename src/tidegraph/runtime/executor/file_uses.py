@@ -20,6 +20,7 @@ from typing import Any, Final
 
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import (
+    blind_writes,
     early_reads,
     file_watch,
     near_modules,
@@ -117,12 +118,18 @@ def _use_in(mode: Any) -> Use:
     return Use.WRITE if isinstance(mode, str) and set(mode) & set("wxa+") else Use.READ
 
 
+def _report_opening(file: Any, mode: Any) -> None:
+    report(file, use := _use_in(mode))
+    if use is Use.WRITE:
+        blind_writes.note(file, mode)
+
+
 def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) -> Any:
     use = Use.READ if mode in ("r", "rb") else _use_in(mode)
     if use is Use.READ and scratch_files.drawn and isinstance(file, str | os.PathLike):
         scratch_files.note_read(os.fspath(file))
     if use is Use.WRITE or file_watch.minds_reads():
-        report(file, use)
+        _report_opening(file, mode)
     name = os.fspath(file) if isinstance(file, str | os.PathLike) else None
     if use is Use.WRITE and name and recording.is_on and _read.get(name) == _words[RUNNING]:
         recording.ask(recording.Updates(os.fsencode(os.path.realpath(name))))
@@ -183,7 +190,7 @@ def _lists(original: Any, path: Any = None) -> Any:
 
 def _report_handle(args: tuple[Any, ...], named: dict[str, Any], parameter: str) -> None:
     mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode")
-    report(args[0] if args else named.get(parameter), _use_in(mode))
+    _report_opening(args[0] if args else named.get(parameter), mode)
 
 
 def _handle(parameter: str) -> Hook:
@@ -235,7 +242,7 @@ def _stand_in(module: str, parameter: str) -> Hook:
 
 def _logs_to(original: Any, handler: logging.FileHandler, *args: Any) -> Any:
     """A log tells of the lost run too, so it is never undone, and many tasks may share it."""
-    with recording.unrecorded():
+    with recording.unrecorded(), blind_writes.logging():
         return original(handler, *args)
 
 
