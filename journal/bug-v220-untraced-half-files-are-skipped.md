@@ -8,12 +8,14 @@
 
 **In 2cd11efb.** Its guarantees cover this case, by hooks that need no tracing. That release was not run on it.
 
-**Options.** None was built.
+**Fix, in part.** The hooks on `open` and on four libraries' files had stayed, for other reasons. With no recorder they now put each file that is made or emptied on record, as for remote files, and looks are hooked once one is left (`executor/blind_writes.py`). A file is whole once its run returns, or has closed it and opens another. So the last one may be named though it was finished. Nothing is guessed from a command's words, so a program's files stay unseen: there the lost run's own error is all that tells of them.
+
+**Options for the rest.** None was built.
 
 | Rule | Against it |
 |---|---|
-| Keep the hooks for such workers | It brings back the guesses that the recorder removed, as a second way to do one thing |
+| Take each word of a command for a file | It brings back the guesses that the recorder removed, which were wrong in 30 kills of 100 |
 | Run no analyst's code on such a worker, unless it has `side_effects=False` | It refuses ordinary right programs there |
 | Have the lost run's error say that its files must be checked by hand | Tonight's script does not read last night's error |
 
-**Test.** `test_where_tracing_is_refused_no_later_job_skips_a_half_written_file`, which is expected to fail.
+**Test.** `test_where_tracing_is_refused_no_later_job_skips_a_half_written_file`, which is expected to fail for a program.

@@ -144,15 +144,43 @@ def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, 
             rig.client.get({"a": (once,)}, "a")
 
 
+def by_a_program(path, midway):
+    subprocess.run(["sh", "-c", 'echo 1 >"$0"', path], check=True)
+    midway()
+    subprocess.run(["sh", "-c", 'echo 1 >>"$0"', path], check=True)
+
+
 @pytest.mark.slow
-@open_bug("V220: nothing else watches files")
-def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash):
+@pytest.mark.parametrize(
+    "write", [text, pytest.param(by_a_program, marks=open_bug("V220: nothing watches programs"))]
+)
+def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash, write):
     rig.start()
     rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
-    arguments = unless_there, text, rig.folder / "day", crash
+    arguments = unless_there, write, rig.folder / "day", crash
     assert rig.client.submit(*arguments).exception(PATIENCE)
     error = rig.client.submit(*arguments).exception(PATIENCE)
     expect(error or values(text, rig.folder / "day") == [1, 1], "half a file was skipped")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [text, half_writers.by_netcdf4])
+def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not(rig, crash, write):
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    first, second, submit = rig.folder / "first", rig.folder / "second", rig.client.submit
+
+    def both():
+        unless_there(write, first, int)
+        unless_there(write, second, crash)
+
+    assert submit(both).exception(PATIENCE)
+    assert is_named(second, submit(both).exception(PATIENCE))
+    assert is_named(second, submit(second.read_bytes).exception(PATIENCE))
+    submit(first.read_bytes).result(PATIENCE)
+    submit(write, second, int).result(PATIENCE)
+    submit(both).result(PATIENCE)
+    assert values(write, first) == values(write, second) == [1, 1]
 
 
 @pytest.mark.slow
