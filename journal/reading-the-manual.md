@@ -24,8 +24,8 @@ The README and every page of 2cd11efb for analysts and operators were read besid
 | What is left | Words |
 |---|---|
 | For beginners: the README, the tutorial, the nightly job, the rules and the glossary | 2,691 |
-| Promises and their limits: guarantees, writers, files, and what tasks inherit | 6,343 |
-| Other pages for analysts | 4,981 |
+| Promises and their limits: guarantees, writers, files, and what tasks inherit | 6,339 |
+| Other pages for analysts | 4,985 |
 | For operators | 5,693 |
 | The changelog and the known issues | 4,597 |
 | For developers | 2,465 |
