@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import subprocess
 import time
 
 import numpy as np
@@ -20,6 +21,12 @@ def text(path, midway):
         print(1, file=file, flush=True)
         midway()
         print(1, file=file)
+
+
+def by_a_program(path, midway):
+    subprocess.run(["sh", "-c", 'echo 1 >"$0"', path], check=True)
+    midway()
+    subprocess.run(["sh", "-c", 'echo 1 >>"$0"', path], check=True)
 
 
 def by_pandas(path, midway):

@@ -11,7 +11,7 @@ import pytest
 
 from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
-from tests.faults.half_writers import is_named, text, tree, unless_there, values
+from tests.faults.half_writers import by_a_program, is_named, text, tree, unless_there, values
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import TaskError
@@ -144,12 +144,6 @@ def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, 
             rig.client.get({"a": (once,)}, "a")
 
 
-def by_a_program(path, midway):
-    subprocess.run(["sh", "-c", 'echo 1 >"$0"', path], check=True)
-    midway()
-    subprocess.run(["sh", "-c", 'echo 1 >>"$0"', path], check=True)
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "write", [text, pytest.param(by_a_program, marks=open_bug("V220: nothing watches programs"))]
@@ -158,9 +152,10 @@ def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, cr
     rig.start()
     rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
     arguments = unless_there, write, rig.folder / "day", crash
-    assert rig.client.submit(*arguments).exception(PATIENCE)
+    assert "cannot watch files" in str(rig.client.submit(*arguments).exception(PATIENCE))
     error = rig.client.submit(*arguments).exception(PATIENCE)
-    expect(error or values(text, rig.folder / "day") == [1, 1], "half a file was skipped")
+    is_right = is_named(rig.folder / "day", error) or values(text, rig.folder / "day") == [1, 1]
+    expect(is_right, "half a file was skipped")
 
 
 @pytest.mark.slow
