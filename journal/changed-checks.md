@@ -1987,9 +1987,12 @@ These changes have no row.
 
 Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
 
+`test_a_fork_server_is_replaced` kills each child of a worker, and failed when one had already ended. It now passes over such a child. What it demands afterwards is the same.
+
 ## The last forms of T91
 
 | Check | Change | Verdict |
 |---|---|---|
 | `test_a_clients_disk_that_every_worker_lacks_is_not_found_empty` | Its expected failure must now pass | Stricter |
 | `test_what_no_recorder_sees_of_a_refused_folder` | It is now `test_what_no_hook_sees_of_a_refused_folder`. It allowed the right answer or an error, and had two expected failures. It now demands the right answer without tracing, and the error with it | Stricter |
+| `test_a_restarted_scheduler_does_not_uncover_its_file_to_a_lingering_process` | Its untraced worker now needs `--read-only /` to run an analyst's code | As strict. More is readable, and the cluster file must still be hidden |
