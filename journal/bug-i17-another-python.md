@@ -25,4 +25,7 @@ The search was then tried on local disks alone. That protected the test's enviro
 | Protect each environment that a client names | It is open until its first use, and an analyst could freeze a colleague's folder of results |
 | Refuse an `environment=` that tasks can write | It fails closed, but refuses the usual use: every environment in the tests and in chaos is such |
 | Do so with Landlock alone | The folders above it could take no new files |
+| Have the recorder refuse changes below a `pyvenv.cfg` | It needs no search, and would pass the test. But it guards only against accidents: a task can ask the recorder to exempt it, or swap the path after it has been read. It would also refuse a task that adds to an environment which an earlier task built, and says nothing of plain modules |
+
+All tasks are one Unix user, and nothing records whose a folder is. So a task that changes a colleague's module makes the same calls as one that changes its own analyst's. Closing this needs an account for each analyst, or folders for data that are given to each.
 

@@ -20,6 +20,7 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.faults.test_compared_mounts import count, fill, in_its_namespace, mounting, note_of
 from tests.faults.test_undoing_machines import WITHOUT_PTRACE
 from tests.support.tasks import waits_for
+from tidegraph import at_most_once
 from tidegraph.client import own_disks
 from tidegraph.graph import views
 
@@ -206,10 +207,12 @@ def test_nor_is_what_lies_in_its_working_folder(rig):
             lambda: subprocess.getoutput("cat a.n? 2>&-"),
             lambda: os.path.exists("optional.cfg") or glob.glob("*.csv"),
             lambda: subprocess.check_output([sys.executable, "-c", "import csv"]),
+            lambda: subprocess.check_output("echo 1 | cat; find /etc/passwd", shell=True),
         )
         with tidegraph.Client(sys.argv[1]) as client:
             for look in looks:
-                print("cannot see" in str(client.submit(look).exception()))
+                error = client.submit(look).exception()
+                print("cannot see" in str(error) if error else "right")
     """
     (top := rig.folder / "laptop").mkdir()
     (kernel := rig.folder / "kernel").write_text(str(uuid.uuid4()))
@@ -220,7 +223,7 @@ def test_nor_is_what_lies_in_its_working_folder(rig):
     rig.start(1)
     command = [*within, sys.executable, "-c", script, rig.cluster_file]
     shown = subprocess.check_output(command, text=True, timeout=PATIENCE)
-    assert shown.split() == ["True"] * 3 + ["False"] * 2
+    assert shown.split() == ["True"] * 3 + ["right"] * 3
 
 
 @pytest.mark.parametrize("kind", ["disk", "export"])
@@ -258,3 +261,25 @@ def test_no_run_is_believed_whose_disk_has_left_its_container(rig, is_the_client
         worker, f"mount --bind {volume} {data}" if data != volume else f"umount {data}"
     )
     assert run(rig.client, count, note) == 9
+
+
+def test_another_jobs_mount_may_come_and_go(rig):
+    (scratch := rig.folder / "scratch").mkdir()
+    rig.start(0, AMPLE)
+    within = mounting(f"--make-rshared / && mount --bind {scratch} {scratch}")
+    worker = rig.add_worker("--no-confine", within=within)
+    job = rig.client.submit({"wait": (at_most_once(lambda x: x.wait("go", 7)), rig.diary)}, "wait")
+    rig.started("wait")
+    in_its_namespace(worker, f"umount {scratch}")
+    rig.diary.open("go")
+    assert job.result(PATIENCE) == 7
+    assert run(rig.client, os.listdir, scratch) == []
+
+
+def test_tasks_that_may_read_everything_still_write_to_a_volume(rig):
+    for name in ("volume", "data"):
+        (rig.folder / name).mkdir()
+    rig.start(0, AMPLE, "--no-compare-mounts")
+    rig.add_worker(within=(*mounting(f"--bind {rig.folder}/volume {rig.folder}/data"), *UNTRACED))
+    run(rig.client, (rig.folder / "data/new").touch)
+    assert os.listdir(rig.folder / "volume") == ["new"]

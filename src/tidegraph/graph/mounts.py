@@ -22,6 +22,7 @@ class Mount(NamedTuple):
     kind: str = ""
     owner: int | None = None  # of a FUSE mount that admits no other account
     is_by_hand: bool = False  # of NFS 3. One that came on being entered names no mount daemon
+    is_private: bool = False  # no other namespace can mount or unmount in it
 
 
 def mount_table() -> tuple[Mount, ...]:
@@ -47,8 +48,9 @@ def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
         is_remote = bool(_REMOTE.search(line))
         kind = unescaped(line.partition(b" - ")[2].partition(b" ")[0])
         own = b",allow_other" not in line and re.search(rb",user_id=(\d+)", line)
-        more = tuple(shown), is_remote, kind, int(own[1]) if own else None, b",mountaddr=" in line
-        return Mount(device_name, places[0], places[1], places[2], *more)
+        more = tuple(shown), is_remote, kind, int(own[1]) if own else None
+        marks = b",mountaddr=" in line, not re.search(rb" (shared|master):\d+ ", line)
+        return Mount(device_name, places[0], places[1], places[2], *more, *marks)
 
     return tuple(map(parsed, table.splitlines()))
 

@@ -162,7 +162,8 @@ def sole_rules(policy: Policy) -> int:
 
 
 def _frozen(policy: Policy) -> list[str]:
-    aliases = other_names(policy.read_only, lambda name: is_within(name, policy.data))
+    named = set(policy.read_only) - {"/"}  # of which any data is a part
+    aliases = other_names(named, lambda name: is_within(name, policy.data))
     return [*policy.read_only, *aliases]
 
 

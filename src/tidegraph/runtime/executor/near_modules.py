@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import os
 import pathlib
+import re
 import stat
 import sys
 import traceback
@@ -26,6 +27,7 @@ from tidegraph.runtime.executor.system_calls import stop_at, stop_at_unjudged_lo
 from tidegraph.values.unsent import refuse_run
 
 _AND_MORE: Final = os.fsdecode(AND_MORE)
+_SETTINGS: Final = re.compile(r"/\.|/matplotlibrc$")  # which libraries rightly do without
 
 beside: tuple[bytes, ...] = ()
 """The running graph's."""
@@ -96,7 +98,8 @@ def tell() -> None:
     if not _is_traced:
         return
     root, folders = shipped.root_on_path(), _folders()
-    searched = [x for x in sys.path if type(x) is str and is_within(x, folders)]
+    ways_in = *sys.path, os.getenv("PWD")
+    searched = [x for x in ways_in if type(x) is str and is_within(x, folders)]
     copy = root.removesuffix(shipped.DEPTH) if shipped.holds(root) else ""
     missing, copies, ways = ([os.fsencode(x) for x in y if x] for y in (folders, [copy], searched))
     near = Near(missing, copies, ways, beside, disks)
@@ -200,7 +203,7 @@ def _refusal(
 
 
 def _misses(path: str, use: Use, disk: str, absent: set[bytes]) -> bool:
-    if not is_within(path, [disk]) or "/." in path[len(disk) :]:
+    if not is_within(path, [disk]) or _SETTINGS.search(path, len(disk)):
         return False
     if path == disk:
         return use is Use.PASS or not os.path.lexists(path)

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Final
 
 from tidegraph import kernel
+from tidegraph.runtime.confinement import privileges
 from tidegraph.runtime.executor import system_calls
 
 _CONTINUE, _TO_NEXT_CALL = 7, 24
@@ -188,8 +189,9 @@ class Tracer:
 
 
 def try_tracing() -> None:
-    """Raises ``OSError`` if this process may not trace a child. It forks."""
+    """Raises ``OSError`` if a confined executor could not be traced. Call it in a fork."""
     system_calls.machine()
+    privileges.drop()
     reader, writer = os.pipe()
     if (child := os.fork()) == 0:
         os.close(writer)

@@ -10,7 +10,9 @@ from pathlib import Path
 from typing import Final
 
 from tidegraph.graph import views
+from tidegraph.graph.mounts import mount_table
 from tidegraph.graph.views import View
+from tidegraph.runtime.confinement.paths import folders_above
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +39,14 @@ def watch(opened: contextlib.ExitStack, wake: Callable[[], object]) -> select.po
     return changes
 
 
+def _is_in_private(path: str) -> bool:
+    """As a container's volumes are. Elsewhere, other jobs' mounts come and go all day."""
+    with contextlib.suppress(OSError):
+        is_private = {mount.point: mount.is_private for mount in mount_table()}
+        return next((is_private[x] for x in folders_above(path) if x in is_private), True)
+    return True
+
+
 class Comparison:
     def __init__(
         self,
@@ -45,7 +55,7 @@ class Comparison:
         moved: Callable[[View], None] = lambda _: None,
     ) -> None:
         """Those are told whether it has gained a mount that it lacked, and of its former view."""
-        self.gone: set[str] = set()
+        self.gone: set[str] = set()  # mounts that it has had, and that were surely its own
         self.view: View = {}  # empty unless the cluster compares them
         self.lacking: dict[str, str] = {}  # with why
         self.has_lost = False  # one of those, since its runs began
@@ -92,7 +102,9 @@ class Comparison:
     def _look(self) -> None:
         old, self.view = self.view, self.now() or self.view
         if old and views.likeness(old) != views.likeness(self.view):
-            self.gone = self.gone.union(views.used(old)).difference(self.view)
+            left = views.used(old).keys() - self.view.keys()
+            own = {x for x in left if x in views.remote(old) or _is_in_private(x)}
+            self.gone = self.gone.difference(self.view) | own
             self._moved(old)
             self._conclude(is_own=True)
 
