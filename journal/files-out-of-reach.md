@@ -21,7 +21,14 @@
 
 Tests of paths stop only once a place is lacking. At first all of them did, and each hook's own `realpath` stopped at every part of its path: importing a test's module made over 130,000 stops. Python's tests are now marked too, by a folder's descriptor that cannot exist, which the kernel ignores for an absolute path.
 
-FIGURES
+These are from one task of own code on a confined worker, in two alternating runs on four cores of a busy machine. Each call was made 2,000 times.
+
+| | Before | After | After, with a place lacking |
+|---|---|---|---|
+| Python's `open`, µs | 10, 14 | 12, 15 | 195, 216 |
+| Python's `stat`, µs | 2, 3 | 3, 3 | 37, 39 |
+| C's `open`, µs | 2, 4 | 93, 102 | 94, 102 |
+| Importing `scipy.stats`, s | 1.26, 1.32 | 1.30, 1.45 | 1.79, 1.84 |
 
 ## Which places are lacking
 
