@@ -37,6 +37,7 @@ In the simulator, a chain with 1.2 s of work shares one slot with tasks of 10, 2
 
 - That a waiting reader should lend its weight to its source. The source was already first.
 - That the unbilled third of the slots' time was the cause. It is the hand-over of short batches on full processors, and longer turns alone did not mend the job.
+- That every lane without large values could have a longer turn. A new graph's first batch then took more of its untimed tasks, and sixty simulated anomalies missed their bound by 1%. Only a lane whose last batch was of quick tasks has one now.
 
 ## What is left
 

@@ -487,6 +487,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     wanted = units.BATCH_MICROS if lane.bulky else BATCH_MICROS
     affordable = wanted * len(news.micros) // (sum(news.micros) + 1)
     lane.batch_limit = max(1, min(BATCH_RUNS, affordable))
+    lane.is_quick = affordable > 1 and not lane.bulky
     if lane.bulky and max(news.micros) > 1e6 * UNIT_SECONDS:
         for run in w.runs.values():  # its neighbours may be as slow, whatever was expected
             if run.lane is lane:
@@ -513,7 +514,7 @@ def _lengthen_turns(w: WorkerState, passing: Lane, micros: int) -> None:
     Otherwise lanes would share turns, and not time. Nobody waits longer than for another such run.
     """
     for lane in w.turns.values():
-        if lane is not passing and not lane.bulky:
+        if lane.is_quick and lane is not passing:
             lane.passed_by = max(lane.passed_by, micros)
 
 

@@ -205,9 +205,8 @@ class Lane:
         self.ready: list[tuple[int, int]] = []  # a heap of (rank, run); ended runs linger
         self.owned: dict[int, Value] = {}
         self.batch_limit = 16
-        self.passed_by = (
-            0  # the micros of the longest run that it has waited behind, since its turn
-        )
+        self.is_quick = False  # its last batch had small values, and room for several runs
+        self.passed_by = 0  # micros of the longest run that it has waited behind, if it is quick
         self.position = 0  # the task that finished last
         self.hold = 0.0  # for how long its results may go unreported
         self.gap = 0.0  # as in ``Assign``
