@@ -1996,3 +1996,4 @@ Since that review, `failures.py` and `deadlines.py` are restored as it proposes,
 | `test_a_clients_disk_that_every_worker_lacks_is_not_found_empty` | Its expected failure must now pass | Stricter |
 | `test_what_no_recorder_sees_of_a_refused_folder` | It is now `test_what_no_hook_sees_of_a_refused_folder`. It allowed the right answer or an error, and had two expected failures. It now demands the right answer without tracing, and the error with it | Stricter |
 | `test_a_restarted_scheduler_does_not_uncover_its_file_to_a_lingering_process` | Its untraced worker now needs `--read-only /` to run an analyst's code | As strict. More is readable, and the cluster file must still be hidden |
+| `test_missing_folders_are_fenced_too` | A write without a recorder now leaves a witness, as one with a recorder did. The fence must hold exactly that, where it had to be empty | As strict: no draft may be left |

@@ -65,7 +65,8 @@ def test_missing_folders_are_fenced_too(tmp_path, monkeypatch, happens, step):
         assert [set(tmp_path.rglob("*"))] == then
     else:
         write("0")
-        assert sorted(os.listdir(tmp_path / "c/5")) == ["0", "1"] and not os.listdir(fence)
+        assert sorted(os.listdir(tmp_path / "c/5")) == ["0", "1"]
+        assert os.listdir(fence) == ["witness"]
 
 
 class Stepped:
