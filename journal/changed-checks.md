@@ -1986,3 +1986,10 @@ These changes have no row.
 - A gate's mark in `test_worker_process.py` is unrecorded, with the same assertions.
 
 Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
+
+## Libraries' variables, unsent globals and hooks
+
+| Before | Now | Why |
+|---|---|---|
+| `test_own_code_that_asks_for_another_raises`: comparing a withheld value with `'historical'` raises | Comparing it with its real value raises, and with `'historical'` gives the serial `False` | Its check proves that they differ, and pydantic-settings compares every value. As strict |
+| The expected failure of V183 | It must pass | A fix. Stricter |

@@ -48,5 +48,5 @@ Own code's listing now has the withheld names, each with a stand-in that raises 
 
 The same tester found that `from os import environ` put every variable into the graph, since a function's globals are pickled. `os.environ` now goes by its name.
 
-**What is left.** A library or a program that reads an unnamed variable gets the worker's. Raising there would refuse every library that looks for its own settings.
+**What is left.** A program or compiled code that reads an unnamed variable gets the worker's. Libraries were [V183](bug-v183-library-reads-the-workers-variable.md).
 A variable that only the worker has was [V142](bug-v142-workers-variable-replaces-a-default.md).

@@ -58,7 +58,7 @@ For any other, each text and file that the module names is judged as a branch th
 
 ## Libraries that we do not know
 
-Reading missed a setting in compiled code, one that is stored as a memo would be, and one beyond its limits. So reading alone now acquits only the standard library and those in `known_libraries`. A call of any other that has run is in doubt:
+Reading missed a setting in compiled code, one that is stored as a memo would be, and one beyond its limits. So reading alone now acquits only the standard library and those in `usual_libraries`. A call of any other that has run is in doubt:
 
 - If that library has compiled code, or uses another unknown one that has, the call is refused.
 - Otherwise the library is compared whole with a new process's. Any difference is a refusal, unless every function of the package that names the variable fills it as a memo.

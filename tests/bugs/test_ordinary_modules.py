@@ -71,7 +71,6 @@ def test_variables_that_own_code_hands_to_a_library_are_the_scripts(tmp_path, mo
     expect(not shown.startswith("('wrong'"), shown)
 
 
-@open_bug("V183: a library that reads a variable for the analyst gets the worker's")
 def test_a_variable_that_a_library_names_from_a_prefix_is_the_scripts(tmp_path, monkeypatch):
     (tmp_path / "h.py").write_text(
         "import click\n@click.command()\n@click.option('--scale', default=1)\n"

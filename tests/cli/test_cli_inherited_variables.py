@@ -13,7 +13,7 @@ import pytest
 from tests.support.shell import Shell, start_script
 from tests.support.waiting import eventually
 from tidegraph import Client
-from tidegraph.graph.recipes import inherited
+from tidegraph.graph.recipes import inherited, readers
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import http_token
 
@@ -94,6 +94,7 @@ def run(lab, folder, source, *arguments, **more):
             "worker's",
         ),
         ("task = lambda: os.getenv('nowhere'.upper())", "None"),
+        ("task = lambda: os.environ.copy()['scenario'.upper()] == 'historical'", "False"),
         ("def task(x='scenario'.upper()):\n os.environ[x] = 'own'\n return os.environ[x]", "own"),
     ],
 )
@@ -113,7 +114,7 @@ def test_a_variable_that_own_code_names_travels(lab, tmp_path, code, answer):
         ("task = lambda name: os.environ[name]", "DIFFERS"),
         ("task = lambda _: [v[:] for k, v in os.environ.items() if k[:3] == 'LAB']", "LAB_YEAR"),
         ("task = lambda name: ('{%s}' % name).format(**os.environ)", "DIFFERS"),
-        ("task = lambda name: os.environ.copy().get(name) == 'historical'", "SCENARIO"),
+        ("task = lambda name: os.environ.copy().get(name) == 'ssp585'", "SCENARIO"),
         ("from os import environ\ntask = lambda name: environ.get(name)", "SCENARIO"),
     ],
 )
@@ -213,3 +214,5 @@ def test_the_manual_lists_the_machines_own():
     manual = (Path(__file__).parents[2] / "docs/your-code.md").read_text()
     (line,) = [x for x in manual.splitlines() if "`LD_*`" in x]
     assert set(inherited.MACHINES_OWN.split()) <= set(re.findall("`(.+?)`", line))
+    listed = f"{readers.LIBRARIES_OWN} {readers.IF_SPELT_OUT}".split()
+    assert set(listed) <= set(re.findall("`(.+?)`", manual))

@@ -76,6 +76,9 @@ class Refusing:
         return Refusing if is_query or package in ("tidegraph", "cloudpickle") else self._refuse()
 
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:
+        self._raise()
+
+    def _raise(self) -> NoReturn:
         raise RuntimeError(self._reason)
 
     __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __iter__ = __len__ = _refuse

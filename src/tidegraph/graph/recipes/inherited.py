@@ -6,23 +6,24 @@ is missed here costs an error, and never an answer.
 
 One that only the worker has is hidden from own code, unless it is the machine's own. If that code
 has its name, it is removed for libraries and programs too.
+
+A library that reads a variable for the analyst counts as own code: see ``readers``.
 """
 
 import contextlib
 import fnmatch
 import functools
 import hashlib
-import inspect
 import itertools
 import os
 import re
 import sys
 import threading
-from collections.abc import Collection, Iterable, Iterator, Mapping
-from types import CodeType, FrameType, FunctionType, ModuleType
-from typing import Any, Final
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, Final, NoReturn
 
-from tidegraph.graph.recipes import imports
+from tidegraph.graph.recipes import imports, readers
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.values import authors
 from tidegraph.values.unsent import Refusing, refuse_run
@@ -45,9 +46,10 @@ UNCHECKED: Final = b""
 """The check of a variable that the script has, and for which the worker's value stands."""
 
 _IS_MACHINES: Final = re.compile("|".join(map(fnmatch.translate, MACHINES_OWN.split()))).match
-_WITHIN_TEXT: Final = re.compile(r"""(?:\$\{?|["'](?=\w+["']))(\w+)""")  # a command, or a cell
+_EMPTY: Final = b"-"  # the check of an empty value
+# In a command, a setting for OmegaConf, or a cell.
+_WITHIN_TEXT: Final = re.compile(r"""(?:\$\{oc\.env:|\$\{?|["'](?=\w+["']))(\w+)""")
 _LONGEST_TEXT: Final = 100_000
-_GO_BETWEENS: Final = frozenset({"os", "collections.abc", "posixpath", "string", __name__})
 
 _texts: Final[set[str]] = set()  # that own code has had so far, and that could be names
 in_the_script: Final[set[str]] = set()
@@ -97,7 +99,8 @@ def settled(
 
 def check_of(name: str, value: str) -> bytes:
     """Enough to tell that a worker has another value, and too little to give a key away."""
-    return hashlib.blake2b(os.fsencode(f"{name}={value}"), digest_size=2).digest()
+    digest = hashlib.blake2b(os.fsencode(f"{name}={value}"), digest_size=2).digest()
+    return digest if value else _EMPTY
 
 
 def named() -> set[str]:
@@ -123,7 +126,21 @@ def named() -> set[str]:
             _searched[id(spec)] = spec
             with contextlib.suppress(Exception):  # its loader gives no code
                 _add(imports.code_of(module))
+    _texts.update(_declared())
     return _texts
+
+
+def _declared() -> Iterator[str]:
+    """By the fields of own classes for pydantic-settings."""
+    base = getattr(sys.modules.get("pydantic_settings"), "BaseSettings", None)
+    kinds = base.__subclasses__() if base else []
+    for kind in kinds:  # which grows
+        kinds += kind.__subclasses__()
+        if authors.is_analysts(kind):
+            prefix = kind.model_config.get("env_prefix", "")
+            for name, field in kind.model_fields.items():
+                alias = field.validation_alias
+                yield (alias if type(alias) is str else prefix + name).upper()
 
 
 @functools.lru_cache(maxsize=1)
@@ -155,24 +172,31 @@ def _add(whole: object) -> list[Any]:
     return parts
 
 
+def differing(sent: Collection[str], withheld: Mapping[str, bytes]) -> set[str]:
+    """In an executor: those that may not be as the script has them, now that its own are set."""
+    now = {os.fsdecode(k): os.fsdecode(x) for k, x in vars(os.environ)["_data"].items()}
+    return {name for name in _workers if name not in sent and name not in withheld} | {
+        name
+        for name, check in withheld.items()
+        if check != UNCHECKED and name not in _machines_own
+        if name not in now or check_of(name, now[name]) != check
+    }
+
+
 @contextlib.contextmanager
 def guarded(sent: Collection[str], withheld: dict[str, bytes]) -> Iterator[None]:
     """In an executor. ``withheld`` has a check for each variable that stayed in the client."""
     kind: Any = type(os.environ)
-    before = _Guarded.doubtful, _Guarded.hidden
-    checked = (name for name, check in withheld.items() if check != UNCHECKED)
-    found = {name: os.environ.get(name) for name in checked if name not in _machines_own}
-    _Guarded.doubtful = {
-        os.fsencode(name): None if value is None else os.fsencode(value)
-        for name, value in found.items()
-        if value is None or check_of(name, value) != withheld[name]
-    }
+    before = _Guarded.doubtful, _Guarded.hidden, _Guarded.checks
+    found = {x: vars(os.environ)["_data"].get(os.fsencode(x)) for x in differing(sent, withheld)}
+    _Guarded.doubtful = {os.fsencode(name): x for name, x in found.items() if name in withheld}
     _Guarded.hidden = {
-        os.fsencode(name): os.fsencode(value) if name in os.environ else None
-        for name, value in _workers.items()
-        if name not in sent and name not in withheld
+        os.fsencode(name): None if x is None else os.fsencode(_workers[name])
+        for name, x in found.items()
+        if name not in withheld
     }
-    if _Guarded.doubtful or _Guarded.hidden:
+    _Guarded.checks = withheld
+    if found:
         os.environ.__class__ = os.environb.__class__ = _Guarded
     if _Guarded.doubtful:
         _programs.activate(True)
@@ -180,7 +204,7 @@ def guarded(sent: Collection[str], withheld: dict[str, bytes]) -> Iterator[None]
         yield
     finally:
         os.environ.__class__ = os.environb.__class__ = kind
-        _Guarded.doubtful, _Guarded.hidden = before
+        _Guarded.doubtful, _Guarded.hidden, _Guarded.checks = before
 
 
 class _Guarded(os._Environ):  # type: ignore[type-arg]
@@ -188,33 +212,31 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
 
     doubtful: dict[bytes, bytes | None] = {}  # with the worker's values
     hidden: dict[bytes, bytes | None] = {}  # likewise, those that the script lacks
+    checks: dict[str, bytes] = {}
     _data: dict[bytes, bytes]
     _listed: Final[dict[Any, Any]] = {}  # the very names that listing gives
 
     def __getitem__(self, name: Any) -> Any:
-        if self._is_hidden(key := self.encodekey(name)):
+        key, is_listed = self.encodekey(name), self._listed.get(name) is name
+        if self._is_hidden(key, is_listed):
             error = KeyError(name)
             error.add_note(
                 "Only this worker has that variable. If it is the machine's own, an operator can "
                 "name it in --machine-variables"
             )
             raise error
-        if not (self._is_doubtful(key) and _is_asked_by_own_code()):
+        if not (self._is_doubtful(key) and readers.is_for_the_script(key, is_listed)):
             return super().__getitem__(name)
-        text, state = os.fsdecode(key), "has another value" if key in self._data else "lacks it"
-        reason = (
-            f"your script has the environment variable {text}, and this worker {state}. It was "
-            f'not sent, since your code does not spell out its name. Put "{text}" in your script'
-        )
-        if self._listed.get(name) is not name:
-            refuse_run(reason)
-        stand_in = Refusing(reason)
-        stand_in.workers = self.decodevalue(self._data[key]) if key in self._data else None  # type: ignore[attr-defined]
-        return stand_in
+        if (check := self.checks[text := os.fsdecode(key)]) == _EMPTY:
+            return self.decodevalue(b"")
+        workers = self.decodevalue(self._data[key]) if key in self._data else None
+        stand_in = _Withheld(text, check, workers)
+        return stand_in if is_listed else stand_in._refuse()
 
     def __iter__(self) -> Iterator[Any]:
-        lacking = filter(self._is_doubtful, self.doubtful) if _is_asked_by_own_code() else ()
-        keys = itertools.filterfalse(self._is_hidden, dict.fromkeys([*self._data, *lacking]))
+        lacking = [x for x in self.doubtful if x not in self._data and self._is_doubtful(x)]
+        keys = [x for x in list(self._data) if not self._is_hidden(x)]
+        keys += (x for x in lacking if readers.is_for_the_script(x, True))
         return iter([self._listed.setdefault(x, x) for x in map(self.decodekey, keys)])
 
     def __len__(self) -> int:
@@ -223,11 +245,14 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
     def __setitem__(self, name: Any, value: Any) -> None:
         if (value := _for_others(value)) is not None:
             super().__setitem__(name, value)
-            if (key := self.encodekey(name)) in self.hidden and _is_asked_by_own_code():
+            if (key := self.encodekey(name)) in self.hidden and readers.is_for_the_script(
+                key, True
+            ):
                 del self.hidden[key]
 
     def pop(self, name: Any, *default: Any) -> Any:
-        if self._is_hidden(key := self.encodekey(name)) and key in self._data:
+        key, is_listed = self.encodekey(name), self._listed.get(name) is name
+        if self._is_hidden(key, is_listed) and key in self._data:
             super().__delitem__(name)  # libraries are not to have it either
         return super().pop(name, *default)
 
@@ -240,17 +265,80 @@ class _Guarded(os._Environ):  # type: ignore[type-arg]
         for key in list(itertools.filterfalse(self._is_hidden, self._data)):
             del self[self.decodekey(key)]
 
-    def _is_hidden(self, key: bytes) -> bool:
+    def _is_hidden(self, key: bytes, is_listed: bool = True) -> bool:
         is_workers = key in self.hidden and self._data.get(key) == self.hidden[key]
-        return is_workers and _is_asked_by_own_code()
+        return is_workers and readers.is_for_the_script(key, is_listed)
 
     def _is_doubtful(self, key: bytes) -> bool:
         """Not once a task has set it."""
         return key in self.doubtful and self._data.get(key) == self.doubtful[key]
 
 
+class _Withheld(Refusing):
+    """A value that stayed in the client. A scan may ask of each whether it is empty, or "null"."""
+
+    __hash__ = None  # type: ignore[assignment]
+
+    def __init__(self, name: str, check: bytes, workers: Any) -> None:
+        state = "lacks it" if workers is None else "has another value"
+        super().__init__(
+            f"your script has the environment variable {name}, and this worker {state}. It was "
+            f'not sent, since your code does not spell out its name. Put "{name}" in your script'
+        )
+        self._name, self._check, self.workers = name, check, workers
+
+    def __bool__(self) -> bool:
+        return True
+
+    def __eq__(self, other: object) -> bool:  # type: ignore[override]
+        if type(other) is _Withheld or (
+            isinstance(other, str | bytes)
+            and check_of(self._name, os.fsdecode(other)) == self._check
+        ):
+            self._refuse()
+        return False
+
+    def _raise(self) -> NoReturn:
+        refuse_run(self._reason)
+
+
 def _for_others(value: Any) -> Any:
-    return vars(value).get("workers", value) if type(value) is Refusing else value
+    return value.workers if type(value) is _Withheld else value
+
+
+@contextlib.contextmanager
+def noting_reads() -> Iterator[None]:
+    """While libraries are imported for a script that has not come yet."""
+    kind: Any = type(os.environ)
+    os.environ.__class__ = os.environb.__class__ = _Noting
+    try:
+        yield
+    finally:
+        os.environ.__class__ = os.environb.__class__ = kind
+
+
+def was_misread(read: Callable[[], Mapping[str, Any]]) -> bool:
+    """Whether those took what this first script has otherwise. ``read`` gives its surroundings."""
+    asked, _Noting.asked = _Noting.asked, set()
+    if not asked or (given := read()).get("withheld") is None:
+        return False
+    names = differing(given["variables"], given["withheld"])
+    return bool(names if b"" in asked else names.intersection(map(os.fsdecode, asked)))
+
+
+class _Noting(os._Environ):  # type: ignore[type-arg]
+    asked: set[bytes] = set()  # on a script's behalf. An empty name stands for a listing
+
+    def __getitem__(self, name: Any) -> Any:
+        is_listed = _Guarded._listed.get(name) is name
+        if readers.is_for_the_script(key := self.encodekey(name), is_listed):
+            self.asked.add(key)
+        return super().__getitem__(name)
+
+    def __iter__(self) -> Iterator[Any]:
+        if readers.is_for_the_script(b"", True):
+            self.asked.add(b"")
+        return iter([_Guarded._listed.setdefault(x, x) for x in super().__iter__()])
 
 
 def _start(original: Any, *arguments: Any, **named: Any) -> Any:
@@ -276,30 +364,3 @@ _programs: Final = Hooks(
     },
     everywhere=False,
 )
-
-
-def _is_asked_by_own_code() -> bool:
-    """Or by code that it handed ``os.getenv`` or ``os.environ``.
-
-    Otherwise a library rightly takes the worker's variables.
-    """
-    frame, called = sys._getframe(1), ""
-    while frame.f_globals.get("__name__") in _GO_BETWEENS and frame.f_back:
-        frame, called = frame.f_back, frame.f_code.co_name
-    is_handed = called == "getenv" and not any(called in x for x in frame.f_code.co_names)
-    if is_handed or authors.are_analysts(frame.f_globals):
-        return True
-    while (caller := frame.f_back) and not authors.are_analysts(caller.f_globals):
-        frame = caller
-    return caller is not None and _is_given_the_variables(frame)
-
-
-def _is_given_the_variables(frame: FrameType) -> bool:
-    """As an argument, and not by a default or by its own code."""
-    caller, (names, _, keywords, values) = frame.f_back, inspect.getargvalues(frame)
-    given = [values.get(x) for x in names]
-    given += rest.values() if type(rest := values.get(keywords or "")) is dict else ()
-    is_named = caller is not None and "environ" in caller.f_code.co_names
-    return (
-        is_named and "environ" not in frame.f_code.co_names and any(x is os.environ for x in given)
-    )

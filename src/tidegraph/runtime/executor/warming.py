@@ -8,13 +8,15 @@ import contextlib
 import importlib
 import json
 import os
+import pickle
 import sys
 import time
 from collections.abc import Iterator
 from types import ModuleType
 from typing import Any
 
-from tidegraph.graph.recipes import surroundings
+from tidegraph.graph.recipes import inherited, surroundings
+from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import kernels, libraries
 from tidegraph.runtime.executor.edits import SITES, edits
@@ -45,7 +47,7 @@ class Warmth:
         before = {name: os.environ.get(name) for name in variables}
         surroundings.assign(variables)
         for module in order.modules:
-            with contextlib.suppress(Exception):
+            with contextlib.suppress(Exception), inherited.noting_reads():
                 importlib.import_module(module)
         for module, name, types in order.compiled:
             with contextlib.suppress(Exception):
@@ -56,6 +58,16 @@ class Warmth:
         except ImportError:
             return False
         return True
+
+    def is_unfit_for(self, preamble: bytes) -> bool:
+        """Whether a library took a variable, as it was imported, that this script has otherwise."""
+
+        def read() -> Any:
+            with contextlib.suppress(Exception):  # which the graph's first task will report
+                return pickle.loads(pickle.loads(unpack_preamble(preamble)[1].settings)["os"])
+            return {}
+
+        return inherited.was_misread(read)
 
     def _note(self, original: Any, function: Any, result: Any) -> Any:
         self._compiled.append((function, tuple(result.signature.args)))
