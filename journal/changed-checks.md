@@ -1987,6 +1987,8 @@ These changes have no row.
 
 Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
 
+`test_a_fork_server_is_replaced` kills each child of a worker, and failed when one had already ended. It now passes over such a child. What it demands afterwards is the same.
+
 ## Libraries' variables, unsent globals and hooks
 
 | Before | Now | Why |
