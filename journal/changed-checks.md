@@ -1995,3 +1995,4 @@ Since that review, `failures.py` and `deadlines.py` are restored as it proposes,
 |---|---|---|
 | `test_own_code_that_asks_for_another_raises`: comparing a withheld value with `'historical'` raises | Comparing it with its real value raises, and with `'historical'` gives the serial `False` | Its check proves that they differ, and pydantic-settings compares every value. As strict |
 | The expected failure of V183 | It must pass | A fix. Stricter |
+| V83's test of `is` passes on any error, and is expected to fail for a number that is held twice | The error must name the global, it has five more kinds of number, and all must pass | A fix. Stricter |

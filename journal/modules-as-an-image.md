@@ -60,6 +60,6 @@ They describe values to be matched, and hold no code. `old_modules` imports the 
   | Start a fresh Python, and have its tracer answer `getrandom` with the script's 24 bytes | 5 of 5 | 3.1 processor seconds an executor, to import the usual libraries | See below |
 
   The second is the whole cure for text. But a module may keep only what it worked out from an order, so every script whose modules make any set would need it. On 24 slots that is 75 s a script, where a night of sixty takes about 1,050. It also needs tracing, and one script's graphs would have two secrets. Using it only where a list shows a set's order would be cheap, but would leave short lists and worked-out values as they are.
-- **V83, `is` on a global that was not sent.** Small integers are sent, and any object that the image holds is found there. A float or a large integer has no identity in a pickle, so it is found by its place in its container. One that is held twice arrives as two.
+- **V83, `is` on a global that was not sent.** [Most of this is now mended](bug-v83-unsent-globals.md#what-was-built-from-it). Small integers are sent, and any object that the image holds is found there. A float or a large integer has no identity in a pickle, so it is found by its place in its container. One that is held twice arrives as two.
   Making each such number a shared part of the image would mend that, but `for x in config.LEVELS` would then change the image at every turn. C code reads the dictionary itself. Another script's names are unknown, and raising for each absent one would refuse a helper that only asks whether a flag is set.
 - **The source is not 2,000 lines shorter.** The matching went, 3,779 lines in whole files. The spike needed 1,350 to replace it, but left programs wrong or refused that had been right: sets' orders, seeds, old jobs, plugins, registries and open files. With those, the split and [the refusal of set-ups](set-ups.md), the source is about 900 lines longer. Without that refusal it is about 400 shorter.

@@ -76,7 +76,7 @@ The first sample calls few unknown libraries, and the second has no compiled one
 
 An independent tester found three kinds that had no call or assignment for the source to show.
 
-- **A class statement** (V181). No metaclass or `__init_subclass__` runs for a class of an image, so a library's table lacked the class. To refuse would have refused every holiday calendar and `YAMLObject`. `enrolments` reads no source: if an own class has a library's hook, it searches that library's variables for entries that hold an own class, and those travel with the module. A hook that stores something without the class in it is missed.
+- **A class statement** (V181). No metaclass or `__init_subclass__` runs for a class of an image, so a library's table lacked the class. To refuse would have refused every holiday calendar and `YAMLObject`. `enrolments` reads no source: if an own class has a library's hook, it searches that library's variables for entries that hold an own class, and those travel with the module. A hook that stored something without the class in it, such as its name, was still missed. Now `hooked_classes` lists what an unknown library's hook may store in, and compares that with a new process's, leaving out the entries that travel. Any other difference is a refusal. To compare the whole library, as for a call, would have refused classes for what the script's use of it had changed. To send the differences would send a library's "done" without what it had done.
 - **A table that objects share** (V182), as in `calendar.rules.pop(0)`. The module's live objects, and the classes that it calls, say which attribute names are a library's tables. Any attribute of such a name is taken for that table, and the new process says whether it has changed. `+=` on a table counts as a change.
 - **What was excused whole** (V180). Assignments in `numba.config` now travel, and others in numba are judged. So are those in `sys.modules`. `logging.captureWarnings` travels with the loggers. A signal's handler is still neither sent nor refused, since most are for the script's own end; a task's `SIGALRM` then fails it.
 

@@ -79,7 +79,7 @@ def test_nor_is_one_that_was_unpacked_from_a_backdated_file(rig):
         *("int", "Mode.FAST", "AUTO", "USUAL", "LIST", "LIST[0]", "MARKS[0]", "LIST[1]"),
         *("NAME", "NODATA", "Grid.LEVEL", "Grid.NAME"),
         *("Grid.STEP", "LIMITS['top']", "LIMITS['range'][1]"),
-        pytest.param("TWICE[0]", marks=open_bug("V83: a number has no identity in a pickle")),
+        *("TWICE[0]", "MANY[1500]", "RANGE.stop", "min(SET)", "usual()", "math.inf"),
     ],
 )
 def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig, kind):
@@ -88,14 +88,36 @@ def test_a_helper_that_compares_an_unsent_global_by_identity_is_right_or_raises(
         "class Grid: LEVEL, NAME, STEP = 3, 'c d', 0.25\n"
         "AUTO, USUAL, LIST, int = object(), Grid(), [[], (1, 2)], int\nMARKS = [object()]\n"
         "LIMITS = {'top': 9999, 'range': (0.5, 1.5)}\nTWICE = [2.5] * 2\n"
-        f"def is_exact(): return sys._getframe(1).f_globals['KIND'] is {kind}"
+        "import math\nMANY, RANGE, SET = [x / 2 for x in range(2000)], slice(9999), {7.5}\n"
+        "def usual(): return 0.75\n"
+        "def is_exact():\n named = sys._getframe(1).f_globals\n"
+        f" return dict(named)['KIND'] is named['KIND'] is {kind}"
     )
     (rig.folder / "helper.py").write_text(helper)
     (script := rig.folder / "script.py").write_text(
         "import sys, helper, tidegraph\n"
-        f"KIND, client = helper.{kind}, tidegraph.Client(sys.argv[1])\n"
+        f"KIND, client = eval({kind!r}, vars(helper)), tidegraph.Client(sys.argv[1])\n"
         "future = client.submit(lambda: helper.is_exact())\n"
-        "print(bool(future.exception() or future.result()))"
+        "print('KIND was not sent' in str(future.exception()) or future.result())"
+    )
+    rig.start(1)
+    printed = subprocess.check_output([sys.executable, script, rig.cluster_file], timeout=PATIENCE)
+    expect(printed.split() == [b"True"], "the task took the global for another")
+
+
+@open_bug("V83: C code meets a stand-in, and no stand-in can tell that it is compared by identity")
+def test_c_code_that_compares_an_unsent_global_by_identity_is_right_or_raises(rig):
+    (rig.folder / "helper.py").write_text(
+        "import ctypes\nAUTO = object()\n"
+        "def in_c():\n name = 'PyEval_GetGlobals', ctypes.pythonapi\n"
+        " return ctypes.PYFUNCTYPE(ctypes.c_void_p)(name)\n"
+        "def is_auto(at): return ctypes.cast(at, ctypes.py_object).value['KIND'] is AUTO"
+    )
+    (script := rig.folder / "script.py").write_text(
+        "import sys, helper, tidegraph\n"
+        "KIND, client = helper.AUTO, tidegraph.Client(sys.argv[1])\n"
+        "future = client.submit(lambda: helper.is_auto(helper.in_c()()))\n"
+        "print('KIND was not sent' in str(future.exception()) or future.result())"
     )
     rig.start(1)
     printed = subprocess.check_output([sys.executable, script, rig.cluster_file], timeout=PATIENCE)

@@ -7,12 +7,18 @@ import sys
 import pytest
 
 LIBRARY = """
-import abc, sys
+import abc, ctypes, sys
 class Plugin: pass
 class Shape(abc.ABC): pass
 def setting(name): return getattr(sys.modules["__main__"], name, None)
 def callers(name): return sys._getframe(1).f_globals.get(name, 1)
 def functions(function, name): return function.__globals__.get(name, 1)
+LEVELS = [0.5] * 2
+def is_set(name): return name in sys._getframe(1).f_globals
+def assign(text): exec(text, sys._getframe(1).f_globals)
+def in_c():
+    get = ctypes.PYFUNCTYPE(ctypes.c_void_p)(("PyEval_GetGlobals", ctypes.pythonapi))
+    return get, lambda address: ctypes.cast(address, ctypes.py_object).value
 def heirs(kind): return [x.__name__ for x in kind.__subclasses__()]
 """
 
@@ -22,7 +28,10 @@ from typing import ClassVar, ClassVar as Shared
 import typing as t
 import library, tidegraph
 LIMIT, LOCK, this = 500, threading.Lock(), sys.modules[__name__]
-UNSET = None
+UNSET, LEVEL = None, library.LEVELS[0]
+def by_c(name):
+    get, found = library.in_c()
+    return found(get()).get(name, 1)
 class Model(abc.ABC): pass
 class Ocean(Model): pass
 class Land(Model): pass
@@ -84,6 +93,8 @@ SERIAL = [
     "isinstance(Land(), library.Shape), isinstance(Ocean(), library.Shape)",
     "library.callers('UNSET') is None, library.callers('NO'), library.callers('json').__name__",
     "library.callers('a'), len(__import__('pandas').DataFrame({'LIMIT': [1]}).query('LIMIT > 0'))",
+    "by_c('UNSET'), by_c('NOWHERE'), library.is_set('LEVEL')",
+    "library.assign('ADDED = 2'), library.callers('ADDED')",
     "Second.count, Second.names, SEEN",
 ]
 
@@ -99,6 +110,8 @@ REFUSED = {
     "inspect.getmembers(sys.modules[__name__], inspect.isclass)": "the global",
     "library.callers('LIMIT') * 2": "the global LIMIT",
     "library.functions(memo, 'LIMIT') * 2": "the global LIMIT",
+    "by_c('LIMIT') * 2": "the global LIMIT",
+    "library.callers('LEVEL') is library.LEVELS[0]": "the global LEVEL",
     "library.setting('LIMIT')": "any global LIMIT of the script",
     "len(Ocean.__base__.__subclasses__())": "Model's subclass Land",
     "library.heirs(Model)": "Model's subclass Ocean",  # Land comes with library.Shape
@@ -124,3 +137,43 @@ def test_what_was_not_raises(outcomes):
     for source, what in REFUSED.items():
         assert what in outcomes[f"({source})"]
         assert "was not sent to this task" in outcomes[f"({source})"]
+
+
+PUBLISHES = """
+import sys, dask, library, tidegraph
+LIMIT, SEEN = 500, []
+def limit(name): return library.callers(name) * 2
+def used(name): return SEEN and library.callers(name) * 2
+def use(): return SEEN.append(1) or used
+with tidegraph.Client(sys.argv[1]) as client:
+    client.publish_dataset(plain=limit, used=dask.delayed(use)().persist())
+    job = client.submit(dask.delayed(lambda: limit)(), detach=True)
+    job.wait()
+    print(job.id)
+"""
+OPENS = """
+import json, sys, dask, library, tidegraph
+def outcome(call):
+    try: return call()
+    except Exception as error: return str(error)
+with tidegraph.Client(sys.argv[1]) as client:
+    found = [client.get_dataset(x) for x in sys.argv[3:]] or [client.job(sys.argv[2]).result()]
+    calls = [dask.delayed(lambda f, name: f(name))(f, x) for f in found for x in ("LIMIT", "NO")]
+    here = [lambda: found[0]("LIMIT"), lambda: found[0]("NO")]
+    print(json.dumps([outcome(x) for x in [*(x.compute for x in calls), *here]]))
+    for name in sys.argv[3:]:
+        client.unpublish_dataset(name)
+"""
+
+
+def test_a_helper_does_not_miss_a_global_of_another_scripts_function(cluster, tmp_path):
+    def run(source, *arguments):
+        (tmp_path / "script.py").write_text(source)
+        command = [sys.executable, tmp_path / "script.py", cluster.cluster_file, *arguments]
+        return subprocess.check_output(command, timeout=240, text=True).strip()
+
+    (tmp_path / "library.py").write_text(LIBRARY)
+    job = run(PUBLISHES)
+    found = json.loads(run(OPENS, job)) + json.loads(run(OPENS, job, "plain", "used"))
+    assert ["the global LIMIT was not sent" in str(x) for x in found[::2]] == [True] * 5, found
+    assert found[1::2] == [2] * 5

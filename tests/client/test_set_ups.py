@@ -296,6 +296,19 @@ class Noted:
         Noted.last = cls
         HOOKS.append(cls)
         TABLE.setdefault("kinds", {})[cls.__name__] = cls, 1
+class Unit:
+    def __init_subclass__(cls, factor=1): far(factor)
+class Aliased:
+    def __init_subclass__(cls): TABLE.update({"kind": cls, "alias": "kind"})
+class Counting(type):
+    def __init__(cls, name, bases, body): cls.names.append(name)
+class Counted(metaclass=Counting): names = []
+class Numbered:
+    count = 0
+    def __init_subclass__(cls): Numbered.count += 1
+class Sorted:
+    kinds = {"readers": [], "writers": []}
+    def __init_subclass__(cls): cls.kinds["readers"].append(cls); cls.scale = square(mode)
 class Model:
     def publish(self): TABLE["a"] = self
 class One:
@@ -398,6 +411,10 @@ REFUSED |= {
     "a replaced module": "import sys, cmath\nsys.modules['wave'] = cmath #!\ndef get(): return 1",
     "a patch of numba": "import numba\nnumba.prange = reversed #!\ndef get(): return 1",
 }
+REFUSED |= {  # V181
+    f"a class whose hook stores no class: {x}": f"{L}class C(lab.{x}): pass #!{END}"
+    for x in ("Unit, factor=2", "Aliased", "Counted", "Numbered")
+}
 YAML = (
     "import yaml\nclass Site(yaml.YAMLObject):\n yaml_tag, yaml_loader = '!Site', yaml.SafeLoader\n"
 )
@@ -417,6 +434,12 @@ RIGHT |= {
     "def get(): return type(H.get_calendar('Lab')) is Lab",
     "classes that a library notes": f"{L}def make(n): return type(n, (lab.Noted,), {{}})\nK = [make('A'), make('B')]\n"
     "def get(): return lab.Noted.last is K[1], lab.HOOKS[-2:] == K, lab.TABLE['kinds']['A'] == (K[0], 1)",
+    "a class in a table that was empty, beside the script's": (
+        f"{L}class C(lab.Sorted): pass\ndef get(): return C in C.kinds['readers'], C.scale",
+        "D = type('D', (h.lab.Sorted,), {})",
+    ),
+    "a class whose hook is excused": f"{L}class C(lab.Counted): pass  # tidegraph: script only{END}",
+    "a class of traitlets": "import traitlets as t\nclass C(t.HasTraits): pass\ndef get(): return C().trait_names()",
     "numba's settings": "import numba, numpy as np\nnumba.config.BOUNDSCHECK = 1\n@numba.njit\ndef at(a): return a[5]\n"
     "def get():\n try: return at(np.zeros(9)[:3])\n except IndexError: return 'missing'",
 }

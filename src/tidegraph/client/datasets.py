@@ -39,6 +39,7 @@ from tidegraph.protocol.views import DatasetView
 from tidegraph.protocol.wire import DATASET_BLOB, AskDatasets, AskSaved, Datasets
 from tidegraph.values.classes import OfScript
 from tidegraph.values.codec import SuppliedPickler, decode, encode
+from tidegraph.values.roll_calls import Names
 
 _StandIn = Callable[[Any], Any]  # gives what to pickle for a collection
 
@@ -120,7 +121,7 @@ class Publishing:
             if found in self._datasets()[1] and session.ended is None:  # or else it has just gone
                 raise ClusterError(f"the scheduler cannot read dataset {name!r} from its disk")
         pickled = checked_for_this_python(labelled, f"dataset {name!r}", "this client")
-        classes, value = decode(pickled)
+        classes, value, *_ = decode(pickled)  # an earlier release stored no ``Names``
         if found.user == session.user:
             decode(classes)
             earlier_sentinels.learn(connection, found.graph, pickled)
@@ -214,7 +215,7 @@ def _pack(client: Any, name: str, value: Any, is_shared: bool) -> tuple[list[Per
     submission.check_sources(owners.values(), _by_graph(keys), session)
     for owner in owners.values():
         owner.job.wait()
-    return keys, for_this_python(bytes(encode([bytes(encode(OfScript())), pickled])))
+    return keys, for_this_python(bytes(encode([bytes(encode(OfScript())), pickled, Names()])))
 
 
 def _chunks(collection: Any) -> dict[Any, Persisted] | None:

@@ -43,6 +43,13 @@ def _searched(packages: set[str], own: Collection[str]) -> dict[str, list[Step]]
     return found
 
 
+def entered(packages: set[str], own: Collection[str]) -> list[Any]:
+    """The keys and values in those libraries' tables that hold a class of these modules."""
+    search = _Search(packages, own)
+    found = (x for each in _searched(packages, own).values() for x in each)
+    return [y for *_, route, x in found for y in (route[-1][1], x) if search._home_of(y)]
+
+
 def _told_of(kind: type, own: Collection[str]) -> set[str]:
     """The libraries whose code ran as it was defined. Python's own keep no such table."""
     if is_jitclass(kind):  # numba makes it again, with its entries

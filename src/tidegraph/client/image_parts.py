@@ -5,6 +5,7 @@ objects are pickled to tell.
 """
 
 import abc
+import array
 import enum
 import functools
 import gc
@@ -12,6 +13,7 @@ import io
 import itertools
 import operator
 import pickle
+import sys
 import types
 from collections.abc import Callable, Collection
 from typing import Any, Final, NamedTuple
@@ -19,7 +21,7 @@ from typing import Any, Final, NamedTuple
 from xxhash import xxh3_128, xxh3_128_digest
 
 from tidegraph.client import set_orders
-from tidegraph.values import classes, images, sets, sharing
+from tidegraph.values import classes, images, sets, sharing, unsent
 from tidegraph.values import image_loading as loading
 from tidegraph.values.image_loading import Reference
 from tidegraph.values.images import Call, ImagePickler, Outliner
@@ -68,6 +70,7 @@ class Part:
         self._sized = [x for x in self.met if id(type(x)) in _CONTAINERS]
         self._dicts = [x for x in (*self._sized, *pickler.plain) if type(x) is dict]
         self._opaque = [x for x in pickler.opaque if id(x) not in pickler.named]
+        self._named = [x for x in pickler.opaque if id(x) in pickler.named]
         self._opaque += (x for x in self.met if type(x) is bytearray)
         # Other objects may be copied twice, so that no module needs another for an equal value.
         shared = {*map(id, self._sized), *map(id, pickler.plain)}
@@ -103,6 +106,20 @@ class Part:
                     if type(x) is float or type(x) is int:
                         found[id(x)] = index, at
         return found
+
+    def times_held(self, number: object) -> int:
+        """This very object, of which a pickle makes one for each place."""
+        return self._held.count(id(number).to_bytes(8, sys.byteorder))
+
+    @functools.cached_property
+    def _held(self) -> bytes:
+        """Ids, in less room than a set would take."""
+        holders = [x for x in self.met if type(x) in (tuple, list, dict, set, frozenset)]
+        codes = (x.__code__ for x in self.definitions if type(x) is types.FunctionType)
+        holders += (x.co_consts for code in codes for x in unsent.codes_in(code))
+        named = gc.get_referents(*self._named)  # a library's objects, which go by their names
+        holders += named, *(x for x in named if type(x) is dict)
+        return array.array("Q", map(id, gc.get_referents(*holders))).tobytes()
 
     def fits(self, known: dict[int, Reference]) -> bool:
         """Whether it may still follow the parts that hold these."""

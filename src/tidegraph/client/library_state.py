@@ -158,9 +158,13 @@ def _named(module: str, names: set[str], packages: set[str]) -> Iterator[Path]:
 
 
 class _Description:
-    """It is the same in two processes for values that were made in the same way."""
+    """It is the same in two processes for values that were made in the same way.
 
-    def __init__(self, value: Any) -> None:
+    With ``without``, it leaves out the entries that have those ids, and any table that is empty.
+    """
+
+    def __init__(self, value: Any, without: Collection[int] | None = None) -> None:
+        self._without = without
         self.modules: set[str] = set()  # that the definitions in it are from
         self._left = _MOST_PARTS
         self.digest = xxh3_64_hexdigest(self._text(value, 0).encode(errors="replace"))
@@ -182,8 +186,18 @@ class _Description:
         )
         if depth >= _DEEPEST or self._left < 0 or is_shared:
             return name
-        parts = [self._text(x, depth + 1) for x in _parts(value)]
+        parts = [self._text(x, depth + 1) for x in _parts(value) if not self._omits(x, depth)]
         return f"{name}{parts if issubclass(kind, list | tuple) else sorted(parts)}"
+
+    def _omits(self, part: Any, depth: int) -> bool:
+        if self._without is None or depth >= _DEEPEST:
+            return False
+        if type(part) is tuple and len(part) == 2 and id(part) not in self._without:  # an item
+            return id(part[0]) in self._without or self._omits(part[1], depth + 1)
+        is_table = issubclass(type(part), dict | list | set)
+        return (part is MISSING or id(part) in self._without) or (
+            is_table and all(self._omits(x, depth + 1) for x in _parts(part))
+        )
 
 
 def _parts(value: Any) -> Iterable[Any]:
@@ -211,13 +225,16 @@ def holds_any(variables: list[Path], modules: Collection[str]) -> bool:
     return any(not _Description(at(x)).modules.isdisjoint(modules) for x in variables)
 
 
-def changed(variables: list[Path]) -> set[Path]:
-    """All of them, if no new process can say. A package alone stands for all that it has."""
+def changed(variables: list[Path], without: Collection[int] = ()) -> set[Path]:
+    """All of them, if no new process can say. A package alone stands for all that it has.
+
+    One that ends in ``ITEM`` is compared ``without`` the entries that have these ids.
+    """
     if unknown := list(set(variables) - _as_imported.keys()):
         _as_imported.update(_in_new_process(unknown, {package_of(x[0]) for x in unknown}))
     found = set(variables) - _as_imported.keys()
     for variable in set(variables) - found:
-        now, then = _described(variable), _as_imported[variable]
+        now, then = _described(variable, without), _as_imported[variable]
         found.update(
             tuple(x.split()) for x in now.keys() | then.keys() if now.get(x) != then.get(x)
         )
@@ -248,8 +265,10 @@ def _in_new_process(variables: list[Path], packages: set[str]) -> dict[Path, dic
     return {}
 
 
-def _described(variable: Path) -> dict[str, str]:
+def _described(variable: Path, without: Collection[int] = ()) -> dict[str, str]:
     """By paths, whose steps have spaces between them."""
+    if variable[-1] == ITEM:
+        return {" ".join(variable): _Description({0: at(variable[:-1])}, without).digest}
     if len(variable) > 1:
         return {" ".join(variable): _Description(at(variable)).digest}
     found, known = {}, dict[int, str]()

@@ -14,7 +14,7 @@ from typing import Any, Final, Generic
 from cloudpickle import cloudpickle
 
 from tidegraph.values import undoing
-from tidegraph.values.unsent import codes_in
+from tidegraph.values.unsent import Refusing, codes_in
 
 _HOOK: Final = "__init_subclass__"
 _EVERY_CLASSES: Final = frozenset({"__module__", "__doc__", "__dict__"})
@@ -105,6 +105,7 @@ def _keeps_to_copies(owner: type, ancestors: list[type]) -> bool:
         return False
     scopes = function.__globals__, *map(vars, kinds)
     named = (scope[name] for scope in scopes for name in names if name in scope)
+    named = (x for x in named if type(x) is not Refusing)  # an attribute's namesake
     return all(
         x is None or isinstance(x, _PLAIN) or (isinstance(x, type) and x in copies) for x in named
     )

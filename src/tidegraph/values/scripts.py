@@ -8,38 +8,23 @@ model, say, and then the copy is the one that a serial run would have.
 
 import builtins
 import contextlib
-import enum
 import functools
 import gc
 import itertools
-import secrets
-import sys
 import types
 import weakref
 from collections.abc import Callable
 from typing import Any, Final, NamedTuple
 
-import msgspec
+from tidegraph.values import authors, classes, digests, roll_calls, unsent
+from tidegraph.values.roll_calls import SCRIPT
 
-from tidegraph.values import authors, classes, digests, sentinels, unsent
-
-_SCRIPT: Final = secrets.token_hex(8)  # this process's
 _SENT: Final = "__tidegraph_sent__"  # among copied globals: whose they are, and what they were
 _ATOMS: Final = frozenset({int, float, bool, complex, type(None), str, bytes})
-_DEFINITIONS: Final = (types.ModuleType, type, types.FunctionType, types.BuiltinFunctionType)
 _MOST_ITEMS: Final = 1000
 _LONGEST_TEXT: Final = 4096
 _ERA: Final = 8  # bytes
 _MOST_SEARCHED: Final = 1 << 20  # bytes of a result's objects, for a global among them
-
-_NO_HELPERS: Final = frozenset({"tidegraph", "cloudpickle", "tblib", "dask", "numba", "pandas"})
-"""These look only for a name that they need, and raise if it is missing."""
-
-of_script = b""
-"""The running graph's ``roll_call``."""
-
-in_image: Callable[[str, int], Any] = lambda *_: None  # noqa: E731
-"""Set by an executor. Gives an object within a module's global, by its part and its index."""
 
 vet_module: Callable[[str], None] = lambda _: None  # noqa: E731
 """Set by an executor. Raises if no task may use the own module of this name."""
@@ -172,7 +157,7 @@ class Departure:
             if name.startswith("__") and name.endswith("__"):  # such as ``__warningregistry__``
                 continue
             if name not in looks:
-                if type(value) is unsent.Refusing:
+                if type(value) is unsent.Refusing or roll_calls.has_added(named, name):
                     continue
                 return False
             if type(looks[name]) is list and looks[name] != _look(value, met):
@@ -235,7 +220,7 @@ def attach(
     stamps = _note(sent) if is_scripts and classes.is_noting() else {}
     unsent.add_the_rest(function, sent, is_original=is_scripts or not is_value)
     if is_scripts:
-        script, number = _SCRIPT, _number_of(function)
+        script, number = SCRIPT, _number_of(function)
         arguments = code_for_tasks(arguments[0]), *arguments[1:]
     elif _SENT in named and departure.is_as_sent(function):
         script, _, known = named[_SENT]
@@ -244,6 +229,8 @@ def attach(
         stamps = {name: known[name] for name in sent if name in known}
     elif not is_value and named.get("__spec__") and authors.are_analysts(named):
         return _make_inner, (named["__name__"], make, arguments), *reduced[2:]
+    elif whose := roll_calls.whose(named):
+        return make, arguments, (whose, set_state, state), None, None, _fill_changed
     else:
         return reduced
     filling = script, number, is_value, stamps, set_state, state
@@ -287,7 +274,7 @@ def _labels(function: Any) -> list[Any]:
 
 
 def _make(script: str, number: int, is_value: bool, make: Any, arguments: tuple[Any, ...]) -> Any:
-    if not (is_value and script == _SCRIPT):
+    if not (is_value and script == SCRIPT):
         return make(*arguments)
     return _numbered.get(number) or make(arguments[0], authors.script_globals(), *arguments[2:])
 
@@ -301,7 +288,7 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
         set_state(function, (attributes, slots | {"__globals__": {}}))
         named["__builtins__"] = builtins  # in place of its dictionary
         return
-    if is_value and of_script.startswith(script.encode()):  # and not a published dataset's
+    if is_value and roll_calls.of_script.startswith(script.encode()):  # not a published dataset's
         _bring_up_to_date(sent, stamps)
     _, looks, known = named.setdefault(_SENT, _Sent(script, {}, {}))
     for name, value in sent.items():
@@ -309,107 +296,17 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
             looks[name] = _whole_look(value, [])
     known.update(stamps)
     set_state(function, (attributes, slots))
+    roll_calls.add_stand_ins(function, script, sent)
     unsent.add_stand_ins(function)
     look = (_whole_look if number else _look)(_state(function), [])  # a closure is often large
     _copies[function] = number, look, _labels(function)
 
 
-def roll_call(in_modules: Callable[[Any], str] = lambda _: "") -> bytes:
-    """The script's globals: each a constant that ``is`` can tell, a place in a module, or blank."""
-    named = {
-        name: x if _is_constant(x) else _imported_as(x, in_modules)
-        for name, x in list(authors.script_globals().items())
-        if type(name) is str and name[:2] != "__" and name.isidentifier()
-    }
-    return _SCRIPT.encode() + msgspec.msgpack.encode(named)
-
-
-def _is_constant(value: Any) -> bool:
-    """Every process has just one object with this value."""
-    return value is None or type(value) is bool or (type(value) is int and -5 <= value <= 256)
-
-
-def _imported_as(value: Any, in_modules: Callable[[Any], str]) -> str:
-    if type(value) is types.ModuleType:
-        return value.__name__
-    alias = next((f":{name}" for name, x in unsent.NO_FIELDS.items() if x is value), "")
-    with contextlib.suppress(Exception):
-        if not (alias or type(value) in _ATOMS) and _found_at(place := _place_of(value)) is value:
-            return place
-    return alias or in_modules(value)
-
-
-def _place_of(value: Any) -> str:
-    """Where a helper might find the same object, to compare it with."""
-    if (kind := type(value)) is object:
-        return ":".join(sentinels.Globals().name_of(value) or ())
-    if issubclass(kind, _DEFINITIONS) or _is_numpys_function(kind):
-        return f"{value.__module__}:{value.__qualname__}"
-    if issubclass(kind, enum.Enum):
-        return f"{kind.__module__}:{kind.__qualname__}.{value._name_}"
-    is_own = kind.__module__ not in ("builtins", "__main__") and authors.is_analysts(kind)
-    beside = vars(sys.modules[kind.__module__]).copy() if is_own else {}
-    return next((f"{kind.__module__}:{name}" for name, x in beside.items() if x is value), "")
-
-
-def _found_at(place: str) -> Any:
-    """None unless its module has been imported."""
-    module, _, path = place.partition(":")
-    if module.startswith("@"):
-        index, *within = map(int, path.split(":"))
-        held = in_image(module[1:], index)
-        return _number_in(held, *within) if within else held
-    found: Any = None if module in authors.SCRIPT and path else sys.modules.get(module)
-    for name in filter(None, path.split(".")):
-        found = getattr(found, name, None)
-    return found
-
-
-def _number_in(holder: Any, at: int, hashed: int) -> Any:
-    """None if a task has moved it."""
-    items = list(holder.values() if type(holder) is dict else holder or ())[at : at + 1]
-    return next((x for x in items if type(x) in (float, int) and hash(x) == hashed), None)
-
-
-def _aliases() -> dict[str, Any]:
-    """The script's own names for what is in ``unsent.NO_FIELDS``."""
-    named = (
-        {name: str(x).lstrip(":") for name, x in _decoded(of_script).items()} if of_script else {}
-    )
-    return {name: unsent.NO_FIELDS[x] for name, x in named.items() if x in unsent.NO_FIELDS}
-
-
-def watch_for_helpers() -> None:
-    """In an executor. Code that reaches for a copy's globals finds all the script's names there."""
-
-    def reach(own: Any, holder: Any) -> Any:
-        named = own.__get__(holder)
-        if (sent := named.get(_SENT)) and (caller := sys._getframe().f_back):
-            package = str(of_frames.__get__(caller).get("__name__")).partition(".")[0]
-            is_helper = package not in _NO_HELPERS and package not in sys.stdlib_module_names
-            if is_helper and of_script.startswith(sent.script.encode()):
-                _add_the_rest(named)
-        return named
-
-    unsent.aliases = _aliases
-    of_frames = vars(types.FrameType)["f_globals"]
-    for kind, name in ((types.FrameType, "f_globals"), (types.FunctionType, "__globals__")):
-        (attributes,) = gc.get_referents(vars(kind))
-        attributes[name] = property(functools.partial(reach, attributes[name]))
-    sys._clear_type_cache()
-
-
-def _add_the_rest(named: dict[str, Any]) -> None:
-    rest = _decoded(of_script)
-    for name in rest.keys() - named.keys():
-        if type(value := rest[name]) is str:
-            value = unsent.stand_in(name) if (found := _found_at(value)) is None else found
-        named[name], named[_SENT].looks[name] = value, _look(value, [])
-
-
-@functools.lru_cache(maxsize=1)
-def _decoded(called: bytes) -> Any:
-    return msgspec.msgpack.decode(called[len(_SCRIPT) :])
+def _fill_changed(function: Any, definition: tuple[str, Any, Any]) -> None:
+    script, set_state, state = definition
+    sent = state[1]["__globals__"]  # which setting the state takes out
+    set_state(function, state)
+    roll_calls.add_stand_ins(function, script, sent, is_changed=True)
 
 
 def _whole_look(value: Any, met: list[Any]) -> _Look:
@@ -435,13 +332,9 @@ def _look(value: Any, met: list[Any] | None = None) -> list[Any] | None:
             found.append((kind, item if item == item else "nan"))
         elif kind.__module__ == "numpy" and kind.__name__.startswith(("int", "float", "bool")):
             found.append((kind, item.tobytes()))
-        elif met is not None and (issubclass(kind, _DEFINITIONS) or _is_numpys_function(kind)):
+        elif met is not None and roll_calls.is_definition(kind):
             found.append(id(item))
             met += [item] * (kind is types.FunctionType)
         else:
             return None
     return found
-
-
-def _is_numpys_function(kind: type) -> bool:
-    return kind.__module__ == "numpy" and kind.__name__ in ("ufunc", "_ArrayFunctionDispatcher")

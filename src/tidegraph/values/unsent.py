@@ -211,6 +211,28 @@ class _View(dict[str, Any]):
         return value
 
 
+class Wary(_View):
+    """A copy's globals, for a helper. To take one of ``names`` from it raises, by any means."""
+
+    def __init__(self, named: dict[str, Any], names: set[str]) -> None:
+        super().__init__(named)
+        self.named, self._names = named, names
+
+    def __getitem__(self, name: str) -> Any:
+        value = self.named[name]
+        return value._refuse() if name in self._names and type(value) is Refusing else value
+
+    def __iter__(self) -> Any:
+        """With its own, a copy by ``dict`` or ``**`` must ask for each item."""
+        return super().__iter__()
+
+    def __reduce__(self) -> Any:
+        return dict, (self.named.copy(),)
+
+    def copy(self) -> dict[str, Any]:
+        return dict(self.items())
+
+
 def stand_for_the_script() -> None:
     """In an executor, whose own ``__main__`` is what a task finds under that name."""
     sys.modules["__main__"].__class__ = _Script
