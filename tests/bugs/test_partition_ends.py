@@ -1,4 +1,4 @@
-"""V143 and N171: steps after a sort whose serial partitions cannot be known."""
+"""V143, N171 and N230: steps after a sort whose serial partitions cannot be known."""
 
 import dask.bag as db
 import dask.dataframe as dd
@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.client.test_unknown_ends import serially
 from tidegraph import GraphError
 
@@ -40,6 +41,15 @@ BLIND = {
     "head of a merge": lambda x, _: x.merge(NAMES, on="k").head().to_dict(),
     "nunique": lambda x, _: x.reset_index().v.nunique().compute(),
 }
+UNRULED = {
+    "idxmax": lambda x: x.groupby("k").v.idxmax().compute().sort_index().tolist(),
+    "groups' rolling": lambda x: x.groupby("k").v.rolling(3).max().compute().sum(),
+    "array": lambda x: x.v.to_dask_array(lengths=True).sum().compute(),
+    "values": lambda x: x.v.values.sum().compute(),
+    "category": lambda x: x.k.astype("category").value_counts().compute().to_dict(),
+    "row by row": lambda x: x.map_partitions(lambda p: p.assign(w=p.v * 2)).w.compute().tolist(),
+    "index dropped later": lambda x: x.reset_index().merge(NAMES, on="k").compute().v.sum(),
+}
 
 
 @pytest.mark.parametrize("step", SEEING)
@@ -55,3 +65,15 @@ def test_a_step_gives_the_serial_answer_or_is_refused(client, step):
 def test_a_step_that_cannot_see_the_ends_is_not_refused(client, tmp_path, step):
     serial = serially(lambda: BLIND[step](readings(), tmp_path / "serial.csv"))
     assert BLIND[step](readings(), tmp_path / "ours.csv") == serial
+
+
+@open_bug("N230: a step is refused unless a rule shows that it cannot see the ends")
+def test_nor_is_an_ordinary_step_that_has_no_rule(client):
+    refused = []
+    for name, step in UNRULED.items():
+        serial = serially(lambda step=step: step(readings()))
+        try:
+            assert step(readings()) == serial
+        except GraphError:
+            refused.append(name)
+    expect(not refused, f"{refused} are refused")
