@@ -1989,6 +1989,14 @@ Since that review, `failures.py` and `deadlines.py` are restored as it proposes,
 
 `test_a_fork_server_is_replaced` kills each child of a worker, and failed when one had already ended. It now passes over such a child. What it demands afterwards is the same.
 
+## Libraries' variables, unsent globals and hooks
+
+| Before | Now | Why |
+|---|---|---|
+| `test_own_code_that_asks_for_another_raises`: comparing a withheld value with `'historical'` raises | Comparing it with its real value raises, and with `'historical'` gives the serial `False` | Its check proves that they differ, and pydantic-settings compares every value. As strict |
+| The expected failure of V183 | It must pass | A fix. Stricter |
+| V83's test of `is` passes on any error, and is expected to fail for a number that is held twice | The error must name the global, it has five more kinds of number, and all must pass | A fix. Stricter |
+
 ## The last forms of T91
 
 | Check | Change | Verdict |
