@@ -3,7 +3,9 @@
 import contextlib
 import os
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -11,6 +13,7 @@ from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import SchedulerUnavailable, at_most_once
+from tidegraph.client import connection
 
 pytestmark = pytest.mark.slow
 
@@ -100,6 +103,21 @@ def test_work_goes_on_while_a_workers_joining_is_synced(rig, diary):
     assert job.result(PATIENCE) == 5
     rig.await_state(rig.workers[-1], "active")
     expect(links == 5, f"{links} of 5 links ran while the sync was held")
+
+
+def test_nobody_is_refused_while_a_sync_is_slow(rig):
+    start(rig)
+    client = rig.client
+    client.status()
+    hold_syncs(rig)
+    rig.launch_worker()  # every answer waits for the sync after this
+    eventually(lambda: rig.messages().count(" joined") > 2, PATIENCE)
+    mend = threading.Timer(1.5 * connection.PATIENCE, (rig.folder / "hold").unlink)
+    with ThreadPoolExecutor() as pool:
+        status = pool.submit(client.status)
+        mend.start()
+        assert client.submit({"x": (abs, -7)}, "x").result(PATIENCE) == 7
+        assert len(status.result().cluster.workers) == 3
 
 
 @open_bug("H73: the scheduler answers nobody while a write to its log waits")

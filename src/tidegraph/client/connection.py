@@ -57,21 +57,22 @@ class Patience:
 
     def __init__(self, seconds: float = PATIENCE) -> None:
         self._left = self._seconds = seconds
-        self._moved: int | None = None
+        self._seen: tuple[int, int] | None = None
 
     def wait(self, event: threading.Event, session: Session | None = None) -> bool:
         """Wait one tick for the event, and say whether there is patience for another.
 
-        It begins again while the session carries bulk data, which an answer must queue behind.
+        It begins again while the session carries bulk data, which an answer must queue behind,
+        and whenever the scheduler says that it waits for its disk.
         """
         began = time.monotonic()
         event.wait(TICK)
         self._left -= min(time.monotonic() - began, 3 * TICK)
         if session is not None:
-            moved = session.dialer.moved
-            if self._moved is not None and moved >= self._moved + _BULK_BYTES:
+            seen = session.dialer.moved, session.excuses
+            (moved, excuses), self._seen = self._seen or seen, seen
+            if seen[0] >= moved + _BULK_BYTES or seen[1] > excuses:
                 self._left = self._seconds
-            self._moved = moved
         return self._left > 0 or event.is_set()
 
 

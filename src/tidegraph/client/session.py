@@ -59,6 +59,7 @@ class Session:
         # The ``Work`` of those that were given up unfinished, until their runs are seen to end.
         self.unconfirmed: dict[int, Any] = {}
         self.silent_since = math.inf  # when a wait for those asked, if nothing is answered since
+        self.excuses = 0  # how often the scheduler has said that it waits for its disk
         self.persisting: dict[int, Any] = {}  # unfinished graphs: see ``forerunners``
         self._files_left: deque[FilesLeft] = deque(maxlen=_MOST_FILES_LEFT)
         self.jobs = itertools.count(1)
@@ -178,6 +179,8 @@ class Session:
         elif isinstance(message, wire.Synced):
             self.dialer.mark = message.mark
             self._forget_up_to(message.heard)
+        elif isinstance(message, wire.DiskAwaited):
+            self.excuses += 1
         elif isinstance(message, wire.RelayPiece | wire.RelayRefused):
             self.gatherer.relay.answered(message)
         elif isinstance(message, wire.WorkerVersions):

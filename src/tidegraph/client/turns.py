@@ -173,7 +173,7 @@ class SessionTurns:
             if session.ended is not None:
                 raise SchedulerUnavailable(str(session.ended))
             if patience is not None:
-                if not patience.wait(answered):
+                if not patience.wait(answered, session):
                     raise self._connection.unavailable()
             elif quiet is None:
                 answered.wait(TICK)

@@ -113,6 +113,10 @@ class Synced(Record):
     heard: int = 0
 
 
+class DiskAwaited(Record):
+    """The scheduler is there, and its answers are late only because a sync of its state is slow."""
+
+
 class Rejoin(Record):
     """After a restart, a client has repeated all that was lost. It still has these graphs."""
 
@@ -788,6 +792,7 @@ SchedulerToClient = (
     JobMessage
     | FilesLeft
     | Synced
+    | DiskAwaited
     | WorkerVersions
     | Uploaded
     | Printed

@@ -52,6 +52,7 @@ from tidegraph.protocol.wire import (
     CacheWrites,
     ClientToScheduler,
     Description,
+    DiskAwaited,
     EndTurn,
     Lacking,
     Preamble,
@@ -311,6 +312,8 @@ class ClientSession(Party):
 
     def tick(self, seconds: float) -> None:
         if self.stream.link is not None:
+            if self._context.state.is_slow():
+                self.send([DiskAwaited()])
             return
         before, self._absent = self._absent, self._absent + seconds
         about = self._absent, self.welcome, self._process

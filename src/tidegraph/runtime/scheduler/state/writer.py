@@ -63,6 +63,8 @@ logger = logging.getLogger(__name__)
 
 _SYNC_SECONDS: Final = 0.05  # between syncs that nothing waits for
 _MOST_LAG: Final = 0.8  # of a lease, after which workers' leases run out: see ``is_overdue``
+_SLOW_SECONDS: Final = 0.5
+_HUNG_SECONDS: Final = 30.0  # a sync that takes longer is no reason for a client to go on waiting
 _CHECK_SECONDS: Final = 0.5  # for which it is trusted that no successor has come
 _MOST_UNSYNCED: Final = 64 << 20
 _REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this long to replay
@@ -114,6 +116,10 @@ class NoState:
 
     def is_overdue(self) -> bool:
         """Whether a step of over a tick ago is not durable, as workers take a new lease to mean."""
+        return False
+
+    def is_slow(self) -> bool:
+        """Whether a sync is taking long, though not so long that the disk counts as hung."""
         return False
 
     def may_step(self, is_barred: bool, has_drains: Callable[[], bool]) -> bool:
@@ -212,7 +218,7 @@ class StateWriter(NoState):
 
         self._steps = self._synced = self.ledger.steps[self._epoch] = 0
         self._unsynced_bytes = 0
-        self._syncing = False
+        self._syncing, self._sync_began = False, 0.0
         # When the oldest step was taken, of those that are being synced and of those after.
         self._syncing_from = self._unsynced_from = math.inf
         self._timer: asyncio.TimerHandle | None = None
@@ -255,6 +261,9 @@ class StateWriter(NoState):
 
     def is_overdue(self) -> bool:
         return self._lag() > self._core.tick_seconds
+
+    def is_slow(self) -> bool:
+        return self._syncing and _SLOW_SECONDS < time.monotonic() - self._sync_began < _HUNG_SECONDS
 
     def _lag(self) -> float:
         return self._step_began - min(self._syncing_from, self._unsynced_from)
@@ -425,6 +434,7 @@ class StateWriter(NoState):
         if self._syncing or self._closed or self._moving or self.stands_still():
             return
         self._syncing, self._syncing_from, self._unsynced_from = True, self._unsynced_from, math.inf
+        self._sync_began = time.monotonic()
         file, steps, size = self._file, self._steps, self._unsynced_bytes
         mark = self._marks.sign(self._epoch, self._awaited) if self._held else self.mark
         logs, disowning = self._logs, self._left_behind and (bool(self._held) or self.is_behind())
