@@ -6,11 +6,11 @@
 
 **Cause.** Since the fix of K12, a result is not used until its second copy is confirmed, and the late worker was to take it.
 
-**Fix.** In part. A copy now goes to a prompt worker if there is one. Where all the others are late, the wait remains: the order and its confirmation must both cross a late link, and a value that was read before then could be lost with one death, which is K12.
+**First fix.** A copy now goes to a prompt worker if there is one. Where all the others were late, the wait remained: the order and its confirmation must both cross a late link, and a value that was read before then could be lost with one death, which is K12.
 
 Being on another machine still counts for more than being prompt. At first it did not, and an independent tester lost both copies with one machine (`late_machine_leaves_both_copies_on_one.py`).
 
-**Why it stays open.** These were thought through, and none was built.
+**What was weighed.** These were thought through, and none was built.
 
 | Option | Verdict |
 |---|---|
@@ -19,6 +19,11 @@ Being on another machine still counts for more than being prompt. At first it di
 | Upload the value to the scheduler instead | It only moves the limit on size, and loads the scheduler when it may be the cause |
 | Have the holder order the copy and pass on its confirmation | It helps only if the link to the scheduler is late and those to peers are not, as in the test's script |
 
-**Test.** `tests/sim/test_insurance.py` for three workers. `tests/bugs/liveness/one_late_worker_slows_every_future.py` has two, and is expected to fail.
+**Second fix.** Drains have since gained a place to save values when no worker is there: storage, or else the scheduler's disk. So a prompt holder whose taker is late now saves the value too (`stranding.save_meanwhile`), and whichever is confirmed first ends the wait. A death then restores it from its pack.
+That is the third option, with its two faults answered. The limit on size is the one at which saving stops being quicker, 50 MB for each second of lateness. And if the scheduler is the cause, the holder is late too, and nothing is saved.
 
-**Cost.** None that we know of.
+The script's 30 additions took 3.6 s on a crowded machine, where each link had taken 2 s.
+
+**Test.** `tests/sim/test_insurance.py`, which also kills the holder before the copy is made, and `tests/bugs/liveness/one_late_worker_slows_every_future.py`.
+
+**Cost.** Such a pack stays for as long as its graph, and counts against the half of `--drain-space` that is not kept for a drain's irreplaceable values. Once that half is full, or on a cluster with neither a state nor storage, values wait as before.

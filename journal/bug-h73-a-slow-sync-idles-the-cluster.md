@@ -23,4 +23,8 @@ To lend such a slot was weighed. A granted run might then wait behind a long tas
 
 **Test.** `tests/faults/test_slow_state_disk.py`. It replaces an expected failure which wanted a graph to be announced while its sync was held. The simulator's disk is instant, so it could not see this.
 
+**Slow syncs no longer refuse anybody.** Every answer queues behind a sync that something waits for, such as the one after a worker joins. At 4 s clients took that for silence, and a submission or `status` raised `SchedulerUnavailable`.
+The scheduler now sends `DiskAwaited` each second of a slow sync, and that renews a client's patience. After 30 s it stops, so a disk that hangs is still an outage. `test_nobody_is_refused_while_a_sync_is_slow` shows it.
+To answer out of turn was weighed. It would not help while no step is taken, and an answer could overtake the news of its graph's failure.
+
 **Writes that hang.** The log is written on the event loop, so that a killed process loses no step. On a frozen file system the scheduler then answers nobody, and a client gives up after 4 s. The outside checker showed that once its excuse was tightened, for a hang of 4.7 s and for repeated ones of at most 1.5 s. `test_a_submission_outlasts_a_write_that_hangs_for_under_six_seconds` is expected to fail. No fix has been tried: writing on the thread would make every kill a power cut.

@@ -106,6 +106,27 @@ def test_a_copy_goes_to_a_prompt_worker_if_there_is_one():
     assert {_buddy(core, holder, LARGE, LARGE, n, 1) for n in range(6)} == {prompt}
 
 
+@pytest.mark.parametrize("place", [{"storage": True}, {"refuge": 4 * LARGE}, {"refuge": LARGE}])
+def test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy(place):
+    """Unless it would take the half of the refuge that drains may need."""
+    world = cluster(2, **place)
+    world.run_for(0.1)
+    holder, late = world.living_workers()
+    job = world.add_client().submit(Plan("0", [[]], [0.3], [LARGE], [0], persist=True))
+    world.run_for(0.1)
+    if late.executors[0].running():
+        holder, late = late, holder
+    late.down.hold()
+    core = world.scheduler.core
+    core.touched[late.id], core.workers[late.id].lag = core.workers[late.id], 2.0
+    world.run_for(1.0)
+    assert core.graphs[job.graph].reported == (place != {"refuge": LARGE})
+    holder.kill()
+    late.down.release()
+    world.run_for(10.0)
+    assert job.starts == [2 if place == {"refuge": LARGE} else 1]
+
+
 EFFECTS = [{}, {"writes": {5}}, {"at_most_once": {9}}, {"harmless": False}]
 
 

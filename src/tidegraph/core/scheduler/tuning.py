@@ -48,6 +48,8 @@ SLOWEST_RATE: Final = 10
 """A fetch that is slower than this met a fault, and says no more than that about the network."""
 LOCAL_RATE: Final = 2000
 """The rate within a machine."""
+SAVING_RATE: Final = 50
+"""The rate at which a pack is written, through the relay if need be, and synced."""
 MOVE_COST: Final = 2
 """Moving a task costs its inputs' transfer twice: the holder spends its link on it as well."""
 CROWDED_LINK: Final = 8

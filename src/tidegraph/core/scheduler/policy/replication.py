@@ -149,6 +149,8 @@ def _by_worth(s: Cluster) -> list[stranding.Tier]:
 def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
     values, turn = held(g, tasks), int(s.now / s.tick_seconds)
     back_up(s, g, values, 1, turn)
+    if g.copies.awaited and (lag := _lag_of_takers(s, g, values)):
+        stranding.save_meanwhile(s, g, held(g, columns.ints(sorted(g.copies.awaited))), lag)
     if len(s.accepting) < len(s.workers):
         _back_up_again(s, g, values, turn)
     tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
@@ -160,6 +162,11 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
         targets = [_reader(s, g, task, workers) for task in tasks.tolist()]
         for target, part in columns.grouped(columns.ints(targets), tasks):
             _restore(s, g, s.accepting[target], columns.ints(part))
+
+
+def _lag_of_takers(s: Cluster, g: Graph, tasks: Ints) -> float:
+    coming = set((-view(g.copies.backups[0]).take(tasks)).tolist())
+    return max([s.workers[x].lag for x in coming if x in s.workers], default=0.0)
 
 
 def _reader(s: Cluster, g: Graph, task: int, workers: list[Worker]) -> int:

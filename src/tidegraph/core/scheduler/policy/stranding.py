@@ -1,4 +1,4 @@
-"""Saving what draining workers hold while no worker is there to take it.
+"""Saving values that no other worker is there to take, in a drain, or will take in good time.
 
 It goes to storage, or else to the *refuge*, which is a limited part of the scheduler's own disk.
 Half of that is left for values that cannot be made again, since those may be stranded later.
@@ -14,6 +14,7 @@ from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.safety import commands
+from tidegraph.core.scheduler.tuning import SAVING_RATE
 
 Tier = tuple[int, Graph, Ints]
 """Values of one rank. The lower that is, the more they are worth."""
@@ -48,6 +49,17 @@ def save(s: Cluster, tiers: list[Tier]) -> None:
         tasks = np.sort(tasks[order[sizes[order].cumsum() <= room - spare]])
         room -= int(view(g.size).take(tasks).sum())
         _save_in_packs(s, g, tasks)
+
+
+def save_meanwhile(s: Cluster, g: Graph, awaited: Ints, lag: float) -> None:
+    """Their copies will be so many seconds late. A pack ends the wait too, if it can be sooner."""
+    is_waited_for = g.submit.separate or not (g.tally.outputs_left or g.submit.keep_seconds)
+    if is_waited_for and (s.settings.storage or s.settings.refuge):
+        late = [w.id for w in s.workers.values() if w.lag]
+        tasks = _unsaved(s, g, awaited[~np.isin(view(g.holder).take(awaited), late)], False)
+        room = min(_room(s) - s.settings.refuge // 2, 1e6 * lag * SAVING_RATE)
+        if view(g.size).take(tasks).sum() <= room:
+            _save_in_packs(s, g, tasks)
 
 
 def _room(s: Cluster) -> float:

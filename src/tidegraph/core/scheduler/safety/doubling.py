@@ -3,7 +3,8 @@
 Such a value is sealed once its user could know of it. If it is then lost and comes out differently,
 its graph fails, and nothing tells us beforehand which will: a task may draw unseeded numbers, or
 its pickle hold an address. So each is copied, and is *awaited* until the copy is confirmed: it is
-not imported, and not reported done. That wait ends if no worker takes the copy, or is slow to.
+not imported, and not reported done. That wait also ends once the value is saved, or if no worker
+takes the copy, or is slow to.
 """
 
 import numpy as np
@@ -50,6 +51,11 @@ def on_copied(s: Cluster, g: Graph, tasks: list[int]) -> None:
     if confirmed:
         g.copies.awaited_since = s.now
         _end_wait(s, g, confirmed)
+
+
+def on_saved(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    if saved := [x for x in tasks if x in g.copies.awaited and g.state[x] == DONE]:
+        _end_wait(s, g, saved)
 
 
 def tick(s: Cluster, g: Graph) -> None:

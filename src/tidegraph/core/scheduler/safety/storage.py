@@ -74,7 +74,10 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
         same = view(g.assignment).take(index) == columns.ints(names)
         if report.left_out:
             same &= ~np.isin(names, report.left_out)
-        view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
+        index = index[same & (view(g.state).take(index) >= DONE)]
+        view(g.copies.saved)[index] = report.pack
+        if g.copies.awaited:
+            doubling.on_saved(s, g, index.tolist())
 
 
 def on_bequeathed(s: Cluster, g: Graph, news: Bequeathed) -> None:
