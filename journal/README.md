@@ -213,6 +213,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [CI in fifteen minutes](ci-in-fifteen-minutes.md)
 - [Taking three designs through CI, and what is left of them](three-designs-through-ci.md)
 - [What CI showed on bde75636](ci-on-bde75636.md)
+- [Two scripts that failed together](two-scripts-that-failed-together.md)
 - [Eased checks, tried again](eased-checks-again.md)
 - [Two refusals by CI, and a history that was lost](landing.md)
 
