@@ -6,18 +6,20 @@ file that names a proxy of its own as the scheduler.
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import json
 import random
 import socket
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from chaos import history
 from chaos.history import Event, Exited
-from chaos.links import Link
+from chaos.links import Cut, Link
 from chaos.neighbours import MEMORY_LIMIT
 from chaos.processes import Process
 from tidegraph.runtime import confinement
@@ -54,6 +56,7 @@ class Cluster:
         self.workers: list[Member] = []
         self.clients: list[Member] = []
         self.neighbours: list[Member] = []  # no fault is aimed at these
+        self._cuts: set[Cut] = set()
         self._seed = seed
         self._writers = writers
         self._numbers = itertools.count(1)
@@ -86,6 +89,15 @@ class Cluster:
         for member in self.workers + self.clients:  # as a name that follows the scheduler would
             if member.control:
                 member.control.target = _REAL, self._port
+
+    @contextlib.contextmanager
+    def scheduler_cut_off(self, ways: list[str]) -> Iterator[None]:
+        """From workers and clients, even new ones. A successor is not."""
+        self._cuts.update((self._port, way) for way in ways)
+        try:
+            yield
+        finally:
+            self._cuts.clear()
 
     async def add_worker(self, port: int = 0) -> None:
         """Start one, if possible at a dead one's ``port``."""
@@ -134,7 +146,8 @@ class Cluster:
             process.destroy()
 
     async def _route(self, name: str, original: Path) -> tuple[Link, Path]:
-        link = await Link(socket.create_server((_REAL, 0)), (_REAL, self._port)).open()
+        listener = socket.create_server((_REAL, 0))
+        link = await Link(listener, (_REAL, self._port), self._cuts).open()
         content = json.loads(original.read_text()) | {"address": f"{_REAL}:{link.port}"}
         file = self.folder / "files" / f"{name}.json"
         file.touch(0o600)

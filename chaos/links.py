@@ -5,12 +5,15 @@ import contextlib
 import math
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 
 _CHUNK = 1 << 18
 _WINDOW = 64  # chunks in flight, each way
 _LARGE = 1 << 14  # a chunk this long is mostly a value's bytes
+
+Cut = tuple[int, str]
+"""A target's port, and "to" or "from". Nothing passes that way, whoever has dialed."""
 
 
 @dataclass
@@ -32,12 +35,15 @@ class Way:
 class Link:
     """Carries every connection from ``listener`` to ``target``."""
 
-    def __init__(self, listener: socket.socket, target: tuple[str, int]) -> None:
+    def __init__(
+        self, listener: socket.socket, target: tuple[str, int], cuts: Container[Cut] = ()
+    ) -> None:
         self.port: int = listener.getsockname()[1]
         self.out, self.back = Way(), Way()  # from the end that dialed, and to it
         self.resetting = False
         self._listener = listener
         self.target = target
+        self._cuts = cuts  # which other links may share, and ``heal`` leaves alone
         self._connections: set[asyncio.Task[None]] = set()
 
     async def open(self) -> "Link":
@@ -68,11 +74,15 @@ class Link:
         connection.add_done_callback(lambda _: writer.close())
 
     async def _connect(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        host, port = self.target
         with contextlib.suppress(OSError):
-            far_reader, far_writer = await asyncio.open_connection(*self.target, limit=_CHUNK)
+            far_reader, far_writer = await asyncio.open_connection(host, port, limit=_CHUNK)
             with contextlib.closing(far_writer):
                 await asyncio.gather(
-                    carry(reader, far_writer, self.out), carry(far_reader, writer, self.back)
+                    carry(reader, far_writer, self.out, is_cut=lambda: (port, "to") in self._cuts),
+                    carry(
+                        far_reader, writer, self.back, is_cut=lambda: (port, "from") in self._cuts
+                    ),
                 )
 
 
@@ -82,6 +92,7 @@ async def carry(
     way: Way,
     chunk: int = _CHUNK,
     window: int = _WINDOW,
+    is_cut: Callable[[], bool] = bool,
 ) -> None:
     """Pass bytes on until either end closes. A ``window`` of 0 never holds the sender up."""
     flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(window)
@@ -96,7 +107,9 @@ async def carry(
     try:
         while True:
             sent, data = await flight.get()
-            while way.stalled or way.allowance <= 0 or time.monotonic() < sent + way.delay:
+            while (
+                way.stalled or is_cut() or way.allowance <= 0 or time.monotonic() < sent + way.delay
+            ):
                 await asyncio.sleep(0.01)
             if way.rate < math.inf:
                 way.free_at = max(way.free_at, time.monotonic()) + len(data) / way.rate

@@ -15,7 +15,7 @@ from chaos.cluster import Cluster
 from chaos.history import Exited, Outage
 from chaos.processes import Process
 
-_EXIT_SECONDS = 30.0
+_EXIT_SECONDS = _TAKEOVER_SECONDS = 30.0
 _HARMS = ("emptied", "old", "old, with its mark", "foreign", "snapshot damaged", "log damaged")
 
 
@@ -35,7 +35,7 @@ class Outages:
 
     async def cause_one(self, rng: Random) -> None:
         if not self._deck:
-            self._deck = [self._again, self._with_deaths] * 2
+            self._deck = [self._again, self._with_deaths, self._cut_off] * 2
             self._deck += [self._upgrade, self._failover, self._takeover, self._harm, self._harm]
             rng.shuffle(self._deck)
         await self._deck.pop()(rng)
@@ -116,6 +116,26 @@ class Outages:
             await self._cluster.start_scheduler(standby=True)
         await asyncio.sleep(rng.choice([0, 0.5, 5]))
         old.signal(SIGCONT, children)
+        await self._expect_exit(old, cleanly=False)
+
+    async def _cut_off(self, rng: Random) -> None:
+        """It keeps its storage, and must give way to a standby that can reach its workers."""
+        ways = rng.choice([["to"], ["from"], ["to", "from"]])
+        self._note(f"cut off ({' and '.join(ways)}), with a standby")
+        cluster, old = self._cluster, self._scheduler
+        old.doomed = True
+        witnesses = [x for x in cluster.workers if x.process.has_said("Joined")]
+        with self._recording("scheduler_kill"), cluster.scheduler_cut_off(ways):
+            starting = asyncio.create_task(cluster.start_scheduler(standby=True))
+            deadline = time.monotonic() + _TAKEOVER_SECONDS
+            while not starting.done() and time.monotonic() < deadline:
+                witnesses = [x for x in witnesses if not (x.troubled or x.process.doomed)]
+                await asyncio.sleep(0.05)
+            if not starting.done():  # which is right if other faults have left it no witness
+                if witnesses:
+                    cluster.record(Exited(time.time(), old.name, "was cut off, and not replaced"))
+                old.destroy()
+            await starting
         await self._expect_exit(old, cleanly=False)
 
     async def _harm(self, rng: Random) -> None:

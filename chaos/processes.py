@@ -27,7 +27,8 @@ class Process:
             "TMPDIR": str(folder / "tmp"),
             "OPENBLAS_NUM_THREADS": "1",
         }
-        with (folder / "messages" / f"{name}.txt").open("ab") as messages:
+        self._messages = folder / "messages" / f"{name}.txt"
+        with self._messages.open("ab") as messages:
             self.popen = subprocess.Popen(
                 [sys.executable, "-P", "-m", module, *map(str, arguments)],
                 cwd=folder,
@@ -41,6 +42,9 @@ class Process:
     @property
     def alive(self) -> bool:
         return self.popen.poll() is None
+
+    def has_said(self, words: str) -> bool:
+        return words in self._messages.read_text(errors="replace")
 
     def children(self) -> list[psutil.Process]:
         with contextlib.suppress(psutil.Error):
