@@ -1986,3 +1986,5 @@ These changes have no row.
 - A gate's mark in `test_worker_process.py` is unrecorded, with the same assertions.
 
 Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
+
+`test_a_fork_server_is_replaced` kills each child of a worker, and failed when one had already ended. It now passes over such a child. What it demands afterwards is the same.

@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
-from tests.faults.half_writers import is_named, text, tree, unless_there, values
+from tests.faults.half_writers import by_a_program, is_named, text, tree, unless_there, values
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import TaskError
@@ -141,6 +142,40 @@ def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, 
     else:
         with pytest.raises(TaskError, match=r"cannot watch files.*retries, or side_effects=False"):
             rig.client.get({"a": (once,)}, "a")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "write", [text, pytest.param(by_a_program, marks=open_bug("V220: nothing watches programs"))]
+)
+def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash, write):
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    arguments = unless_there, write, rig.folder / "day", crash
+    assert "cannot watch files" in str(rig.client.submit(*arguments).exception(PATIENCE))
+    error = rig.client.submit(*arguments).exception(PATIENCE)
+    is_right = is_named(rig.folder / "day", error) or values(text, rig.folder / "day") == [1, 1]
+    expect(is_right, "half a file was skipped")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [text, half_writers.by_netcdf4])
+def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not(rig, crash, write):
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    first, second, submit = rig.folder / "first", rig.folder / "second", rig.client.submit
+
+    def both():
+        unless_there(write, first, int)
+        unless_there(write, second, crash)
+
+    assert submit(both).exception(PATIENCE)
+    assert is_named(second, submit(both).exception(PATIENCE))
+    assert is_named(second, submit(second.read_bytes).exception(PATIENCE))
+    submit(first.read_bytes).result(PATIENCE)
+    submit(write, second, int).result(PATIENCE)
+    submit(both).result(PATIENCE)
+    assert values(write, first) == values(write, second) == [1, 1]
 
 
 @pytest.mark.slow
