@@ -41,6 +41,9 @@ An error from the storage is no answer, or the keeper would find nothing to hide
 
 **Still open** on machines without user namespaces or `/dev/fuse`, where such a worker pauses.
 
+Executors now have a recorder that can hold their calls, which needs neither. So it could serve as a gate: leave the hung mount out of Landlock's rules, hold each call that names it, and end the run when the storage answers, before the task sees a refusal.
+That was not built. Landlock's rules cannot be widened, so the held run must be killed, and an `at_most_once` task that only waits today would fail. The recorder's filters also miss `execve`, and resolving a path there would hang the recorder itself.
+
 **Test.** In `tests/bugs/test_admitted_waits.py`: `test_a_new_client_is_served_while_checkpoint_storage_hangs`, `test_a_worker_with_only_landlock_serves_new_clients_while_storage_hangs`, `test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others`, and `test_a_worker_may_join_while_checkpoint_storage_hangs`. `test_a_task_waits_for_its_own_data_on_a_hung_mount_and_gets_no_checkpoint` shows the gates. `test_its_tasks_reach_no_checkpoint_when_the_storage_returns` failed with mount namespaces when the folder was left open on purpose. With only Landlock it passed even so, since the test's storage returns as another file system, which no rule allows. They need root and FUSE.
 
 **Cost.** With `--checkpoint-dir`, each executor's start takes one more fork and mount namespace, or a second set of rules. Workers' event logs have one more field. An executor that starts behind a gate has two small processes beside it.
