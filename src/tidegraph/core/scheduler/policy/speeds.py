@@ -5,8 +5,7 @@ it is put down to the end that has more such partners. That machine is *slow* if
 and yet carries little in all. If it has fewer, a round of *ballast* gives it enough. Ballast also
 shows when a slow machine, which is then given nothing to send, has recovered.
 
-In a *jam*, as when workers all fetch from each other, that evidence is mostly chance. There is one
-when the trickles take very many slow links to explain, or more than could ever be done without.
+In a *jam*, as when hundreds of workers all fetch from each other, that evidence is mostly chance.
 """
 
 from collections import Counter, defaultdict
@@ -69,15 +68,12 @@ def _laggards(s: Cluster) -> list[tuple[str, int, float, float]]:
                     trickled[end] += size / flow.seconds
                     stale_at[end] = max(stale_at[end], until)
     partners = Counter(end for ends in pairs for end in ends)
-    blamed, culprits = Counter[_End](), set[_End]()
+    blamed: Counter[_End] = Counter()
     for ends in pairs:
         known = [end for end in ends if end[0] in s.pool.slow]
         most = max(partners[ends[0]], partners[ends[1]])
-        blamed.update(suspects := known or [end for end in ends if partners[end] == most])
-        culprits.add(suspects[0])  # one is enough to explain it
-    all_ends = 2 * len({w.peer.host for w in s.workers.values()})
-    is_everywhere = len(culprits) > tuning.ISOLATED_SHARE * all_ends
-    if is_everywhere or len({host for host, _ in blamed}) >= tuning.JAM_MACHINES:
+        blamed.update(known or [end for end in ends if partners[end] == most])
+    if len({host for host, _ in blamed}) >= tuning.JAM_MACHINES:
         s.pool.jammed_until = s.now + s.settings.lease
     limit = min(SLOW_LINK_RATE, 1e6 * moving.rate(s) / tuning.SLOW_LINK_RATIO)
     # One from which nothing comes at all has stalled, which is another matter.
