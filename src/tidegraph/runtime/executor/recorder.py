@@ -172,7 +172,8 @@ class _Recorder:
         while True:
             is_looking = (self._log.unclosed or self._log.updated) and not self._is_stopping()
             stops = self._tracer.wait(max(due - time.monotonic(), 0) if is_looking else None)
-            self._words[WOKEN] = 1
+            if not (stops and all(map(self._only_asks, stops))):
+                self._words[WOKEN] = 1
             self._catch_up()
             if held := [(stop, call) for stop in stops if (call := self._consider(stop))]:
                 self._record(held)
@@ -183,6 +184,9 @@ class _Recorder:
                 self._send()
                 due = time.monotonic() + max(pause, 20 * (time.thread_time() - began))
                 pause = min(1.5 * pause, _LONGEST_PAUSE)
+
+    def _only_asks(self, stop: Stop) -> bool:
+        return stop.number == self._calls["unlinkat"] and recording.is_a_request(stop.arguments)
 
     def _catch_up(self) -> None:
         """Between runs, what was known of the last is kept for the executor to ask about."""
