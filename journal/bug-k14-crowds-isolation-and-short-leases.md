@@ -1,4 +1,4 @@
-# K14: refusals in a crowd, needless isolation, and failover with a short lease (partly open)
+# K14: refusals in a crowd, needless isolation, and failover with a short lease
 
 **Found by:** The developers, in [the rehearsal for a thousand](rehearsing-a-thousand.md) and [the third audit](audit-of-the-third-round.md).
 
@@ -14,7 +14,7 @@ Handshakes were taken in order of arrival, so a client, which has 4 s, waited be
 
 A client says what it is in the first bytes of TLS, as the server's name, and has a queue of its own in the scheduler and the multiplexer (`net/acceptor.py`). That submission now takes 0.3 s, and 2.0 s on the shared core. Workers that use the administrator's file count as clients.
 
-**Still open.** Healthy workers were sometimes isolated on hundreds of machines, probably for being too busy to answer a knock in 3 s. To reproduce that, 24 workers rechunked on two cores beside 16 busy processes, for over a minute. Workers turned late and silent, but none was isolated. One cause was found later, and shown on six simulated machines and four real workers: a worker stalls for 3 to 4 s just as its links are tried. Its peers' tries time out, and it is answering again by the time that they are reported, so they all count. It was isolated for some seconds. Failed tries of a worker that has just been silent no longer count (`policy/links.py`), so a really bad link to one that keeps stalling is found later. Whether that is all that happened on the large clusters is not known. A longer patience would also slow the finding of links that are really bad, and was not tried blind.
+**Needless isolation.** Healthy workers were sometimes isolated on hundreds of machines, probably for being too busy to answer a knock in 3 s. To reproduce that, 24 workers rechunked on two cores beside 16 busy processes, for over a minute. Workers turned late and silent, but none was isolated. One cause was found later, and shown on six simulated machines and four real workers: a worker stalls for 3 to 4 s just as its links are tried. Its peers' tries time out, and it is answering again by the time that they are reported, so they all count. It was isolated for some seconds. Failed tries of a worker that has just been silent no longer count (`policy/links.py`), so a really bad link to one that keeps stalling is found later. Whether that is all that happened on the large clusters is not known. A longer patience would also slow the finding of links that are really bad, and was not tried blind.
 
 The second cause came from the scheduler's log of a calm night on 100 machines, in which three workers were isolated and 537 values given up. They were the most wanted holders. Each answered every ping
 at once, and was sending 100 to 200 MB/s to between 35 and 90 peers. On so full a link a new connection often took over 3 s, so tries of it failed, and the failed fetches brought more tries. Now a failed try
@@ -42,4 +42,23 @@ With 200 workers on six cores the scheduler, which shared them, stopped answerin
 
 `speeds._laggards` blamed the end with more partners, and never compared its rate with the others'. In a jam a link is now slow only if it carries under a quarter of the median: see `test_in_a_jam_a_link_is_slow_only_beside_the_others`.
 
-With that, one run of each kind gave 2 isolations in 35 s on sound links, and 7 in 37 s on cold ones. Seven of those nine were called slow, so **it is still open**. The script was written anew, so these compare only roughly with the table. The likely cause is that a jam needs 32 machines to be blamed at once, which that test's expected failure shows.
+With that, one run of each kind gave 2 isolations in 35 s on sound links, and 7 in 37 s on cold ones. Seven of those nine were called slow, so it stayed open. The script was written anew, so these compare only roughly with the table. The likely cause is that a jam needs 32 machines to be blamed at once.
+
+## A jam on any cluster, and its first second
+
+That guess was then tried. 24 workers with links of 50 Mbit/s rechunked 800 MB, on three or four busy cores. Only a cluster's first rechunk counts, since a new scheduler still assumes that links are quick. Every answer had the expected mean.
+
+| Rule | Runs | Links called slow | Isolations | Seconds |
+|---|---|---|---|---|
+| A jam needs 32 machines | 1 | 21 | 8 | 22.8 |
+| Or more ends of links than could ever be done without, which is a third | 3 | 0, 0, 1 | 0, 0, 1 | 15.5, 11.5, 21.4 |
+| And no verdict while others are still being accused | 3 | 0, 0, 0 | 0, 0, 0 | 17.1, 17.0, 12.1 |
+
+A replay explained the one that the second rule left. The first machine to begin fetching was accused at once and condemned after 0.7 s, and the jam was seen 0.1 s later. Others had been accused all the while, at the same rate. So each new accusation outside a jam now restarts the wait of the rest.
+A trickle whose two ends are equally suspect counts once towards a jam, or a few slow links could pass for one.
+
+48 workers with links of 200 Mbit/s, on three cores, had no link called slow either. Five were isolated, each for falling silent twice for want of a processor. That rule is for workers that keep pausing, and is unchanged. The runs of 80 workers and of hundreds of machines were not repeated.
+
+**Test.** `test_in_a_jam_a_link_is_slow_only_beside_the_others` and `test_the_first_to_meet_a_jam_is_not_taken_for_slow`.
+
+**Cost.** Links that turn slow within 0.6 s of each other are found together, with the last.

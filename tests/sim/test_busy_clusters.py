@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.sim.test_sharing_slots import flat
 from tidegraph.protocol.control import Flow
 from tidegraph.protocol.worker_io import Knocked
@@ -88,7 +88,8 @@ def test_a_stream_of_its_users_small_graphs_does_not_hold_back_a_large_one():
     [
         (40, 5 * 10**5, 0),
         (40, 8 * 10**4, 1),
-        pytest.param(24, 5 * 10**5, 0, marks=open_bug("K14: fewer that trickle are no jam")),
+        (24, 5 * 10**5, 0),
+        (24, 8 * 10**4, 1),
     ],
 )
 def test_in_a_jam_a_link_is_slow_only_beside_the_others(machines, sent, isolated):
@@ -101,6 +102,20 @@ def test_in_a_jam_a_link_is_slow_only_beside_the_others(machines, sent, isolated
             worker.up.send([Flow(0.4, 5 * 10**5 if n else sent, 5 * 10**5, trickles)])
         world.run_for(0.4)
     expect(world.scheduler.core.counters["workers isolated"] == isolated, "the wrong ones are")
+
+
+@pytest.mark.parametrize(("readers", "isolated"), [(1, 1), (24, 0)])
+def test_the_first_to_meet_a_jam_is_not_taken_for_slow(readers, isolated):
+    """K14: every 0.2 s, two more begin to fetch from four others, at a low rate."""
+    world, workers = cluster(24)
+    world.run_for(3.0)
+    for step in range(20):
+        for n, worker in enumerate(workers[: min(readers, 1 + 2 * step)]):
+            trickles = {workers[(5 * n + k) % 24].id: 10**5 for k in range(1, 5)}
+            trickles.pop(worker.id, None)
+            worker.up.send([Flow(0.2, 0, 4 * 10**5, trickles)])
+        world.run_for(0.2)
+    assert world.scheduler.core.counters["workers isolated"] == isolated
 
 
 def test_a_graph_of_very_many_tasks_need_not_grow_old_to_outweigh_such_a_stream():

@@ -5,7 +5,9 @@ it is put down to the end that has more such partners. That machine is *slow* if
 and yet carries little in all. If it has fewer, a round of *ballast* gives it enough. Ballast also
 shows when a slow machine, which is then given nothing to send, has recovered.
 
-In a *jam*, as when hundreds of workers all fetch from each other, that evidence is mostly chance.
+In a *jam*, as when workers all fetch from each other, that evidence is mostly chance. There is one
+when the trickles take very many slow links to explain, or more than could ever be done without.
+A jam takes a moment to build up, so no machine is found slow while others are still being accused.
 """
 
 from collections import Counter, defaultdict
@@ -36,12 +38,17 @@ def look(s: Cluster) -> bool:
     pool.accused = {
         x: at for x, at in pool.accused.items() if s.now < at[1] + tuning.ACCUSED_SECONDS
     }
-    for host, partners, rate, stale_at in _laggards(s) if trickles else ():
-        due, _ = pool.accused.get(host, (max(s.now + tuning.ACCUSED_SECONDS, stale_at), s.now))
-        is_jammed = s.now < pool.jammed_until
+    laggards, soonest = _laggards(s) if trickles else [], s.now + tuning.ACCUSED_SECONDS
+    is_jammed = s.now < pool.jammed_until
+    several = max(2, min(tuning.LINKS_PER_ROUND, max(pool.hosts, default=0) - 1))
+    suspects = {host for host, partners, _, _ in laggards if partners >= several}
+    if not is_jammed and suspects.difference(pool.accused, pool.slow):  # one may be beginning
+        pool.accused = {x: (max(due, soonest), at) for x, (due, at) in pool.accused.items()}
+    for host, partners, rate, stale_at in laggards:
+        due, _ = pool.accused.get(host, (max(soonest, stale_at), s.now))
         if known := pool.slow.get(host):
             known.seen_at, known.rate = s.now, known.rate + (rate - known.rate) / 8
-        elif partners >= max(2, min(tuning.LINKS_PER_ROUND, max(pool.hosts) - 1)):
+        elif partners >= several:
             pool.accused[host] = due, s.now
             if s.now >= due + is_jammed * tuning.JAM_SECONDS_PER_WORKER * len(s.workers):
                 s.counters["slow links found"] += 1
@@ -68,12 +75,15 @@ def _laggards(s: Cluster) -> list[tuple[str, int, float, float]]:
                     trickled[end] += size / flow.seconds
                     stale_at[end] = max(stale_at[end], until)
     partners = Counter(end for ends in pairs for end in ends)
-    blamed: Counter[_End] = Counter()
+    blamed, culprits = Counter[_End](), set[_End]()
     for ends in pairs:
         known = [end for end in ends if end[0] in s.pool.slow]
         most = max(partners[ends[0]], partners[ends[1]])
-        blamed.update(known or [end for end in ends if partners[end] == most])
-    if len({host for host, _ in blamed}) >= tuning.JAM_MACHINES:
+        blamed.update(suspects := known or [end for end in ends if partners[end] == most])
+        culprits.add(suspects[0])  # one is enough to explain it
+    all_ends = 2 * len({w.peer.host for w in s.workers.values()})
+    is_everywhere = len(culprits) > tuning.ISOLATED_SHARE * all_ends
+    if is_everywhere or len({host for host, _ in blamed}) >= tuning.JAM_MACHINES:
         s.pool.jammed_until = s.now + s.settings.lease
     limit = min(SLOW_LINK_RATE, 1e6 * moving.rate(s) / tuning.SLOW_LINK_RATIO)
     # One from which nothing comes at all has stalled, which is another matter.
