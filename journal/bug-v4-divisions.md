@@ -1,4 +1,4 @@
-# V4: `set_index` divides rows otherwise than a serial run (refused where it cannot be matched)
+# V4: `set_index` divides rows otherwise than a serial run (mostly refused where it cannot be matched)
 
 **Found by:** An independent tester.
 
@@ -61,3 +61,5 @@ A function that works row by row is refused in `map_partitions` too, since nothi
 No imitation of Dask's tokens became needless. Each part that is left spares a right program this refusal, so deleting it would only refuse more.
 
 **What then still differed** ([V143](bug-v143-steps-that-see-unknown-ends.md) has today's rule). Files are written one for each partition. The last bits of a sum follow the partitions, and so does the order of ties, since pandas' sort is not stable. A `head` that is complete here could have run short serially. `tests/client/test_unknown_ends.py` has 21 steps that must raise and 20 that must give the serial answer, after each kind of doubt.
+
+**Open again for those.** They were written as a limit, but are silent differences from a serial run. On a cluster, four Parquet files had 716, 602, 783 and 899 rows, and serially 613, 784, 775 and 828. A sum of floats differed in its last bit. To raise would refuse every `to_parquet` and `mean` after such a sort, nearly all of which are right for their purpose. `test_each_file_has_the_serial_rows_or_writing_is_refused` is expected to fail.

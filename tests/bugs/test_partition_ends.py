@@ -1,4 +1,6 @@
-"""V143, N171 and N230: steps after a sort whose serial partitions cannot be known."""
+"""V4, V143, N171 and N230: steps after a sort whose serial partitions cannot be known."""
+
+import contextlib
 
 import dask.bag as db
 import dask.dataframe as dd
@@ -77,3 +79,14 @@ def test_nor_is_an_ordinary_step_that_has_no_rule(client):
         except GraphError:
             refused.append(name)
     expect(not refused, f"{refused} are refused")
+
+
+@open_bug("V4: to refuse this would refuse an ordinary sort before any `to_parquet`")
+def test_each_file_has_the_serial_rows_or_writing_is_refused(client, tmp_path):
+    def lengths(folder):
+        readings().to_parquet(folder)
+        return [len(pd.read_parquet(x)) for x in sorted(folder.iterdir()) if x.name[0] != "."]
+
+    serial = serially(lambda: lengths(tmp_path / "serial"))
+    with contextlib.suppress(GraphError):
+        expect((ours := lengths(tmp_path / "ours")) == serial, f"{ours} rows for {serial}")
