@@ -263,7 +263,7 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
-        if is_a_look and kind is Kind.OPEN and self._reads.minds(stop.thread, flags):
+        if is_a_look and kind is Kind.OPEN and self._reads.minds(flags):
             opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
             self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
         if is_a_look and self._near and not self._missed:
@@ -299,10 +299,13 @@ class _Recorder:
 
     def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
         real = self._tracer.path(stop, *shape.path, _SOFTWARE)
+        opens = shape.kind is Kind.OPEN
+        if opens and (disk := os.fsdecode(real or b"")) in near.disks:
+            opens = self._reads.lists(stop.thread, disk, stop.arguments[shape.flags])
         self._missed = near_modules.judge(
             near,
             real or os.path.normpath(self._tracer.last_text),  # as for a path within an archive
-            opens=shape.kind is Kind.OPEN,
+            opens=opens,
             is_a_programs=lambda: not os.path.exists(f"/proc/{self._executor}/task/{stop.thread}"),
         )
 

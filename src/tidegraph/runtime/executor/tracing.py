@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Final
 
 from tidegraph import kernel
+from tidegraph.runtime.confinement import privileges
 from tidegraph.runtime.executor import system_calls
 
 _CONTINUE, _TO_NEXT_CALL = 7, 24
@@ -185,6 +186,21 @@ class Tracer:
         self._followed.pop(thread, None)
         self._on_end(thread, os.WIFSIGNALED(status))
         self.processes.discard(thread)
+
+
+def try_tracing() -> None:
+    """Raises ``OSError`` if a confined executor could not be traced. Call it in a fork."""
+    system_calls.machine()
+    privileges.drop()
+    reader, writer = os.pipe()
+    if (child := os.fork()) == 0:
+        os.close(writer)
+        os._exit(len(os.read(reader, 1)))
+    try:
+        kernel.call("ptrace", _SEIZE, child, 0, _OPTIONS)
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
 
 
 def _span_of(memory: ctypes.Array | ctypes.c_int) -> ctypes.Array[ctypes.c_size_t]:  # type: ignore[type-arg]
