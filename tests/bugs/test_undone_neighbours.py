@@ -178,7 +178,6 @@ def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path
     first.exception(PATIENCE)
 
 
-@open_bug("V171: only tasks' looks are seen")
 def test_so_can_the_script(client, tmp_path, gate):
     def draw():
         if not split.exists():
@@ -214,7 +213,6 @@ def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_pat
     expect(not healthy.exception(PATIENCE) and (out / "b").exists(), "its file was not written")
 
 
-@open_bug("V171: only a later job's look at the file itself is on record")
 @pytest.mark.parametrize("how", ["by a listing", "begun earlier"])
 def test_any_job_that_has_skipped_a_file_can_count_on_it(client, tmp_path, gate, how):
     def convert():

@@ -17,6 +17,7 @@ from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.run_log import Call, RunLog
 from tidegraph.runtime.executor.system_calls import Kind
 from tidegraph.runtime.executor.undoing import SetAside, Undoing
+from tidegraph.runtime.executor.veils import Veil
 
 FILES = ["a", "b", "c", "d/x", "d/y", "e/x", "d/f/x", "e/f/y"]
 FOLDERS = ["d", "e", "d/f", "e/f"]
@@ -97,9 +98,14 @@ def play(top, seed):
         program.run()
     program.log.close()
     left, aside = tree(top), SetAside()
-    log = ChangeLog(1, "ada", Run(1, 0, 1), 1, time.time(), stage=Stage.LOST)
+    kept = program.log.kept.folders
+    log = ChangeLog(1, "ada", Run(1, 0, 1), 1, time.time(), stage=Stage.LOST, kept=kept)
     changes = [change for change in program.recorded.values() if change.how is not How.VOID]
     settled = Undoing(log, changes, aside, bool).settle()
+    finished = {x: y for x, y in tree(top).items() if left.get(x) == y}
+    veil = Veil(settled.veils)
+    assert all(os.path.relpath(x, bytes(top)).decode() in finished for x in veil.files)
+    veil.reveal_all()
     saved = [x for folder in aside.holding.folders for x in os.walk(folder + b"/" + ASIDE_FILES)]
     contents = [open(b"%s/%s" % (at, x), "rb").read() for at, _, names in saved for x in names]  # noqa: SIM115
     now = tree(top)

@@ -111,6 +111,7 @@ class Change(Record):
     is_scratch: bool = False  # a module drew its name, so even an update waits for a holder to end
     reads_back: bool = False  # what the run has added to that, which must have no other's lines
     adding: int = 0  # bytes that it is about to append, after those that are ``added``
+    rewrites: int = 0  # times that the run has opened it for writing again, or renamed over it
 
 
 class Debt(NamedTuple):
@@ -151,7 +152,8 @@ class ChangeLog(Record):
     call: int = 0  # as in ``FileNews``
     debts: list[Debt] = []
     taken: list[bytes] = []  # the folders that undoing it took away
-    kept: list[bytes] = []  # the folders that have its links, copies and listings
+    kept: list[bytes] = []  # the folders that have its links, copies and listings, or its veils
+    is_undone: bool = False
 
     @property
     def discardable(self) -> list[bytes]:
@@ -218,6 +220,7 @@ class Settlement(Record):
     debts: list[Debt] = []
     taken: list[bytes] = []
     unseen: list[str] = []  # the disks of other machines, on which nothing could be undone
+    veils: list[bytes] = []  # the folders that hide what stays from the task's next runs
 
 
 class FileNews(Record):

@@ -181,10 +181,10 @@ class Logs:
         log = self.by_id.get(settlement.log)
         if log is None or log.run[:2] != run[:2] or log.stage is Stage.RUNNING:
             return None
-        kept = [] if settlement.is_undone else log.kept  # which the undoer discards
-        self._save(
-            replace(log, stage=stage, debts=settlement.debts, taken=settlement.taken, kept=kept)
-        )
+        settled = replace(log, stage=stage, debts=settlement.debts, taken=settlement.taken)
+        if settlement.is_undone:  # and the undoer discards what it had kept
+            settled = replace(settled, kept=settlement.veils, is_undone=True)
+        self._save(settled)
         return log
 
     def lose(self, worker: int) -> None:

@@ -42,7 +42,7 @@ from tidegraph.runtime.executor.recording import (
     Watch,
 )
 from tidegraph.runtime.executor.shards import Cell
-from tidegraph.runtime.executor.system_calls import stop_at
+from tidegraph.runtime.executor.system_calls import stop_at, stop_at_all
 
 _NOTHING: Final = Account()
 _KEPT: Final = "What a task removes takes room until it ends, or calls tidegraph.keep_files()."
@@ -215,13 +215,21 @@ class BegunFiles:
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
         self._told = *_, filling = self._to_tell()
-        if debts or filling.folders or any(path.startswith("/") for path in self.left.watched):
+        if veils := self._inheritance.veils:
+            stop_at_all()
+        if (
+            debts
+            or veils
+            or filling.folders
+            or any(path.startswith("/") for path in self.left.watched)
+        ):
             stop_at(looks=False)
             stop_at(looks=True)
             self._stops_at_looks = True
         cache = os.fsencode(os.path.realpath(_cache()))
         watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
-        recording.ask(Watch(run, cache, *watched, debts, filling))
+        if refusal := recording.ask(Watch(run, cache, *watched, debts, filling, veils)).unrevealed:
+            raise UnfinishedFile(*map(os.fsdecode, refusal))
 
     def _take_account(self, *, has_returned: bool) -> Account:
         assert self.run is not None

@@ -15,7 +15,7 @@ import math
 import os
 import stat
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 from xxhash import xxh3_64_intdigest
@@ -30,7 +30,9 @@ _COMPARED: Final = 1 << 16  # bytes
 class Payments:
     """Of one run."""
 
-    def __init__(self, debts: Iterable[Debt] = ()) -> None:
+    def __init__(self, debts: Iterable[Debt] = (), at: Callable[[bytes], bytes] = bytes) -> None:
+        """``at`` gives the place where the run has a path: see ``veils``."""
+        self._at = at
         self._debts = [debt for debt in debts if not _is_mended(debt)]
         self.has_heard = False
         self.since = min((x.since for x in self._debts if x.since), default=math.inf)
@@ -54,10 +56,10 @@ class Payments:
     def reads(self, path: bytes, *, may_list: bool) -> None:
         paths = [path]
         with contextlib.suppress(OSError):
-            paths += [path + b"/" + name for name in os.listdir(path)] if may_list else []
+            paths += [path + b"/" + name for name in os.listdir(self._at(path))] if may_list else []
         for own in paths:
             with contextlib.suppress(OSError):
-                found = os.lstat(own)
+                found = os.lstat(self._at(own))
                 is_marked = self.since <= found.st_ctime <= self._until  # by a mode, or a date
                 is_news = is_marked or found.st_mtime >= self.since
                 self.has_heard |= (
@@ -77,11 +79,12 @@ class Payments:
         return owed, [debt for debt in unpaid if debt.path in temporary]
 
     def _is_paid(self, debt: Debt) -> bool:
-        found, is_afresh = half_files.sight_at(debt.path), self._written.get(debt.path)
+        place = self._at(debt.path)
+        found, is_afresh = half_files.sight_at(place), self._written.get(debt.path)
         if debt.since and not self.has_heard:
             return True
         if debt.built and found:
-            return as_built(debt.path, debt.built[0]) == debt.built
+            return as_built(place, debt.built[0]) == debt.built
         if debt.left_as is None:
             return is_afresh is not None or (found is None) == debt.is_put_back
         if found and not found.size and not debt.left_as.size and found != debt.left_as:
@@ -90,7 +93,8 @@ class Payments:
 
     def _is_temporary(self, debt: Debt) -> bool:
         return any(
-            path != debt.path and ((is_private and debt.is_private) or not os.path.lexists(path))
+            path != debt.path
+            and ((is_private and debt.is_private) or not os.path.lexists(self._at(path)))
             for path, is_private in self._named.get(debt.name, ())
         )
 

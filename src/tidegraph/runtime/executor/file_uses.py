@@ -36,6 +36,7 @@ _WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
 _NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 
 _read: Final[dict[str, int]] = {}  # the run that last read each name
+_written: Final[dict[str, int]] = {}  # likewise
 _words: Sequence[int] = ()  # as in ``Journal.run``
 
 
@@ -126,16 +127,26 @@ def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) 
     name = os.fspath(file) if isinstance(file, str | os.PathLike) else None
     if use is Use.WRITE and name and recording.is_on and _read.get(name) == _words[RUNNING]:
         recording.ask(recording.Updates(os.fsencode(os.path.realpath(name))))
+    if use is Use.READ and name and _written.get(name) == _words[RUNNING] and len(args) < 6:
+        named["opener"] = named.get("opener") or _open_unnoticed
     if near_modules.told and use is Use.READ:
         with near_modules.unseen(file, is_judged=False):
             opened = original(file, mode, *args, **named)
     else:
         opened = original(file, mode, *args, **named)
-    if use is Use.READ and name:
-        if len(_read) > _MOST_READ:
-            _read.clear()
-        _read[name] = _words[RUNNING]
+    if name:
+        if len(names := _read if use is Use.READ else _written) > _MOST_READ:
+            names.clear()
+        names[name] = _words[RUNNING]
     return opened
+
+
+def _open_unnoticed(name: str, flags: int) -> int:
+    """So that the access time of a run's own file says whether another has read it."""
+    try:
+        return os.open(name, flags | os.O_NOATIME)
+    except PermissionError:  # it is another account's
+        return os.open(name, flags)
 
 
 def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:

@@ -8,6 +8,8 @@ import time
 from collections.abc import Callable, Hashable
 from typing import Final
 
+from msgspec.structs import replace
+
 from tidegraph.protocol.begun import (
     Aside,
     BegunFile,
@@ -28,6 +30,7 @@ from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.left_files import UnfinishedFile, listed
 from tidegraph.runtime.executor.recording import Account
 from tidegraph.runtime.executor.undoing import SetAside, Undoing, Unmended
+from tidegraph.runtime.executor.veils import Veil
 
 _MOST_NAMED: Final = 100
 _MOST_DEBTS: Final = 5000  # that are saved of one run: the earliest, which are skipped first
@@ -50,6 +53,16 @@ class RemovedFile(UnfinishedFile):
             f"this run did without {listed(self.args)}, so the files that it wrote may be short: "
             "an earlier run of this task had moved or removed it, and could not be undone. "
             "`tidegraph aside` may get it back"
+        )
+
+
+class DisputedFile(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"somebody else has read, changed or taken {listed(self.args)} as an earlier run of "
+            "this task left it, and this run has made it anew, so the two may disagree. "
+            "`tidegraph aside` gets the earlier one back. Have the task call "
+            "tidegraph.keep_files() once such a file is finished"
         )
 
 
@@ -76,6 +89,7 @@ class Inheritance:
 
     def forget(self) -> None:
         self.debts: list[Debt] = []
+        self.veils: list[bytes] = []
         self.has_records = False  # which only its return can end
 
     def receive(self, call: int) -> list[BegunFile]:
@@ -87,8 +101,13 @@ class Inheritance:
             reasons = [os.fsdecode(change.path) for change in changes if change.how is How.UNKNOWN]
             if reasons and log.stage is not Stage.RAISED and not heard.repeats:
                 raise UnwatchedRun(reasons[0])
-            is_settled = log.stage is Stage.SETTLED
-            self.debts += log.debts if is_settled else self._settle(log, changes, arrays)
+            if log.stage is not Stage.SETTLED:
+                self._settle(log, changes, arrays)
+            else:
+                self.debts += log.debts
+                self.veils += log.kept if log.is_undone else []
+        if self._unwatched:  # and nothing could hide them
+            Veil(self.veils).reveal_all()
         return heard.left
 
     def admit_blindness(self, run: Run) -> None:
@@ -103,7 +122,10 @@ class Inheritance:
 
     def conclude(self, account: Account) -> None:
         """The run has returned. Raises if it has skipped what an earlier one did."""
-        if left := [os.fsdecode(debt.path) for debt in account.owed if debt.left_as]:
+        if account.disputed:
+            raise DisputedFile(*map(os.fsdecode, account.disputed))
+        left = [debt.path for debt in account.owed if debt.left_as]
+        if left := [*map(os.fsdecode, left + account.unrevealed)]:
             raise UnfinishedFile(*left)
         if removed := [os.fsdecode(debt.path) for debt in account.owed if debt.was_removed]:
             raise RemovedFile(*removed)
@@ -115,7 +137,7 @@ class Inheritance:
                 aside.put(path)
         self._report(aside)
 
-    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes]) -> list[Debt]:
+    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes]) -> None:
         aside = SetAside()
         self._teller.ask(Event.UNDOES, about=Settlement(log.id))
         try:
@@ -126,13 +148,12 @@ class Inheritance:
         finally:
             self._report(aside)
         debts = settled.debts[-_MOST_DEBTS:] if settled.is_undone else settled.debts[:_MOST_DEBTS]
-        about = Settlement(
-            log.id, settled.is_undone, debts, settled.taken[-_MOST_DEBTS:], settled.unseen
-        )
+        about = replace(settled, debts=debts, taken=settled.taken[-_MOST_DEBTS:])
         self._teller.put(Event.SETTLES, about)
         if settled.is_undone:
             holding.discard(log.kept)
-        return settled.debts
+        self.debts += settled.debts
+        self.veils += settled.veils
 
     def _report(self, aside: SetAside) -> None:
         if not aside.paths:

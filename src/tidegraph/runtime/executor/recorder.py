@@ -65,11 +65,13 @@ from tidegraph.runtime.executor.recording import (
     Updates,
     Watch,
 )
-from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
+from tidegraph.runtime.executor.rerouting import Rerouting
+from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written, is_a_draft
 from tidegraph.runtime.executor.sights import Sights
 from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
 from tidegraph.runtime.executor.unseen_paths import Reads
+from tidegraph.runtime.executor.veils import Veil
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
 _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
@@ -169,7 +171,8 @@ class _Recorder:
     def serve(self) -> None:
         pause, due = _FIRST_PAUSE, 0.0
         while True:
-            is_looking = (self._log.unclosed or self._log.updated) and not self._is_stopping()
+            is_writing = self._log.unclosed or self._log.updated or self._has_drafts()
+            is_looking = is_writing and not self._is_stopping()
             stops = self._tracer.wait(max(due - time.monotonic(), 0) if is_looking else None)
             self._catch_up()
             if held := [(stop, call) for stop in stops if (call := self._consider(stop))]:
@@ -198,8 +201,12 @@ class _Recorder:
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
         self._awaited_appends = 0
+        self._rerouting: Rerouting | None = None
         self._minds_news = payments.since < math.inf
         self._contested, self._is_superseded, self._is_reported = b"", False, False
+
+    def _has_drafts(self) -> bool:
+        return bool(self._rerouting and self._rerouting.drafts)
 
     def _is_stopping(self) -> bool:
         """Or it has ended. Whatever is closed from then on may not be finished."""
@@ -250,16 +257,25 @@ class _Recorder:
     def _decode(self, stop: Stop, shape: system_calls.Shape | None) -> Call | None:
         if stop.number < 0 or (shape and shape.kind is Kind.NEW_ROOT):
             raise PermissionError
-        if shape is None:
+        if shape and shape.kind is Kind.LIST and self._rerouting:
+            self._rerouting.route_listing(stop)
+        if shape is None or shape.kind is Kind.LIST:
             return None
         kind, flags = shape.kind, stop.arguments[shape.flags] if shape.flags >= 0 else 0
-        flags = NO_FOLLOW if stop.number == self._calls.get("lstat") else flags
+        flags = flags if shape.follows else NO_FOLLOW
         mode = stop.arguments[shape.mode] & 0o177777 if shape.mode >= 0 else 0
         if kind is Kind.MKNOD and stat.S_IFMT(mode) not in (0, stat.S_IFREG):
             return None
         if kind in (Kind.CREAT, Kind.TRUNCATE, Kind.MKNOD):
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
+        routed = Call(kind, b"", b"", flags & 0xFFFFFFFF, mode & 0o7777)
+        if self._rerouting:
+            if (rerouted := self._reroute(self._rerouting, stop, shape, routed)) is None:
+                return None
+            kind, flags, routed = rerouted.kind, rerouted.flags, rerouted
+        if kind is Kind.TOUCH or (kind is Kind.OPEN and flags & os.O_PATH):
+            return None
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
         if is_a_look and kind is Kind.OPEN and self._reads.minds(stop.thread, flags):
             opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
@@ -268,11 +284,13 @@ class _Recorder:
             self._judge(self._near, stop, shape)
         if is_a_look and not (self._left.watched or self._minds_news or self._sights.folders):
             return None
-        path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
-        source = self._tracer.path(stop, *shape.source) if shape.source else b""
+        path, source = (
+            (routed.path, routed.source) if routed.path else self._paths(stop, shape, is_a_look)
+        )
         if path is None or source is None:
             return None
-        is_ours = _OURS in path or _OURS in source or _BYTECODE in path + b"/"
+        is_ours = _OURS in path or (_OURS in source and not is_a_draft(source))
+        is_ours |= _BYTECODE in path + b"/"
         is_ours |= path.startswith(_NO_FILES) and not path.startswith(b"/proc/%d/fd/" % stop.thread)
         follows = kind is Kind.LOOK or (
             kind is Kind.OPEN and not flags & (os.O_EXCL | os.O_NOFOLLOW)
@@ -294,6 +312,27 @@ class _Recorder:
         if is_a_look and self._sights.folders and not (is_ours or self._log.is_own(path)):
             self._sights.note(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
+
+    def _paths(
+        self, stop: Stop, shape: system_calls.Shape, is_a_look: bool
+    ) -> tuple[bytes | None, bytes | None]:
+        path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
+        return path, self._tracer.path(stop, *shape.source) if shape.source else b""
+
+    def _reroute(
+        self, rerouting: Rerouting, stop: Stop, shape: system_calls.Shape, call: Call
+    ) -> Call | None:
+        """None if it touches only drafts."""
+        path, source = self._paths(stop, shape, call.is_a_look)
+        if path is None or source is None:
+            return call
+        try:
+            if call.follows and os.path.islink(path) and not rerouting.veil.top(path):
+                path = path if path.startswith(_NO_FILES) else os.path.realpath(path)
+            return rerouting.route(stop, shape, call._replace(path=path, source=source))
+        except OSError as error:
+            self._tracer.answer(stop, -(error.errno or errno.EIO))
+            return None
 
     def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
         real = self._tracer.path(stop, *shape.path, _SOFTWARE)
@@ -403,6 +442,7 @@ class _Recorder:
             self._steps += min(_STEPS, (now - self._stepped_at) * _STEPS_A_SECOND)
             self._stepped_at = now
         follow = any(stop.thread in x for x in (self._plans, self._long_shots, self._following))
+        follow |= bool(self._rerouting and self._rerouting.follows(stop.thread))
         self._tracer.release(stop, follow=follow)
 
     def _entering(self, stop: Stop) -> None:
@@ -443,6 +483,8 @@ class _Recorder:
                 self._note_open()
             elif file and appends and stop.number in (self._calls["write"], self._calls["writev"]):
                 self._log.appended(file, max(result, 0))
+        if self._rerouting and not self._is_stopping():
+            self._rerouting.returned(thread, result, has_closed=stop.number == self._calls["close"])
         self._send()
         self._release(stop)
 
@@ -459,6 +501,8 @@ class _Recorder:
 
             self._log.note_open(is_open, opened.is_locked)
             self._log.note_unlocking(opened.is_locked)
+        if self._rerouting and self._rerouting.drafts and not self._is_stopping():
+            self._rerouting.publish_ready()
 
     def _note_start(self) -> None:
         self._catch_up()
@@ -479,6 +523,8 @@ class _Recorder:
         self._long_shots.pop(thread, None)
         if plan := self._plans.pop(thread, None):
             plan.done(True)  # for all that we know
+        if self._rerouting:
+            self._rerouting.ended(thread)
         if was_killed:
             self._cut |= self._log.unclosed
         elif thread in self._tracer.processes:
@@ -510,8 +556,7 @@ class _Recorder:
                 self._cache, self._run = request.cache, request.run
                 self._watched = frozenset(map(os.fsdecode, request.watched))
                 self._sights = Sights(self._teller, request.filling)
-                self._reset(Payments(request.debts))
-                self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
+                return self._watch(request)
             case Fenced():
                 self._witnesses = witnesses.Excuses(request.by_folder)
             case Updates():
@@ -545,11 +590,36 @@ class _Recorder:
                 return has_outlets
             case HasUnclosed():
                 self._note_open()
-                return bool(self._log.unclosed)
+                return bool(self._log.unclosed) or self._has_drafts()
         return True
+
+    def _watch(self, request: Watch) -> Account:
+        try:
+            veil = Veil(request.veils)
+        except (OSError, msgspec.DecodeError):
+            return Account(
+                unrevealed=[x.path for x in request.debts[:_MOST_NAMED]] or request.veils
+            )
+        self._reset(payments := Payments(request.debts, veil.at))
+        self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
+        if veil.files:
+            log = lambda: self._log  # noqa: E731
+            self._rerouting = Rerouting(veil, self._tracer, payments, log, self._commit)
+            self._send()
+        return Account()
+
+    def _commit(self) -> int:
+        """Like ``_send``, for a change that the recorder makes on the run's behalf."""
+        self._words[NOTED] = self._run.assignment
+        self._act()
+        error = self._send()
+        self._await_lease()
+        return error
 
     def _keep(self, paths: list[bytes]) -> bool:
         log = self._log
+        if self._rerouting:
+            self._rerouting.keep(paths)
         if paths:
             log.forget(paths)
             return not self._send()
@@ -567,10 +637,15 @@ class _Recorder:
     def _account(self, report: Report) -> Account:
         if report.run != self._run:
             return Account()
+        rerouting, unrevealed = self._rerouting if report.has_returned else None, []
+        self._payments.has_heard |= report.is_connected
+        if rerouting:
+            unrevealed = rerouting.conclude()
+        owed, excused = self._payments.outstanding() if report.has_returned else ([], [])
+        if rerouting and not (owed or unrevealed or rerouting.disputed):
+            unrevealed = rerouting.reveal_the_rest()
         self._send()
         self._is_reported = True
-        self._payments.has_heard |= report.is_connected
-        owed, excused = self._payments.outstanding() if report.has_returned else ([], [])
         written = [x.path for x in self._log.files.values() if not x.change.is_cache]
         return Account(
             self._left.summary(),
@@ -582,4 +657,6 @@ class _Recorder:
             has_log=self._log.has_begun,
             has_kept=bool(self._log.kept.folders),
             has_unclosed=bool(self._log.unclosed),
+            disputed=[*rerouting.disputed][:_MOST_NAMED] if rerouting else [],
+            unrevealed=unrevealed[:_MOST_NAMED],
         )

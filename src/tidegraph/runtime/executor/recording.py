@@ -31,7 +31,7 @@ class Exempt(Record):
 
 
 class Watch(Record):
-    """For a run that is about to start. All but its debts and inheritance hold for later ones."""
+    """For a run that is about to start. All but what it inherits hold for later ones."""
 
     run: Run
     cache: bytes
@@ -39,6 +39,7 @@ class Watch(Record):
     inherited: list[bytes] = []
     debts: list[Debt] = []
     filling: Filling = Filling()
+    veils: list[bytes] = []
 
 
 class Fenced(Record):
@@ -123,6 +124,8 @@ class Account(Record):
     has_kept: bool = False
     has_unclosed: bool = False
     unseen: list[tuple[bytes, bool]] = []  # each with whether another Python was listing it
+    disputed: list[bytes] = []  # see ``rerouting``
+    unrevealed: list[bytes] = []  # the disk refused to put the run's files in their places
 
 
 Request = (

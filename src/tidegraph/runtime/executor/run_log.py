@@ -20,11 +20,12 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.core.files.records import folder_of, upwards
+from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.begun import MOST_CHANGES, BegunFile, Change, Changes, How, Sight, Start
 from tidegraph.runtime import change_lists, half_files
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.holding import Holding
-from tidegraph.runtime.executor.system_calls import Kind
+from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 
 _LISTED_FROM: Final = 32  # names in a new folder
 _LARGEST_COPY: Final = 4 << 20
@@ -33,6 +34,7 @@ _MOST_PATH_BYTES: Final = 2 << 20
 _SETTLING_SECONDS: Final = 0.01  # for an open that we do not follow
 _TICK_SECONDS: Final = 2  # within which a file system may give two writes one time
 _NO_REPLACE: Final = 1  # of a rename's flags
+_DRAFTS: Final = re.compile(rb"/%s[^/]*(?:/[^/]*)?veil-\w+-\d+/" % re.escape(HOME.encode()))
 
 
 class Call(NamedTuple):
@@ -48,6 +50,19 @@ class Call(NamedTuple):
         if self.kind is Kind.OPEN:
             return bool(self.flags & os.O_EXCL and self.flags & os.O_CREAT)
         return self.kind in (Kind.MKDIR, Kind.LINK, Kind.SYMLINK)
+
+    @property
+    def is_a_look(self) -> bool:
+        """It changes no name and no contents."""
+        is_a_read = self.kind is Kind.OPEN and not self.flags & WRITING
+        return is_a_read or self.kind in (Kind.LOOK, Kind.TOUCH)
+
+    @property
+    def follows(self) -> bool:
+        """A link at the end of its path."""
+        if self.kind is Kind.OPEN:
+            return not self.flags & (os.O_EXCL | os.O_NOFOLLOW)
+        return self.kind in (Kind.LOOK, Kind.TOUCH) and not self.flags & NO_FOLLOW
 
 
 @dataclass(slots=True, eq=False)
@@ -97,6 +112,7 @@ class RunLog:
         self.is_blind = False
         self._emptied: set[bytes] = set()  # or removed, and it has no turn at them now
         self._companions: set[bytes] = set()
+        self._bases: dict[bytes, list[Change]] = {}  # see ``take_over``
         self._names = Counter[bytes]()  # by folder of its own, at any depth
         self._listings: dict[bytes, tuple[int, int]] = {}  # each one's descriptor and inode
         self._listed: set[bytes] = set()  # names in those, of which there is no more to say
@@ -234,6 +250,39 @@ class RunLog:
                 own.is_there = True
                 self.unclosed.add(own)
 
+    def answer_for(self, folder: bytes, start: Start) -> None:
+        """An earlier run was filling it, so it is unfinished unless this one returns."""
+        mark = half_files.describe(os.fsdecode(folder), start)
+        self._begun[folder], self.must_wait = mark, True
+
+    def take_over(self, path: bytes, base: bytes, mode: int, **more: Any) -> Written:
+        """The run is to make again what an earlier one left. ``base`` is what that one found."""
+        before = None if stat.S_ISDIR(mode) else half_files.sight_at(path)
+        if base:
+            was = before or half_files.sight_at(base)
+            removal = Change(0, How.REMOVE, path, before=was, mode=mode, kept=base)
+            self._bases[path] = [self._add(removal)]
+        if (file := self._new(path, mode, **{"before": before, **more})) is None:
+            file = self.files[path] = Written(path, self._add(Change(0, How.MAKE, path, mode=mode)))
+        file.is_there = True
+        if stat.S_ISDIR(mode):
+            self._mark(file, Start.FOLDER)
+        return file
+
+    def took_over(self, file: Written, writes: int, *, is_open: bool) -> None:
+        """Its draft has taken the place of the earlier run's file."""
+        if self.files.get(file.path) is file:
+            after = None if is_open else half_files.sight_at(file.path)
+            holds = file.change.holds and bool(is_open or (after and after.size))
+            self._revise(file, before=None, after=after, holds=holds, rewrites=max(writes - 1, 0))
+            self.unclosed.update([file] * is_open)
+            self._shrink(file)
+
+    def give_back(self, file: Written) -> None:
+        for change in self._bases.pop(file.path, ()):
+            self._post(replace(change, how=How.VOID))
+        self._void(file)
+
     def close(self) -> list[BegunFile]:
         """Gives the files that are on record as unfinished."""
         for descriptor, _ in self._listings.values():
@@ -306,6 +355,7 @@ class RunLog:
             self.must_wait = True
 
     def _reopen(self, file: Written, *, empties: bool, holds: bool) -> None:
+        self._revise(file, rewrites=file.change.rewrites + 1)
         change = file.change
         if change.how is How.EDIT:
             return
@@ -379,6 +429,7 @@ class RunLog:
             is_closed = mover is None or mover not in self.unclosed
             after = half_files.as_sight(moved) if is_closed else None
             both: dict[str, Any] = {"before": found and half_files.as_sight(found), "after": after}
+            both["rewrites"] = target.change.rewrites + 1 if target and target.is_own else 0
             arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, **both, **turn)
             self._restore_name(path, target)
         else:
@@ -453,7 +504,8 @@ class RunLog:
             self._listings[own] = self._listings[own][0], -1  # its list has the former names
 
     def is_own(self, path: bytes) -> bool:
-        return path in self._listed or (path in self.files and self.files[path].is_own)
+        is_made = path in self._listed or (path in self.files and self.files[path].is_own)
+        return is_made or is_a_draft(path)
 
     def _new(self, path: bytes, mode: int, *, is_new: bool = True, **more: Any) -> Written | None:
         """None if its folder is missing, and no other run can have made that."""
@@ -575,6 +627,11 @@ class RunLog:
         self._listings = {x: (n, i * (n != file.listing)) for x, (n, i) in self._listings.items()}
         file.listing, file.change = -1, self._add(file.change)
         return None
+
+
+def is_a_draft(path: bytes) -> bool:
+    """See ``veils``."""
+    return bool(_DRAFTS.search(path))
 
 
 def _look(path: bytes) -> os.stat_result | None:

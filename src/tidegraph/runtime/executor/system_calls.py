@@ -41,6 +41,8 @@ class Kind(enum.Enum):
     RENAME = enum.auto()
     NEW_ROOT = enum.auto()  # after which its paths are not ours
     LOOK = enum.auto()
+    TOUCH = enum.auto()  # any other use of a path. Only ``stop_at_all`` stops this and the next
+    LIST = enum.auto()
     SOCKET = enum.auto()
     CONNECT = enum.auto()
     LISTEN = enum.auto()
@@ -54,8 +56,10 @@ class Shape(NamedTuple):
     source: tuple[int, int] | None = None
     flags: int = -1  # or the length that is left by truncating
     mode: int = -1
+    follows: bool = True  # a link at the end of the path, unless its kind or its flags forbid
 
 
+_UNFOLLOWED: Final = Shape(Kind.TOUCH, follows=False)
 _SHAPES: Final = {
     "open": Shape(Kind.OPEN, flags=1, mode=2),
     "openat": Shape(Kind.OPEN, (0, 1), flags=2, mode=3),
@@ -81,12 +85,19 @@ _SHAPES: Final = {
     "connect": Shape(Kind.CONNECT),
     "listen": Shape(Kind.LISTEN),
     "stat": Shape(Kind.LOOK),
-    "lstat": Shape(Kind.LOOK),
+    "lstat": Shape(Kind.LOOK, follows=False),
     "newfstatat": Shape(Kind.LOOK, (0, 1), flags=3),
     "statx": Shape(Kind.LOOK, (0, 1), flags=2),
     "access": Shape(Kind.LOOK),
     "faccessat": Shape(Kind.LOOK, (0, 1)),
     "faccessat2": Shape(Kind.LOOK, (0, 1)),
+    "getdents64": Shape(Kind.LIST),
+    **dict.fromkeys(["chdir", "chmod", "chown", "utime", "utimes"], Shape(Kind.TOUCH)),
+    **dict.fromkeys(["setxattr", "getxattr", "listxattr"], Shape(Kind.TOUCH)),
+    **dict.fromkeys(["lchown", "readlink", "lsetxattr", "lgetxattr", "llistxattr"], _UNFOLLOWED),
+    **dict.fromkeys(["fchownat", "readlinkat"], _UNFOLLOWED._replace(path=(0, 1))),
+    "fchmodat": Shape(Kind.TOUCH, (0, 1)),
+    "utimensat": Shape(Kind.TOUCH, (0, 1), flags=3),
 }
 
 
@@ -96,6 +107,7 @@ class Machine(NamedTuple):
     number: int  # which of those has the call's number
     arguments: tuple[int, ...]
     result: int
+    stack: int
     calls: dict[str, int]
 
 
@@ -104,17 +116,21 @@ def _numbers(text: str) -> dict[str, int]:
 
 
 MACHINES: Final = {
-    "x86_64": Machine(0xC000003E, 27, 15, (14, 13, 12, 7, 9, 8), 10, _numbers(
+    "x86_64": Machine(0xC000003E, 27, 15, (14, 13, 12, 7, 9, 8), 10, 19, _numbers(
         """open=2 openat=257 creat=85 truncate=76 mknod=133 mknodat=259 mkdir=83 mkdirat=258
         symlink=88 symlinkat=266 link=86 linkat=265 unlink=87 rmdir=84 unlinkat=263 rename=82
         renameat=264 renameat2=316 chroot=161 pivot_root=155 stat=4 lstat=6 newfstatat=262
         statx=332 access=21 faccessat=269 faccessat2=439 close=3 write=1 writev=20 clone=56
-        socket=41 connect=42 listen=50"""
+        socket=41 connect=42 listen=50 getdents64=217 chdir=80 chmod=90 fchmodat=268 chown=92
+        lchown=94 fchownat=260 utime=132 utimes=235 utimensat=280 readlink=89 readlinkat=267
+        setxattr=188 lsetxattr=189 getxattr=191 lgetxattr=192 listxattr=194 llistxattr=195"""
     )),
-    "aarch64": Machine(0xC00000B7, 34, 8, (0, 1, 2, 3, 4, 5), 0, _numbers(
+    "aarch64": Machine(0xC00000B7, 34, 8, (0, 1, 2, 3, 4, 5), 0, 31, _numbers(
         """openat=56 truncate=45 mknodat=33 mkdirat=34 symlinkat=36 linkat=37 unlinkat=35
         renameat=38 renameat2=276 chroot=51 pivot_root=41 newfstatat=79 statx=291 faccessat=48
-        faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201"""
+        faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201
+        getdents64=61 chdir=49 fchmodat=53 fchownat=54 utimensat=88 readlinkat=78 setxattr=5
+        lsetxattr=6 getxattr=8 lgetxattr=9 listxattr=11 llistxattr=12"""
     )),
 }  # fmt: skip
 
@@ -137,6 +153,8 @@ def program(machine: Machine, *, for_looks: bool) -> list[tuple[int, ...]]:
     for number in _UNSEEN:
         lines += [(_IF_EQUAL, number, len(lines) + 1, len(lines) + 2), (_RETURN, _ABSENT)]
     for number, shape in shapes(machine).items():
+        if shape.kind in (Kind.TOUCH, Kind.LIST):
+            continue
         if shape.kind is not Kind.OPEN and (shape.kind is Kind.LOOK) != for_looks:
             continue
         at = len(lines)
@@ -163,6 +181,16 @@ def stop_at_requests() -> None:
 @functools.cache
 def stop_at(*, looks: bool) -> None:
     privileges.install(program(machine(), for_looks=looks), _ALL_THREADS)
+
+
+@functools.cache
+def stop_at_all() -> None:
+    """The uses of paths that neither of those filters stops, and listings."""
+    lines: list[tuple[int, ...]] = [(_LOAD, _CALL_AT)]
+    for number, shape in shapes(machine()).items():
+        if shape.kind in (Kind.TOUCH, Kind.LIST, Kind.OPEN):
+            lines += [(_IF_EQUAL, number, len(lines) + 1, len(lines) + 2), (_RETURN, _TRACE)]
+    privileges.install([*lines, (_RETURN, _ALLOW)], _ALL_THREADS)
 
 
 def stop_at_reads() -> None:

@@ -6,7 +6,7 @@ import errno
 import os
 import signal
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Final
 
@@ -23,6 +23,7 @@ _GENERAL, _ARM_CALL = 1, 0x404  # sets of registers
 _ALL_CHILDREN: Final = 0x40000000
 _OWN_FOLDER: Final = -100  # AT_FDCWD
 _PAGE: Final = 4096
+_RED_ZONE: Final = 128  # bytes below a stack's end, which its function may be using
 _OWN_NAMES: Final = {
     b"/proc/self": b"",
     b"/proc/thread-self": b"",
@@ -64,6 +65,7 @@ class Tracer:
         self._text_span = _span_of(self._text)
         self.last_text = b""  # that ``path`` has read
         self._followed: dict[int, Stop | None] = {}  # with the call that each is in
+        self._altered: dict[int, dict[int, int]] = {}  # what each thread's registers had
         self._message = ctypes.c_ulong()
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         kernel.call("ptrace", _SEIZE, process, 0, _OPTIONS)
@@ -84,7 +86,7 @@ class Tracer:
 
     def release(self, stop: Stop, *, follow: bool = False) -> None:
         """If it is followed, it stops next as that call returns, or else as the next one does."""
-        if follow:
+        if follow or stop.thread in self._altered:
             self._followed[stop.thread] = stop if stop.result is None else None
         else:
             self._followed.pop(stop.thread, None)
@@ -100,6 +102,23 @@ class Tracer:
             _ptrace(_SET_REGISTERS, stop.thread, _ARM_CALL, _span_of(none))
         else:
             registers[machine.number] = -1
+        _ptrace(_SET_REGISTERS, stop.thread, _GENERAL, self._span)
+
+    def alter(self, stop: Stop, arguments: Mapping[int, bytes | int]) -> None:
+        """Give the call these instead, by their places. The caller gets its own back afterwards.
+
+        Texts go below its stack's end. Raises ``OSError``.
+        """
+        machine, registers = self._machine, self._registers
+        _ptrace(_GET_REGISTERS, stop.thread, _GENERAL, self._span)
+        address, former = registers[machine.stack] - _RED_ZONE, {}
+        for place, value in arguments.items():
+            if isinstance(value, bytes):
+                self.write(stop.thread, address := address - len(value) - 1, value + b"\0")
+            former[machine.arguments[place]] = stop.arguments[place]
+            registers[machine.arguments[place]] = address if isinstance(value, bytes) else value
+        former.pop(machine.result, None)
+        self._altered.setdefault(stop.thread, {}).update(former)
         _ptrace(_SET_REGISTERS, stop.thread, _GENERAL, self._span)
 
     def read(self, thread: int, address: int, size: int) -> bytes:
@@ -145,6 +164,10 @@ class Tracer:
             if (stop := self._followed.get(thread)) is not None:
                 _ptrace(_GET_REGISTERS, thread, _GENERAL, self._span)
                 stop.result = self._registers[self._machine.result]
+                if former := self._altered.pop(thread, None):
+                    for register, value in former.items():
+                        self._registers[register] = value
+                    _ptrace(_SET_REGISTERS, thread, _GENERAL, self._span)
                 return stop
             self._followed[thread] = stop = self._call_of(thread)
             self._entering(stop)
@@ -183,6 +206,7 @@ class Tracer:
         if thread == self._process:
             raise EOFError
         self._followed.pop(thread, None)
+        self._altered.pop(thread, None)
         self._on_end(thread, os.WIFSIGNALED(status))
         self.processes.discard(thread)
 

@@ -6,6 +6,9 @@ rename into a hidden folder. Nothing is touched that anybody else has changed si
 All the steps are first tried on a picture of the disk. If one is impossible, none is made, and the
 run's files are its task's debts. If the disk then refuses one, those before it are taken back.
 Contents are put back last, since only a rename can be taken back.
+
+Others may count on what it had finished. So those paths are veiled first, and the steps are made
+behind the veil, where only the task's next run looks. See ``veils``.
 """
 
 import contextlib
@@ -14,7 +17,7 @@ import math
 import os
 import shutil
 import stat
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterator
 from functools import partial
 from typing import Final
@@ -35,12 +38,15 @@ from tidegraph.protocol.begun import (
 )
 from tidegraph.runtime import change_lists, half_files
 from tidegraph.runtime.executor.debts import as_built
-from tidegraph.runtime.executor.holding import Holding
+from tidegraph.runtime.executor.holding import Holding, discard
+from tidegraph.runtime.executor.veils import Veiled, Weaver
 
 _NEW_FOLDER: Final = b"new"  # in place of a real path
 _SLACK_SECONDS: Final = 3.0  # between two machines' clocks
 _TICK_SECONDS: Final = 0.01  # of a file system's clock
 _GIVING_UP_SECONDS: Final = 0.1  # by which a worker's executors may outlast its connection
+_LARGEST_VEILED: Final = 64 << 20  # of old files that were written in place, which takes copies
+_OF_OLD_FILES: Final = How.REMOVE, How.MOVE, How.EMPTY, How.EDIT
 
 
 class Unmended(Exception):
@@ -57,17 +63,21 @@ class SetAside:
         self.paths: list[bytes] = []
         self._count = itertools.count()
 
-    def put(self, path: bytes, how: Callable[[bytes, bytes], object] = os.rename) -> bytes:
-        def once(path: bytes, place: bytes) -> None:
+    def put(
+        self, path: bytes, how: Callable[[bytes, bytes], object] = os.rename, near: bytes = b""
+    ) -> bytes:
+        """``near`` stands for it, if its folder may be missing."""
+
+        def once(_: bytes, place: bytes) -> None:
             if os.path.lexists(place):
                 raise FileExistsError(place)
             how(path, place)
 
         try:
-            place = self.holding.put(path, ASIDE_FILES + path, once)
+            place = self.holding.put(near or path, ASIDE_FILES + path, once)
         except (FileExistsError, NotADirectoryError):  # the run had used that name twice
             place = self.holding.put(
-                path, b"%s/%d%s" % (ASIDE_FILES, next(self._count), path), once
+                near or path, b"%s/%d%s" % (ASIDE_FILES, next(self._count), path), once
             )
         self.paths.append(path)
         return place
@@ -159,6 +169,18 @@ class Undoing:
         self._debts: list[Debt] = []
         self._taken: list[bytes] = []
         self._emptied: list[bytes] = []  # where those are now
+        self._weaver = Weaver()
+        self._at = self._weaver.at
+        self._left: dict[bytes, Veiled] = {}  # the paths that the steps would change, as they are
+        self._unfinished: set[bytes] = set()  # among those
+        self._moved_folders: set[bytes] = set()
+        self._can_veil = True
+        self._writes = Counter[bytes]()
+        for change in (x for x in self._changes if x.how not in (How.REMOVE, How.LIST)):
+            self._writes[change.path] += 1 + change.rewrites
+        olds = (x.number for x in self._changes if x.how in _OF_OLD_FILES and not x.is_cache)
+        self._last_of_old = max(olds, default=0) * (log.stage is not Stage.RAISED)
+        self._arrivals = {x.after.inode for x in self._changes if x.source and x.after}
 
     def settle(self) -> Settlement:
         """Raises ``Unmended``."""
@@ -171,10 +193,13 @@ class Undoing:
             slack = max(map(self._slack, self._changes), default=0.0) + _TICK_SECONDS
             since = 0.0 if self._has_traces else self._log.began - slack
             debts = [
-                x._replace(since=since, until=self._log.time, is_put_back=os.path.isfile(x.path))
+                x._replace(
+                    since=since, until=self._log.time, is_put_back=os.path.isfile(self._at(x.path))
+                )
                 for x in self._debts
             ]
-            return Settlement(self._log.id, True, debts, self._taken, self._unseen)
+            veils = self._weaver.holding.folders
+            return Settlement(self._log.id, True, debts, self._taken, self._unseen, veils)
         if self._log.stage is Stage.UNDOING:  # and that was cut short
             raise Unmended
         self._picture, self._rewound = _Picture(), {}
@@ -186,11 +211,12 @@ class Undoing:
         count = len(self._aside.paths)
         with self._opened:
             try:
-                for step in itertools.chain(self._steps, self._contents):
+                doomed = [partial(_remove, path) for path in reversed(self._veil())]
+                for step in itertools.chain(self._steps, self._contents, doomed):
                     self._await_lease()
                     step()
             except OSError as error:
-                if not (self._ways_back or self._has_rewritten):
+                if not (self._ways_back or self._has_rewritten or self._weaver.holding.folders):
                     raise
                 with contextlib.suppress(OSError):
                     for step in () if self._has_rewritten else reversed(self._ways_back):
@@ -198,10 +224,58 @@ class Undoing:
                     del self._aside.paths[
                         len(self._aside.paths) if self._has_rewritten else count :
                     ]
+                    discard([] if self._has_rewritten else self._weaver.holding.folders)
                 raise Unmended from error
         for folder in self._emptied:  # or a program that is working in one would write there
             with contextlib.suppress(OSError):
                 os.rmdir(folder)
+
+    def _veil(self) -> list[bytes]:
+        """Gives the unfinished paths within veiled folders, which go for everybody."""
+        staying = {
+            path: file
+            for path, file in self._left.items()
+            if self._unfinished.isdisjoint(upwards(path))
+        }
+        if not (self._can_veil and self._moved_folders <= staying.keys()):
+            return []
+        doomed = {x for x in self._left if x not in staying and staying.keys() & upwards(x)}
+        for path in sorted([*staying, *doomed]):
+            self._await_lease()
+            self._weaver.add(path, copies=self._left[path].is_in_place)
+        self._weaver.save(staying[path] for path in sorted(staying))
+        return sorted(doomed)
+
+    def _note_left(self, change: Change, found: os.stat_result, *, is_finished: bool) -> None:
+        """The next step changes this file, which is still under the name that the run left it."""
+        path = self._picture.real(change.path)
+        if not path or path.startswith(_NEW_FOLDER) or any(map(path.startswith, self._log.kept)):
+            return
+        is_in_place = change.how in (How.EMPTY, How.EDIT)
+        if is_in_place and (path != change.path or found.st_nlink > 1):
+            self._can_veil = False  # a copy would part it from its other name
+        leads_to_a_folder = stat.S_ISLNK(found.st_mode) and os.path.isdir(path)
+        if change.is_cache or leads_to_a_folder or not is_finished:
+            self._unfinished.add(path)
+        if is_in_place and found.st_size > _LARGEST_VEILED:
+            self._unfinished.add(path)
+        sight = half_files.as_sight(found)
+        closed = change.after or change.before or sight
+        self._left.setdefault(
+            path,
+            Veiled(
+                path,
+                found.st_mode,
+                sight,
+                self._writes[path],
+                change.adds or change.how is How.EDIT,
+                is_in_place,
+                self._log.stage is not Stage.RAISED,
+                change.number < self._last_of_old and not is_in_place and not change.before,
+                found.st_atime_ns > max(closed.changed, found.st_mtime_ns),
+                path in self._arrays,
+            ),
+        )
 
     def _read(self, listing: Change) -> None:
         """If its end may be missing, a name that it lacks may be the run's or anybody's."""
@@ -264,10 +338,13 @@ class Undoing:
             if found and found.st_size and change.adds and (real := self._picture.real(path)):
                 debt = debt._replace(built=as_built(real, found.st_size))
             self._debts.append(debt)
+        if found is None and self._was_taken(change):
+            raise _Impossible
         if found is None or (change.before and self._is_as(change.before, found)):
             return  # the call was never made
         if stat.S_ISDIR(found.st_mode) and stat.S_ISDIR(change.mode):
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
+                self._note_left(change, found, is_finished=True)
                 self._take_away(path, self._put_empty)
                 self._taken.append(path)
             elif path in self._arrays:
@@ -277,7 +354,17 @@ class Undoing:
             return
         if stat.S_ISDIR(found.st_mode) or self._is_others(change, found):
             raise _Impossible
-        self._take_away(path, self._aside.put)
+        is_a_link = change.source and stat.S_ISLNK(change.mode)
+        self._note_left(change, found, is_finished=bool(change.after or is_a_link))
+        self._take_away(path, self._put_aside)
+
+    def _was_taken(self, change: Change) -> bool:
+        """By somebody else, though the run had finished it and then used up its input, say."""
+        is_finished = change.after and change.after.size and change.number not in self._listed
+        if not (change.after and is_finished and change.number < self._last_of_old):
+            return False
+        is_renamed = not change.source and change.after.inode in self._arrivals
+        return not is_renamed and self._picture.real(change.path) == change.path
 
     def _unremove(self, change: Change, found: os.stat_result | None) -> None:
         assert change.before is not None
@@ -288,7 +375,9 @@ class Undoing:
             elif not stat.S_ISDIR(found.st_mode):
                 raise _Impossible
         elif found is None and change.kept and change.path not in self._foreign:
-            os.lstat(change.kept)
+            self._can_veil &= not stat.S_ISLNK(os.lstat(change.kept).st_mode) or (
+                change.path not in self._left  # or it would lead elsewhere from its draft's place
+            )
             self._owe(change)
             self._rename(change.kept, change.path, is_folder=False)
         elif found is None or not self._is_as(change.before, found):
@@ -316,6 +405,10 @@ class Undoing:
             found.st_ino in self._written or self._is_as(change.before, found)
         ):
             raise _Impossible
+        if not stat.S_ISDIR(found.st_mode):
+            self._note_left(change, found, is_finished=True)
+        elif not is_remade:
+            self._moved_folders.add(self._picture.real(change.path) or b"")
         self._rename(change.path, change.source, is_folder=stat.S_ISDIR(found.st_mode))
 
     def _unwrite(self, change: Change, found: os.stat_result | None) -> None:
@@ -336,6 +429,7 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
+        self._note_left(change, found, is_finished=change.how is How.EDIT or bool(change.after))
         real = change.how is How.EDIT and self._picture.real(change.path)
         self._owe(change, as_built(real, size) if real else None)
         copies = found.st_size > 0 and found.st_ino not in self._copied
@@ -354,7 +448,8 @@ class Undoing:
 
     def _prepare(self, change: Change, data: bytes, *, copies: bool) -> None:
         """While it has that name."""
-        file = self._opened.enter_context(open(change.path, "r+b", buffering=0))  # noqa: SIM115
+        place = self._at(change.path)
+        file = self._opened.enter_context(open(place, "r+b", buffering=0))  # noqa: SIM115
 
         def copy(_: bytes, place: bytes) -> None:
             with open(place, "xb") as own:
@@ -362,7 +457,7 @@ class Undoing:
                 shutil.copyfileobj(file, own)
 
         if copies:
-            self._ways_back.append(partial(os.unlink, self._aside.put(change.path, copy)))
+            self._ways_back.append(partial(os.unlink, self._put_aside(change.path, copy)))
         self._contents.append(partial(self._put_back, change, file.fileno(), data))
 
     def _put_back(self, change: Change, descriptor: int, data: bytes) -> None:
@@ -370,7 +465,7 @@ class Undoing:
         before = change.before
         assert before is not None
         self._has_rewritten = True
-        if change.how is How.EMPTY and self._log.may_grow:
+        if change.how is How.EMPTY and self._log.may_grow:  # a veiled copy is no longer that file
             self._detach(change.path, descriptor)
         os.ftruncate(descriptor, before.size)
         if os.pwrite(descriptor, data, 0) < len(data):
@@ -435,18 +530,24 @@ class Undoing:
                             self._aside.put(path, partial(_link_from, change.kept))
                     yield Debt(path, 0, False, was_removed=True)
 
+    def _put_aside(self, path: bytes, how: Callable[[bytes, bytes], object] = os.rename) -> bytes:
+        return self._aside.put(path, lambda _, to: how(self._at(path), to), self._weaver.top(path))
+
     def _put_empty(self, folder: bytes) -> bytes:
-        self._emptied.append(self._aside.spare_place(folder, os.rename))
+        top, place = self._weaver.top(folder), self._at(folder)
+        self._emptied.append(self._aside.spare_place(top, lambda _, to: os.rename(place, to)))
         return self._emptied[-1]
 
     def _take_away(self, path: bytes, put: Callable[[bytes], bytes]) -> None:
         self._picture.put(path, None)
-        self._steps.append(lambda: self._ways_back.append(partial(os.rename, put(path), path)))
+        self._steps.append(
+            lambda: self._ways_back.append(partial(os.rename, put(path), self._at(path)))
+        )
 
     def _rename(self, source: bytes, target: bytes, *, is_folder: bool) -> None:
         def rename() -> None:
-            os.rename(source, target)
-            self._ways_back.append(partial(os.rename, target, source))
+            os.rename(self._at(source), self._at(target))
+            self._ways_back.append(partial(os.rename, self._at(target), self._at(source)))
 
         if not self._picture.look(folder_of(target) or b"/"):
             raise _Impossible
@@ -454,10 +555,10 @@ class Undoing:
         self._steps.append(rename)
 
     def _make_folder(self, change: Change) -> None:
-        os.mkdir(change.path)
-        self._ways_back.append(partial(os.rmdir, change.path))
+        os.mkdir(place := self._at(change.path))
+        self._ways_back.append(partial(os.rmdir, place))
         with contextlib.suppress(OSError):  # some file systems have no modes
-            os.chmod(change.path, stat.S_IMODE(change.mode))
+            os.chmod(place, stat.S_IMODE(change.mode))
 
     def _within(self, folder: bytes) -> Iterator[bytes]:
         real = self._picture.real(folder) or folder
@@ -490,6 +591,10 @@ class Undoing:
     def _slack(self, change: Change) -> float:
         """Only a machine's own disk has the clock that its worker has."""
         return 0.0 if half_files.place_of(os.fsdecode(change.path)).disk else _SLACK_SECONDS
+
+
+def _remove(path: bytes) -> None:
+    os.rmdir(path) if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink(path)
 
 
 def _link_from(kept: bytes, _: bytes, place: bytes) -> None:

@@ -1,0 +1,212 @@
+"""A lost run's finished files stay for everybody else, and are hidden from its task's next run.
+
+Each such path is *veiled*: it has a second place, in a hidden folder. ``undoing`` works on that
+one, so there it is as the lost run found it, which is mostly absent. ``rerouting`` leads the next
+run to a *draft* of that, and later puts the draft in the file's place.
+
+The hidden folders belong to the lost run's log, so they serve any number of reruns.
+"""
+
+import contextlib
+import os
+import secrets
+import shutil
+import stat
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Final
+
+import msgspec
+
+from tidegraph.core.files.records import folder_of, upwards
+from tidegraph.protocol.begun import Sight
+from tidegraph.runtime import half_files
+from tidegraph.runtime.executor.holding import Holding
+
+_BASE, _LIST, _LIFTED = b"/base", b"/list", b"/lifted"  # in each hidden folder
+_BLOCK: Final = 1 << 20
+
+
+class Veiled(msgspec.Struct, array_like=True):
+    path: bytes
+    mode: int
+    sight: Sight  # as the lost run left it
+    writes: int = 1  # times that it was opened for writing, or given that name
+    adds: bool = False  # the last of those kept what was there
+    is_in_place: bool = False  # it is an old file, which others may have open
+    is_lost: bool = False  # its run did not raise, so nobody has been told to doubt it
+    has_sequel: bool = False  # that run went on to change an old file, as by removing an input
+    was_read: bool = False  # by its access time, which may be that run's own doing
+    is_array: bool = False  # one of Zarr's, that may be half written
+    accessed: int = 0  # its access time as it was veiled
+
+
+class Weaver:
+    """Veils the paths that one lost run leaves."""
+
+    def __init__(self) -> None:
+        self.holding = Holding("veil", may_be_beside=True)
+        self._places: dict[bytes, bytes] = {}
+
+    def add(self, path: bytes, *, copies: bool) -> None:
+        """A folder comes before what is in it. Raises ``OSError``."""
+        self._places[path] = self.holding.put(
+            path, _BASE[1:] + path, _copy if copies else _duplicate
+        )
+
+    def top(self, path: bytes) -> bytes:
+        """The outermost that is veiled, or else the path itself."""
+        return [path, *(x for x in upwards(path) if x in self._places)][-1]
+
+    def at(self, path: bytes) -> bytes:
+        top = self.top(path)
+        return self._places.get(top, top) + path[len(top) :]
+
+    def save(self, files: Iterable[Veiled]) -> None:
+        lists = defaultdict[bytes, list[Veiled]](list)
+        for file in files:
+            with contextlib.suppress(FileNotFoundError):
+                file.accessed = os.lstat(file.path).st_atime_ns
+            lists[self._places[file.path].removesuffix(_BASE + file.path)].append(file)
+        for folder, own in lists.items():
+            with open(folder + _LIST, "xb") as listing:
+                listing.write(msgspec.msgpack.encode(own))
+                os.fsync(listing.fileno())
+
+
+class Veil:
+    """As one rerun has it."""
+
+    def __init__(self, folders: Iterable[bytes] = ()) -> None:
+        """The latest run's come first. Raises ``OSError``."""
+        self.files: dict[bytes, Veiled] = {}
+        self.names = defaultdict[bytes, set[bytes]](set)  # of those, by folder
+        self._homes: dict[bytes, tuple[bytes, bytes]] = {}  # each one's hidden folder and drafts
+        self._drafts: dict[bytes, bytes] = {}  # by the folder that has the hidden ones
+        self._checked: dict[bytes, int] = {}  # folders, with their dates
+        for folder in filter(os.path.isdir, folders):  # or else it is on another machine's disk
+            self._load(folder)
+
+    def top(self, path: bytes) -> bytes:
+        """The outermost veiled path among this and its folders, if there is one."""
+        return [b"", *(x for x in upwards(path) if x in self.files)][-1]
+
+    def at(self, path: bytes) -> bytes:
+        """Where the rerun has it."""
+        return self._homes[top][1] + path if self.files and (top := self.top(path)) else path
+
+    def meant(self, path: bytes) -> bytes:
+        """The reverse, for a path that begins at the descriptor of a draft."""
+        own = (x for x in self._drafts.values() if path.startswith(x + b"/"))
+        return path.removeprefix(next(own, b""))
+
+    def base(self, path: bytes) -> bytes:
+        """The file that the lost run had found there, if any."""
+        place = self._homes[self.top(path)][0] + _BASE + path
+        return place if os.path.isfile(place) else b""
+
+    def within(self, folder: bytes) -> list[bytes]:
+        return sorted(self.names.get(folder, ()))
+
+    def is_unchanged(self, path: bytes) -> bool:
+        """A folder is, while all that it has is veiled."""
+        file, now = self.files[path], half_files.sight_at(path)
+        if not (now and stat.S_ISDIR(file.mode)):
+            return bool(now and now[:3] == file.sight[:3])
+        if self._checked.get(path) != now.modified:
+            inner = [path + b"/" + name for name in os.listdir(path)] if os.path.isdir(path) else []
+            if not all(x in self.files and self.is_unchanged(x) for x in inner):
+                return False
+            self._checked[path] = now.modified
+        return now.inode == file.sight.inode
+
+    def lift(self, path: bytes, *, for_good: bool = True) -> None:
+        """From now on it is the same for everybody."""
+        if self.files.pop(path, None):
+            self.names[folder_of(path)].discard(path)
+        if for_good and path in self._homes:
+            with contextlib.suppress(OSError), open(self._homes[path][0] + _LIFTED, "ab") as file:
+                file.write(path + b"\0")
+
+    def lower(self, file: Veiled) -> None:
+        self.files[file.path] = file
+        self.names[folder_of(file.path)].add(file.path)
+
+    def prepare(self, path: bytes, *, is_written: bool) -> None:
+        """For a call that may make its draft, or write to it."""
+        place, base = self.at(path), self.base(path)
+        if self.top(path) == path:
+            os.makedirs(folder_of(place), exist_ok=True)
+        if is_written and base and os.path.lexists(place) and os.path.samefile(base, place):
+            os.unlink(place)
+            _copy(base, place)
+
+    def reveal(self, path: bytes) -> None:
+        """Make it for everybody as the rerun has it. What that takes away is already set aside."""
+        place, file = self.at(path), self.files.get(path)
+        if os.path.isdir(place) and not os.path.islink(place):
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(path)
+            for inner in {*self.within(path), *(path + b"/" + x for x in os.listdir(place))}:
+                self.reveal(inner)
+            os.rmdir(place)
+        elif os.path.lexists(place):
+            if not os.path.lexists(path) or (file and self.is_unchanged(path)):
+                os.rename(place, path)
+        elif file and stat.S_ISDIR(file.mode):
+            for inner in self.within(path):
+                self.reveal(inner)
+            with contextlib.suppress(OSError):  # it has somebody else's files
+                os.rmdir(path)
+        elif file and self.is_unchanged(path):
+            os.unlink(path)
+        self.lift(path)
+
+    def reveal_all(self) -> None:
+        for path in [x for x in self.files if self.top(x) == x]:
+            self.reveal(path)
+
+    def _load(self, folder: bytes) -> None:
+        lifted: set[bytes] = set()
+        with contextlib.suppress(FileNotFoundError), open(folder + _LIFTED, "rb") as file:
+            lifted = set(file.read().split(b"\0"))
+        with open(folder + _LIST, "rb") as file:
+            files = msgspec.msgpack.decode(file.read(), type=list[Veiled])
+        own = b"%s/%s" % (folder, secrets.token_hex(2).encode())
+        drafts = self._drafts.setdefault(folder_of(folder), own)
+        for veiled in [x for x in files if x.path not in lifted and x.path not in self.files]:
+            self._homes[path := veiled.path] = folder, drafts
+            self.lower(veiled)
+            if self.top(path) == path and os.path.lexists(base := folder + _BASE + path):
+                for inner in (base, *half_files.within(base)):
+                    os.makedirs(
+                        folder_of(place := drafts + path + inner[len(base) :]), exist_ok=True
+                    )
+                    with contextlib.suppress(FileExistsError):
+                        _duplicate(inner, place)
+
+
+def begin_alike(one: bytes, other: bytes, size: int) -> bool:
+    """Whether both files have that many bytes, and those are the same."""
+    with open(one, "rb") as first, open(other, "rb") as second:
+        while size and (block := first.read(min(size, _BLOCK))):
+            if block != second.read(len(block)):
+                break
+            size -= len(block)
+    return not size
+
+
+def _duplicate(path: bytes, place: bytes) -> None:
+    if stat.S_ISDIR(os.lstat(path).st_mode):
+        os.mkdir(place)
+        return
+    try:
+        half_files.link(path, place)
+    except FileExistsError:
+        raise
+    except OSError:  # the disk has no links, or the file is another account's
+        _copy(path, place)
+
+
+def _copy(path: bytes, place: bytes) -> None:
+    shutil.copy2(os.fsdecode(path), os.fsdecode(place), follow_symlinks=False)
