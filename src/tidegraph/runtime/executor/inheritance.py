@@ -25,12 +25,11 @@ from tidegraph.protocol.begun import (
     Stage,
     Start,
 )
-from tidegraph.runtime.executor import holding
+from tidegraph.runtime.executor import holding, veils
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.left_files import UnfinishedFile, listed
 from tidegraph.runtime.executor.recording import Account
 from tidegraph.runtime.executor.undoing import SetAside, Undoing, Unmended
-from tidegraph.runtime.executor.veils import Veil
 
 _MOST_NAMED: Final = 100
 _MOST_DEBTS: Final = 5000  # that are saved of one run: the earliest, which are skipped first
@@ -97,17 +96,19 @@ class Inheritance:
         heard = self._teller.ask(Event.INHERITS, call=call)
         self.has_records = bool(heard.logs)
         arrays = {file.path for file in heard.left if file.start is Start.PARTIAL}
+        earlier = [x for log, _ in heard.logs if log.is_undone for x in log.kept]
+        veiled = {file.path for folder in earlier for file in veils.read(folder)}
         for log, changes in heard.logs:
             reasons = [os.fsdecode(change.path) for change in changes if change.how is How.UNKNOWN]
             if reasons and log.stage is not Stage.RAISED and not heard.repeats:
                 raise UnwatchedRun(reasons[0])
             if log.stage is not Stage.SETTLED:
-                self._settle(log, changes, arrays)
+                self._settle(log, changes, arrays, veiled)
             else:
                 self.debts += log.debts
                 self.veils += log.kept if log.is_undone else []
         if self._unwatched:  # and nothing could hide them
-            Veil(self.veils).reveal_all()
+            veils.Veil(self.veils).reveal_all()
         return heard.left
 
     def admit_blindness(self, run: Run) -> None:
@@ -137,11 +138,11 @@ class Inheritance:
                 aside.put(path)
         self._report(aside)
 
-    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes]) -> None:
+    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes], veiled: set[bytes]) -> None:
         aside = SetAside()
         self._teller.ask(Event.UNDOES, about=Settlement(log.id))
         try:
-            settled = Undoing(log, changes, aside, self._await_lease, arrays).settle()
+            settled = Undoing(log, changes, aside, self._await_lease, arrays, veiled).settle()
         except Unmended as error:
             paths = {os.fsdecode(x.path): None for x in changes if x.how is not How.FOREIGN}
             raise UnfinishedFile(*paths) from error.__cause__

@@ -202,6 +202,7 @@ class _Recorder:
         self._cut: set[Written] = set()  # open as a process was killed
         self._awaited_appends = 0
         self._rerouting: Rerouting | None = None
+        self._veils_software = False
         self._minds_news = payments.since < math.inf
         self._contested, self._is_superseded, self._is_reported = b"", False, False
 
@@ -323,7 +324,7 @@ class _Recorder:
         self, rerouting: Rerouting, stop: Stop, shape: system_calls.Shape, call: Call
     ) -> Call | None:
         """None if it touches only drafts."""
-        path, source = self._paths(stop, shape, call.is_a_look)
+        path, source = self._paths(stop, shape, call.is_a_look and not self._veils_software)
         if path is None or source is None:
             return call
         try:
@@ -602,6 +603,7 @@ class _Recorder:
             )
         self._reset(payments := Payments(request.debts, veil.at))
         self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
+        self._veils_software = any(path.startswith(_SOFTWARE) for path in veil.files)
         if veil.files:
             log = lambda: self._log  # noqa: E731
             self._rerouting = Rerouting(veil, self._tracer, payments, log, self._commit)

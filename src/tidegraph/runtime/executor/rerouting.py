@@ -181,7 +181,8 @@ class Rerouting:
                 return
             if self._has_grown(file) and not (is_an_update or call.kind is Kind.RENAME):
                 return
-            if file.has_sequel and stat.S_ISREG(file.mode) and not os.path.lexists(top):
+            is_there, self._payments.has_heard = os.path.lexists(top), True
+            if file.is_array if is_there else file.has_sequel and stat.S_ISREG(file.mode):
                 self.disputed[top] = None
             self.veil.lift(top, for_good=not (top in self.disputed or stat.S_ISDIR(file.mode)))
 

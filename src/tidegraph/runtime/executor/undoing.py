@@ -135,9 +135,13 @@ class Undoing:
         aside: SetAside,
         await_lease: Callable[[], None],
         arrays: Container[bytes] = (),
+        veiled: Container[bytes] = (),
     ) -> None:
-        """Each of Zarr's ``arrays`` is a folder that counts as one file."""
-        self._arrays = arrays
+        """Each of Zarr's ``arrays`` is a folder that counts as one file.
+
+        The ``veiled`` paths are an earlier run's, and stay so.
+        """
+        self._arrays, self._veiled = arrays, veiled
         self._log, self._aside, self._await_lease = log, aside, await_lease
         seen = [x for x in changes if half_files.is_in_sight(x.path, x.place)]
         self._unseen = sorted({x.place.disk for x in changes} - {x.place.disk for x in seen})
@@ -287,7 +291,8 @@ class Undoing:
         self._listed.update(change.number for change in changes)
         if self._log.may_grow:
             known = self._foreign.union(change.path for change in self._changes)
-            self._is_incomplete |= not known.issuperset(half_files.within(listing.path))
+            there = half_files.within(listing.path)
+            self._is_incomplete |= not all(x in known or x in self._veiled for x in there)
 
     def _counted_on(self, sights: list[Change]) -> dict[bytes, int]:
         """A file that was written in one go is kept. Any other stays with all the rest.
@@ -347,6 +352,8 @@ class Undoing:
                 self._note_left(change, found, is_finished=True)
                 self._take_away(path, self._put_empty)
                 self._taken.append(path)
+            elif path in self._veiled and path not in self._foreign:
+                return
             elif path in self._arrays:
                 raise _Impossible
             else:

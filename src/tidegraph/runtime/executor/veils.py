@@ -19,6 +19,7 @@ from typing import Final
 import msgspec
 
 from tidegraph.core.files.records import folder_of, upwards
+from tidegraph.graph import homes
 from tidegraph.protocol.begun import Sight
 from tidegraph.runtime import half_files
 from tidegraph.runtime.executor.holding import Holding
@@ -68,9 +69,9 @@ class Weaver:
             with contextlib.suppress(FileNotFoundError):
                 file.accessed = os.lstat(file.path).st_atime_ns
             lists[self._places[file.path].removesuffix(_BASE + file.path)].append(file)
-        for folder, own in lists.items():
+        for folder in self.holding.folders:
             with open(folder + _LIST, "xb") as listing:
-                listing.write(msgspec.msgpack.encode(own))
+                listing.write(msgspec.msgpack.encode(lists[folder]))
                 os.fsync(listing.fileno())
 
 
@@ -84,7 +85,7 @@ class Veil:
         self._homes: dict[bytes, tuple[bytes, bytes]] = {}  # each one's hidden folder and drafts
         self._drafts: dict[bytes, bytes] = {}  # by the folder that has the hidden ones
         self._checked: dict[bytes, int] = {}  # folders, with their dates
-        for folder in filter(os.path.isdir, folders):  # or else it is on another machine's disk
+        for folder in folders:
             self._load(folder)
 
     def top(self, path: bytes) -> bytes:
@@ -167,14 +168,9 @@ class Veil:
             self.reveal(path)
 
     def _load(self, folder: bytes) -> None:
-        lifted: set[bytes] = set()
-        with contextlib.suppress(FileNotFoundError), open(folder + _LIFTED, "rb") as file:
-            lifted = set(file.read().split(b"\0"))
-        with open(folder + _LIST, "rb") as file:
-            files = msgspec.msgpack.decode(file.read(), type=list[Veiled])
         own = b"%s/%s" % (folder, secrets.token_hex(2).encode())
-        drafts = self._drafts.setdefault(folder_of(folder), own)
-        for veiled in [x for x in files if x.path not in lifted and x.path not in self.files]:
+        drafts = self._drafts.setdefault(folder_of(os.fsencode(homes.whole(os.fsdecode(folder)))), own)
+        for veiled in [x for x in read(folder) if x.path not in self.files]:
             self._homes[path := veiled.path] = folder, drafts
             self.lower(veiled)
             if self.top(path) == path and os.path.lexists(base := folder + _BASE + path):
@@ -184,6 +180,18 @@ class Veil:
                     )
                     with contextlib.suppress(FileExistsError):
                         _duplicate(inner, place)
+
+
+def read(folder: bytes) -> list[Veiled]:
+    """What is still veiled by a hidden folder. Raises ``OSError``."""
+    if not os.path.isdir(folder):  # it is on another machine's disk, as its files are
+        return []
+    lifted: set[bytes] = set()
+    with contextlib.suppress(FileNotFoundError), open(folder + _LIFTED, "rb") as file:
+        lifted = set(file.read().split(b"\0"))
+    with open(folder + _LIST, "rb") as file:
+        files = msgspec.msgpack.decode(file.read(), type=list[Veiled])
+    return [x for x in files if x.path not in lifted]
 
 
 def begin_alike(one: bytes, other: bytes, size: int) -> bool:

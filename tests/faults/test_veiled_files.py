@@ -1,0 +1,324 @@
+"""A lost run's finished files stay for everybody else, while its rerun finds them missing."""
+
+import fcntl
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from tests.faults.half_writers import is_named, slow, tree
+from tests.faults.rig import PATIENCE
+from tests.support.waiting import eventually
+from tidegraph import Client, LocalCluster, keep_files
+from tidegraph.runtime.executor.recording import unrecorded
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with LocalCluster(workers=1, slots=2) as own:
+        yield own
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster) as own:
+        yield own
+
+
+class Stage:
+    """A task's ``step`` waits for the test, which lets it go on or kills it. It travels by value."""
+
+    def __init__(self, folder):
+        def step():
+            with unrecorded():
+                (sign := folder / f"{len(os.listdir(folder)):03}").symlink_to(str(os.getpid()))
+                while not sign.exists():
+                    time.sleep(0.01)
+
+        self.step, self._folder, self._count = step, folder, 0
+
+    def wait(self, future):
+        """False if it has ended."""
+        self._sign = self._folder / f"{self._count:03}"
+        eventually(lambda: self._sign.is_symlink() or future.done(), PATIENCE)
+        self._count += 1
+        return self._sign.is_symlink()
+
+    def go_on(self):
+        (draft := self._folder.with_suffix(".link")).symlink_to(self._folder)
+        draft.rename(self._sign)
+
+    def kill(self):
+        os.kill(int(os.readlink(self._sign)), signal.SIGKILL)
+
+    def play(self, future, *acts):
+        """One for each step, which goes on unless that kills it. So do all later steps."""
+        acts = list(acts)
+        while self.wait(future):
+            (acts.pop(0) if acts else bool)()
+            self.go_on()
+        assert not acts, future.exception()
+        return future.exception(PATIENCE)
+
+
+@pytest.fixture
+def stage(tmp_path_factory):
+    return Stage(tmp_path_factory.mktemp("stage"))
+
+
+def ways(top):
+    """Each makes ``out`` unless that is done, and calls ``midway`` in the middle of doing so."""
+    out = top / "out"
+
+    def write(path, midway, mode="w"):
+        with open(path, mode) as file:
+            print(1, file=file, flush=True)
+            midway()
+            print(2, file=file)
+
+    def made(midway):
+        return out.exists() or write(out, midway)
+
+    def listed(midway):
+        return "out" in os.listdir(top) or write(out, midway, "x")
+
+    def header_first(midway):
+        if not out.exists():
+            out.write_text("0\n0\n")
+            midway()
+            write(out, bool, "r+")
+
+    def renamed(midway):
+        if not out.exists():
+            write(draft := top / ".draft", bool)
+            midway()
+            draft.rename(out)
+
+    def copied(midway):
+        return out.exists() or (midway(), shutil.copy2(top / "old", out))
+
+    def moved(midway):
+        return out.exists() or (midway(), (top / "old").rename(out))
+
+    def rewritten(midway):
+        return (top / "old").read_text() != "old" or write(top / "old", midway)
+
+    def replaced(midway):
+        if (top / "old").read_text() == "old":
+            (top / "old").unlink()
+            write(top / "old", midway)
+
+    def added_to(midway):
+        return (top / "old").read_text() != "old" or write(top / "old", midway, "a")
+
+    def marked(midway):
+        return out.exists() or (midway(), out.touch(exist_ok=False))
+
+    def linked(midway):
+        return out.exists() or (midway(), out.symlink_to("old"))
+
+    def fill(folder, midway):
+        for number in range(40):
+            write(folder / str(number), midway if number == 35 else bool)
+
+    def a_folder(midway):
+        return out.exists() or (out.mkdir(), fill(out, midway))
+
+    def a_cleared_folder(midway):
+        if (top / "in" / "old").exists():
+            shutil.rmtree(top / "in")
+            (top / "in").mkdir()
+            fill(top / "in", midway)
+
+    def a_renamed_folder(midway):
+        if not out.exists():
+            fill(draft := Path(tempfile.mkdtemp(prefix=".", dir=top)), midway)
+            draft.rename(out)
+
+    def by_a_shell(midway):
+        script = "ls | grep -q out || { mkdir -p out/a; cd out/a; cp -p ../../old b; mv b c; }"
+        midway()
+        subprocess.run(script, shell=True, cwd=top, check=True)
+
+    def by_zarr(midway):
+        if not out.exists():
+            array = __import__("zarr").open_array(out, mode="w", shape=2, chunks=1, dtype="i1")
+            array[0] = 1
+            midway()
+            array[1] = 1
+
+    return {x: y for x, y in locals().items() if callable(y) and x not in ("write", "fill")}
+
+
+def prepared(top):
+    (top / "in").mkdir(parents=True)
+    for name in ("old", "in/old"):
+        (top / name).write_text("old")
+    return top
+
+
+def shown(top):
+    return {name: x for name, x in tree(top).items() if not name.startswith(".")}
+
+
+@pytest.mark.parametrize("losses", [1, *slow(2)])
+@pytest.mark.parametrize(
+    "way", ["made", "a_folder", *slow(*sorted({*ways(Path())} - {"made", "a_folder"}))]
+)
+def test_others_find_it_whole_at_each_step_of_the_rerun(client, tmp_path, stage, way, losses):
+    def is_whole():
+        assert shown(top).items() >= serial.items()
+
+    ways(top := prepared(tmp_path / "serial"))[way](bool)
+    serial, make, step = shown(top), ways(top := prepared(tmp_path / "ours"))[way], stage.step
+    future = client.submit(lambda: (step(), make(step), step()))
+    acts = [bool, bool, lambda: (time.sleep(0.6), stage.kill())]  # once it is seen to have closed
+    acts += [is_whole, stage.kill] * (losses - 1) + [is_whole] * 3  # so it did not skip
+    assert stage.play(future, *acts) is None
+    assert tree(top) == serial
+
+
+def test_a_rerun_that_fails_takes_nothing_away(client, tmp_path, stage):
+    def fill():
+        if (tmp_path / "broken").exists():
+            raise ValueError
+        out.mkdir()
+        (out / "a").write_text("1")
+        step()
+
+    out, step = tmp_path / "out", stage.step
+    error = stage.play(client.submit(fill), lambda: ((tmp_path / "broken").touch(), stage.kill()))
+    assert isinstance(error, ValueError) and tree(out) == {"a": b"1"}
+
+
+def test_a_folder_is_still_unfinished_if_its_rerun_is_stopped(client, tmp_path, stage):
+    def fill():
+        step()
+        out.mkdir()
+        (out / "a").write_text("1")
+        step()
+
+    out, step = tmp_path / "out", stage.step
+    future = client.submit(fill)
+    for act in (stage.go_on, stage.kill, lambda: client.cancel(future, force=True)):
+        assert stage.wait(future)
+        act()
+    assert is_named(out, client.submit(out.exists).exception(PATIENCE))
+    assert tree(out) == {"a": b"1"}
+
+
+@pytest.mark.parametrize("reader", ["nobody", "the task", "the script", "both"])
+def test_other_contents_are_an_error_only_if_another_has_read_the_first(
+    client, tmp_path, stage, reader
+):
+    def draw():
+        if not path.exists():
+            path.write_text(os.urandom(8).hex())
+        if reader in ("the task", "both"):
+            path.read_text()
+        step()
+
+    def read():
+        time.sleep(0.05)  # for the file system's clock
+        if reader in ("the script", "both"):
+            path.read_text()
+        stage.kill()
+
+    path, step = tmp_path / "split", stage.step
+    error = stage.play(client.submit(draw), read)
+    assert f"taken {path} as an" in str(error) if reader in ("the script", "both") else not error
+
+
+def test_a_status_that_is_written_anyway_may_be_read_and_differ(client, tmp_path, stage):
+    path, step, seen = tmp_path / "status", stage.step, []
+    future = client.submit(lambda: (path.write_text(os.urandom(8).hex()), step()))
+
+    def read():
+        time.sleep(0.05)
+        seen.append(path.read_text())
+
+    assert stage.play(future, lambda: (read(), stage.kill()), read) is None
+    assert seen[0] != seen[1] == path.read_text()
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_lines_that_others_add_during_the_rerun_stay(client, tmp_path, stage, is_old):
+    def add(line):
+        with path.open("a") as file:
+            file.write(line)
+
+    path, step = tmp_path / "manifest", stage.step
+    if is_old:
+        add("0")
+    future = client.submit(lambda: [(add(x), step()) for x in "abc"])
+    assert stage.play(future, bool, stage.kill, lambda: add("X")) is None
+    assert path.read_text() == "0" * is_old + "abXc"
+
+
+def test_a_file_that_another_rewrites_under_its_draft_is_kept_and_named(client, tmp_path, stage):
+    def make():
+        with path.open("w") as file:
+            step()
+            file.write("ours")
+        step()
+
+    path, step = tmp_path / "out", stage.step
+    error = stage.play(client.submit(make), bool, stage.kill, lambda: path.write_text("theirs"))
+    assert f"taken {path} as an" in str(error) and path.read_text() == "theirs"
+
+
+def test_a_lock_file_is_the_one_that_others_open(client, tmp_path, stage):
+    def hold():
+        path.touch()
+        step()
+        with path.open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            step()
+
+    def is_held():
+        with path.open() as file, pytest.raises(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    path, step = tmp_path / "lock", stage.step
+    assert stage.play(client.submit(hold), stage.kill, bool, is_held) is None
+
+
+def test_what_a_rerun_keeps_is_not_hidden_from_the_next(client, tmp_path, stage):
+    def send():
+        if is_first := not sent.exists():
+            sent.parent.mkdir()
+            sent.write_text("1")
+        step()
+        keep_files()
+        step()
+        return is_first
+
+    sent, step = tmp_path / "marks" / "sent", stage.step
+    future = client.submit(send)
+    assert stage.play(future, stage.kill, bool, stage.kill) is None
+    assert future.result() is False
+
+
+@pytest.mark.parametrize("when", ["before the loss", "after it"])
+def test_an_output_that_was_taken_away_is_not_delivered_again_unsaid(client, tmp_path, stage, when):
+    def deliver():
+        step()
+        for path in tmp_path.glob("*.in"):
+            out.write_text(path.read_text())
+            path.unlink()
+        step()
+
+    (tmp_path / "a.in").write_text("a")
+    out, step = tmp_path / "out", stage.step
+    acts = (
+        [lambda: (out.unlink(), stage.kill())]
+        if when == "before the loss"
+        else [stage.kill, out.unlink]
+    )
+    error = stage.play(client.submit(deliver), bool, *acts)
+    assert (f"{tmp_path}/a.in" if when == "before the loss" else f"taken {out}") in str(error)
