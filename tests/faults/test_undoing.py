@@ -508,7 +508,9 @@ def test_files_that_a_later_job_has_seen_stay(client, tmp_path, pause, count):
     future = client.submit(draw, range(count), pause)
     with pause.meanwhile():
         time.sleep(0.6)  # for the last file to be seen closed
-        (first,), seen = draw([0]), client.submit(draw, [count - 2, count - 1]).result(PATIENCE)
+        with open(os.open(out / "0", os.O_RDONLY | os.O_NOATIME)) as unnoticed:
+            first = unnoticed.read()
+        seen = client.submit(draw, [count - 2, count - 1]).result(PATIENCE)
     drawn = future.result(PATIENCE)
     assert drawn[-2:] == seen and drawn[0] != first
 

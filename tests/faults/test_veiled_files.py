@@ -105,6 +105,11 @@ def ways(top):
     def moved(midway):
         return out.exists() or (midway(), (top / "old").rename(out))
 
+    def swept(midway):
+        for path in [*top.glob("old*"), *top.glob("in")]:
+            write(out, midway if path.is_dir() else bool, "a")
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
     def rewritten(midway):
         return (top / "old").read_text() != "old" or write(top / "old", midway)
 
@@ -172,7 +177,7 @@ def shown(top):
 )
 def test_others_find_it_whole_at_each_step_of_the_rerun(client, tmp_path, stage, way, losses):
     def is_whole():
-        assert shown(top).items() >= serial.items()
+        assert shown(top) == serial
 
     ways(top := prepared(tmp_path / "serial"))[way](bool)
     serial, make, step = shown(top), ways(top := prepared(tmp_path / "ours"))[way], stage.step
@@ -189,11 +194,14 @@ def test_a_rerun_that_fails_takes_nothing_away(client, tmp_path, stage):
             raise ValueError
         out.mkdir()
         (out / "a").write_text("1")
+        (tmp_path / "input").unlink()
         step()
 
+    (tmp_path / "input").write_text("1")
     out, step = tmp_path / "out", stage.step
     error = stage.play(client.submit(fill), lambda: ((tmp_path / "broken").touch(), stage.kill()))
     assert isinstance(error, ValueError) and tree(out) == {"a": b"1"}
+    assert (tmp_path / "input").read_text() == "1"
 
 
 def test_a_folder_is_still_unfinished_if_its_rerun_is_stopped(client, tmp_path, stage):
@@ -230,8 +238,23 @@ def test_other_contents_are_an_error_only_if_another_has_read_the_first(
         stage.kill()
 
     path, step = tmp_path / "split", stage.step
-    error = stage.play(client.submit(draw), read)
+    error = stage.play(client.submit(draw, retries=1), read)
     assert f"taken {path} as an" in str(error) if reader in ("the script", "both") else not error
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_so_is_a_result_that_does_not_come_again(client, tmp_path, stage, is_read):
+    def read():
+        time.sleep(0.05)  # for the file system's clock
+        first.extend(tmp_path.iterdir())
+        assert not is_read or first[0].read_text()
+        stage.kill()
+
+    first, step = [], stage.step
+    future = client.submit(lambda: ((tmp_path / os.urandom(8).hex()).write_text("1"), step()))
+    error = stage.play(future, read)
+    assert f"taken {first[0]} as an" in str(error) if is_read else not error
+    assert first[0].exists() == is_read
 
 
 def test_a_status_that_is_written_anyway_may_be_read_and_differ(client, tmp_path, stage):

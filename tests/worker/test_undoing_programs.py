@@ -104,7 +104,12 @@ def play(top, seed):
     settled = Undoing(log, changes, aside, bool).settle()
     finished = {x: y for x, y in tree(top).items() if left.get(x) == y}
     veil = Veil(settled.veils)
-    assert all(os.path.relpath(x, bytes(top)).decode() in finished for x in veil.files)
+    assert all(
+        os.path.relpath(x, bytes(top)).decode() in finished
+        for x, y in veil.files.items()
+        if y.sight
+    )
+    assert not any(os.path.lexists(x) for x, y in veil.files.items() if not y.sight)
     veil.reveal_all()
     saved = [x for folder in aside.holding.folders for x in os.walk(folder + b"/" + ASIDE_FILES)]
     contents = [open(b"%s/%s" % (at, x), "rb").read() for at, _, names in saved for x in names]  # noqa: SIM115

@@ -34,6 +34,7 @@ class Payments:
         """``at`` gives the place where the run has a path: see ``veils``."""
         self._at = at
         self._debts = [debt for debt in debts if not _is_mended(debt)]
+        self._by_path = {debt.path: debt for debt in self._debts}
         self.has_heard = False
         self.since = min((x.since for x in self._debts if x.since), default=math.inf)
         self._until = max((x.until for x in self._debts), default=0.0)
@@ -77,6 +78,10 @@ class Payments:
         temporary = {debt.path for debt in unpaid if self._is_temporary(debt)}
         owed = [debt for debt in unpaid if temporary.isdisjoint(upwards(debt.path))]
         return owed, [debt for debt in unpaid if debt.path in temporary]
+
+    def is_temporary(self, path: bytes) -> bool:
+        """Whether an earlier run's file is, or one of its folders."""
+        return any(map(self._is_temporary, filter(None, map(self._by_path.get, upwards(path)))))
 
     def _is_paid(self, debt: Debt) -> bool:
         place = self._at(debt.path)

@@ -138,7 +138,9 @@ class Inheritance:
                 aside.put(path)
         self._report(aside)
 
-    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes], veiled: set[bytes]) -> None:
+    def _settle(
+        self, log: ChangeLog, changes: list[Change], arrays: set[bytes], veiled: set[bytes]
+    ) -> None:
         aside = SetAside()
         self._teller.ask(Event.UNDOES, about=Settlement(log.id))
         try:

@@ -596,7 +596,7 @@ class _Recorder:
 
     def _watch(self, request: Watch) -> Account:
         try:
-            veil = Veil(request.veils)
+            veil = Veil(request.veils, request.run[:2])
         except (OSError, msgspec.DecodeError):
             return Account(
                 unrevealed=[x.path for x in request.debts[:_MOST_NAMED]] or request.veils
@@ -604,7 +604,7 @@ class _Recorder:
         self._reset(payments := Payments(request.debts, veil.at))
         self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
         self._veils_software = any(path.startswith(_SOFTWARE) for path in veil.files)
-        if veil.files:
+        if veil.files or veil.disputed:
             log = lambda: self._log  # noqa: E731
             self._rerouting = Rerouting(veil, self._tracer, payments, log, self._commit)
             self._send()
@@ -643,6 +643,8 @@ class _Recorder:
         self._payments.has_heard |= report.is_connected
         if rerouting:
             unrevealed = rerouting.conclude()
+        elif self._rerouting:
+            self._rerouting.fail()
         owed, excused = self._payments.outstanding() if report.has_returned else ([], [])
         if rerouting and not (owed or unrevealed or rerouting.disputed):
             unrevealed = rerouting.reveal_the_rest()

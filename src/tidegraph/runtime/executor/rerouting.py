@@ -30,8 +30,9 @@ from tidegraph.runtime.executor.system_calls import WRITING, Kind, Shape
 from tidegraph.runtime.executor.tracing import Stop, Tracer
 from tidegraph.runtime.executor.veils import Veil, Veiled, begin_alike
 
-_ENTRY: Final = struct.Struct("16xH")  # of a listing: its length. Its type and name follow
+_HEAD: Final = struct.Struct("QqHB")  # of a listing's entry: inode, next place, length and type
 _DOT: Final = b"\4.\0"  # which every reader of a listing passes over
+_LONGEST_ENTRY, _LAST = 280, (1 << 31) - 1
 _STEPS: Final = 128  # calls that a thread is followed for, to see it close a draft
 _RESTING_SECONDS: Final = 2.0  # after which a shorter draft was not cut short by an exception
 
@@ -57,11 +58,14 @@ class Rerouting:
         send: Callable[[], int],
     ) -> None:
         self.veil, self.drafts = veil, dict[bytes, _Draft]()
-        self.disputed: dict[bytes, None] = {}
+        self.disputed = veil.disputed
         self.followed: dict[int, int] = {}  # threads, with how many more calls
         self._tracer, self._payments, self._log, self._send = tracer, payments, log, send
         self._returns: dict[int, Callable[[int], None]] = {}  # by the thread that is in that call
         self._entered: dict[bytes, Veiled] = {}  # the folders that it has made again
+        self._emptied: set[bytes] = set()  # outermost paths, at or in which it has removed a name
+        self._unlisted: dict[tuple[bytes, int], list[bytes]] = {}  # by folder and descriptor
+        self._reads_back = False  # any of its own files, in a way that leaves an access time
         self._has_asked = False  # after a veiled path, so the veil may have changed what it does
         self._altered: set[bytes] = set()  # and read: by somebody else, unless it reads them too
         for path, file in veil.files.items():
@@ -73,6 +77,7 @@ class Rerouting:
         veil = self.veil
         if call.kind is Kind.OPEN and not call.flags & (os.O_WRONLY | os.O_NOATIME | os.O_PATH):
             self._altered.discard(call.path)
+            self._reads_back |= self._log().is_own(call.path) and os.path.isfile(call.path)
         given, call = (
             call,
             call._replace(path=veil.meant(call.path), source=veil.meant(call.source)),
@@ -84,6 +89,11 @@ class Rerouting:
             self._check(path, call)
         if call.kind in (Kind.UNLINK, Kind.RENAME) and self._moves_a_folder(stop, call):
             return None
+        if call.kind in (Kind.UNLINK, Kind.RENAME):
+            self._emptied.add(veil.top(call.source or call.path))
+        file = veil.files.get(call.path)
+        if file and not (file.sight or is_a_look or os.path.lexists(veil.at(call.path))):
+            veil.lift(call.path, for_good=False)  # it is missing for everybody
         if veil.top(call.path) and not is_a_look:
             if call.kind is Kind.MKDIR and self._enter(call.path):
                 self._tracer.answer(stop, 0)
@@ -138,7 +148,7 @@ class Rerouting:
                 draft.closed_at = 0.0
                 continue
             draft.closed_at = draft.closed_at or now
-            is_shorter = file and sight.size < file.sight.size
+            is_shorter = file and sight.size < file.size
             if not is_shorter or now > draft.closed_at + _RESTING_SECONDS:
                 with contextlib.suppress(OSError):  # it is tried again as the run ends
                     self._publish(path)
@@ -154,21 +164,52 @@ class Rerouting:
         for path in filter(is_kept, list(self._entered)):
             del self._entered[path]
             self.veil.lift(path)
+        for path in filter(is_kept, sorted(self._emptied - {b""})):
+            self._emptied.remove(path)
+            self._reveal(path)
+            self.veil.lift(path)
+
+    def fail(self) -> None:
+        """The run has raised, before it removed what the lost one had. So that is put back."""
+        for path in [x for x, file in self.veil.files.items() if not file.sight]:
+            with contextlib.suppress(OSError):
+                if os.path.lexists(place := self.veil.at(path)) and not self._is_moved(place):
+                    self._await_record()
+                    self.veil.reveal(path)
+
+    def _is_moved(self, place: bytes) -> bool:
+        inode = os.lstat(place).st_ino
+        return any(x.sight and x.sight.inode == inode for x in self.veil.files.values())
 
     def conclude(self) -> list[bytes]:
         """The run has returned. Gives the drafts that could not be put in their places."""
         for path in list(self.drafts):
             with contextlib.suppress(OSError):
                 self._publish(path)
-        self.disputed |= dict.fromkeys(sorted(self._altered))
+        for path in sorted(self._altered):
+            self.veil.dispute(path)
         return [path for path in self.drafts if os.path.lexists(self.veil.at(path))]
 
     def reveal_the_rest(self) -> list[bytes]:
         """It owes nothing, so what it has not made goes. Gives the paths that could not."""
         with contextlib.suppress(OSError):
+            for path in filter(self._is_missed, self.veil.files):
+                self.veil.dispute(path)
             self._await_record()
-            self.veil.reveal_all()
+            if not self.disputed:
+                self.veil.reveal_all()
         return list(self.veil.files)
+
+    def _is_missed(self, path: bytes) -> bool:
+        """Somebody else has read a result that the run has not made again."""
+        file, place = self.veil.files[path], self.veil.at(path)
+        if not (file.is_lost and stat.S_ISREG(file.mode) and self.veil.is_unchanged(path)):
+            return False
+        is_read = os.lstat(path).st_atime_ns != file.accessed or (
+            file.was_read and not self._reads_back
+        )
+        is_omitted = path not in self.drafts and not os.path.lexists(place)
+        return is_read and is_omitted and not self._payments.is_temporary(path)
 
     # Each kind of call.
 
@@ -182,8 +223,10 @@ class Rerouting:
             if self._has_grown(file) and not (is_an_update or call.kind is Kind.RENAME):
                 return
             is_there, self._payments.has_heard = os.path.lexists(top), True
-            if file.is_array if is_there else file.has_sequel and stat.S_ISREG(file.mode):
-                self.disputed[top] = None
+            is_replaced = not file.sight and os.path.isfile(place) and os.path.getsize(place)
+            is_taken = not is_there and file.has_sequel and stat.S_ISREG(file.mode)
+            if is_replaced or is_taken or (is_there and file.is_array):
+                self.veil.dispute(top)
             self.veil.lift(top, for_good=not (top in self.disputed or stat.S_ISDIR(file.mode)))
 
     def _moves_a_folder(self, stop: Stop, call: Call) -> bool:
@@ -232,7 +275,7 @@ class Rerouting:
     def _takes_as_it_is(self, stop: Stop, shape: Shape, call: Call) -> bool:
         """An empty file needs no draft, and as a lock must be the one that others open."""
         file = self.veil.files.get(path := call.path)
-        is_empty = file and stat.S_ISREG(file.mode) and not file.sight.size
+        is_empty = file and stat.S_ISREG(file.mode) and not file.size
         is_made = (
             call.kind is Kind.OPEN and call.flags & os.O_CREAT and shape.kind is not Kind.MKNOD
         )
@@ -312,11 +355,17 @@ class Rerouting:
                 self._reveal(folder)
 
     def _filter(self, stop: Stop, folder: bytes, size: int) -> None:
-        """Each name that the run is not to see becomes a dot."""
+        """Each name that the run is not to see becomes a dot. Those that only it has come last."""
         with contextlib.suppress(OSError):  # it has been killed
+            if not size:
+                self._extend(stop, folder)
+                return
+            if (folder, stop.arguments[0]) not in self._unlisted:
+                absent = [x for x in self.veil.within(folder) if not self.veil.files[x].sight]
+                self._unlisted[folder, stop.arguments[0]] = absent
             data, at = bytearray(self._tracer.read(stop.thread, stop.arguments[1], max(size, 0))), 0
             while at < size:
-                end, start = at + _ENTRY.unpack_from(data, at)[0], at + _ENTRY.size
+                end, start = at + _HEAD.unpack_from(data, at)[2], at + _HEAD.size - 1
                 path = folder + b"/" + bytes(data[start + 1 : end]).partition(b"\0")[0]
                 if path in self.veil.files:
                     self._check(path, Call(Kind.LOOK, path))
@@ -324,6 +373,21 @@ class Rerouting:
                     data[start : start + len(_DOT)], self._has_asked = _DOT, True
                 at = end
             self._tracer.write(stop.thread, stop.arguments[1], bytes(data))
+
+    def _extend(self, stop: Stop, folder: bytes) -> None:
+        descriptor, address, room = stop.arguments[:3]
+        paths, data = self._unlisted.pop((folder, descriptor), []), b""
+        while paths and len(data) + _LONGEST_ENTRY <= max(room & 0xFFFFFFFF, _LONGEST_ENTRY):
+            self._check(path := paths.pop(), Call(Kind.LOOK, path))
+            if not os.path.lexists(path) and os.path.lexists(place := self.veil.at(path)):
+                found, name = os.lstat(place), os.path.basename(path)
+                size = (_HEAD.size + len(name) + 8) & ~7
+                head = _HEAD.pack(found.st_ino, _LAST, size, stat.S_IFMT(found.st_mode) >> 12)
+                data += (head + name).ljust(size, b"\0")
+        if 0 < len(data) <= room & 0xFFFFFFFF:
+            self._unlisted[folder, descriptor], self._has_asked = paths, True
+            self._tracer.write(stop.thread, address, data)
+            self._tracer.answer(stop, len(data))
 
     # What becomes of drafts.
 
@@ -344,9 +408,9 @@ class Rerouting:
         if file and draft.only_appends and not is_open and self._has_grown(file):
             self._add_the_rest(file, place)
         elif not is_unchanged:
-            self.disputed[path] = None
+            veil.dispute(path)
             return
-        elif file is None:
+        elif not (file and file.sight):
             os.makedirs(folder_of(path), exist_ok=True)
             os.rename(place, path)
         else:
@@ -379,7 +443,7 @@ class Rerouting:
         if is_doubted or file.is_in_place:
             is_kept = begin_alike(place, path, found.st_size)
             if is_doubted and not (is_kept or file.adds):
-                self.disputed.update({path: None}) if is_read else self._altered.add(path)
+                self.veil.dispute(path) if is_read else self._altered.add(path)
             if file.is_in_place and not is_open:
                 if not is_kept:
                     with open(place, "rb") as draft, open(path, "r+b") as shared:
@@ -396,16 +460,13 @@ class Rerouting:
     def _add_the_rest(self, file: Veiled, place: bytes) -> None:
         """Others have added to it, so the lost run's lines stay."""
         base = self.veil.base(file.path)
-        is_alike = begin_alike(place, file.path, file.sight.size)
-        _append(
-            place, file.sight.size if is_alike else os.path.getsize(base) if base else 0, file.path
-        )
+        is_alike = begin_alike(place, file.path, file.size)
+        _append(place, file.size if is_alike else os.path.getsize(base) if base else 0, file.path)
 
     def _has_grown(self, file: Veiled) -> bool:
         now = half_files.sight_at(file.path)
-        return bool(
-            file.adds and now and now.inode == file.sight.inode and now.size > file.sight.size
-        )
+        is_same = now and file.sight and now.inode == file.sight.inode
+        return bool(file.adds and is_same and now and now.size > file.size)
 
     def _await_record(self) -> None:
         if error := self._send():

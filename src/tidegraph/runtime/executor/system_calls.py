@@ -92,7 +92,7 @@ _SHAPES: Final = {
     "faccessat": Shape(Kind.LOOK, (0, 1)),
     "faccessat2": Shape(Kind.LOOK, (0, 1)),
     "getdents64": Shape(Kind.LIST),
-    **dict.fromkeys(["chdir", "chmod", "chown", "utime", "utimes"], Shape(Kind.TOUCH)),
+    **dict.fromkeys(["execve", "chdir", "chmod", "chown", "utime", "utimes"], Shape(Kind.TOUCH)),
     **dict.fromkeys(["setxattr", "getxattr", "listxattr"], Shape(Kind.TOUCH)),
     **dict.fromkeys(["lchown", "readlink", "lsetxattr", "lgetxattr", "llistxattr"], _UNFOLLOWED),
     **dict.fromkeys(["fchownat", "readlinkat"], _UNFOLLOWED._replace(path=(0, 1))),
@@ -123,14 +123,15 @@ MACHINES: Final = {
         statx=332 access=21 faccessat=269 faccessat2=439 close=3 write=1 writev=20 clone=56
         socket=41 connect=42 listen=50 getdents64=217 chdir=80 chmod=90 fchmodat=268 chown=92
         lchown=94 fchownat=260 utime=132 utimes=235 utimensat=280 readlink=89 readlinkat=267
-        setxattr=188 lsetxattr=189 getxattr=191 lgetxattr=192 listxattr=194 llistxattr=195"""
+        setxattr=188 lsetxattr=189 getxattr=191 lgetxattr=192 listxattr=194 llistxattr=195
+        execve=59"""
     )),
     "aarch64": Machine(0xC00000B7, 34, 8, (0, 1, 2, 3, 4, 5), 0, 31, _numbers(
         """openat=56 truncate=45 mknodat=33 mkdirat=34 symlinkat=36 linkat=37 unlinkat=35
         renameat=38 renameat2=276 chroot=51 pivot_root=41 newfstatat=79 statx=291 faccessat=48
         faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201
         getdents64=61 chdir=49 fchmodat=53 fchownat=54 utimensat=88 readlinkat=78 setxattr=5
-        lsetxattr=6 getxattr=8 lgetxattr=9 listxattr=11 llistxattr=12"""
+        lsetxattr=6 getxattr=8 lgetxattr=9 listxattr=11 llistxattr=12 execve=221"""
     )),
 }  # fmt: skip
 

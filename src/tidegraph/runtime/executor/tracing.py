@@ -178,6 +178,7 @@ class Tracer:
             self.processes.add(self._said_of(thread))
             self._started()
         elif event == _EXEC:
+            self._altered.pop(thread, None)
             self._followed.pop(thread, None)
         self._resume(thread, 0 if event or number == _AT_A_CALL else number)
         return None

@@ -178,6 +178,8 @@ class Undoing:
         self._left: dict[bytes, Veiled] = {}  # the paths that the steps would change, as they are
         self._unfinished: set[bytes] = set()  # among those
         self._moved_folders: set[bytes] = set()
+        self._absent: dict[bytes, int] = {}  # that steps would put back, with the last changes
+        self._half_from = math.inf  # the number of the first change that is unfinished
         self._can_veil = True
         self._writes = Counter[bytes]()
         for change in (x for x in self._changes if x.how not in (How.REMOVE, How.LIST)):
@@ -244,11 +246,30 @@ class Undoing:
         if not (self._can_veil and self._moved_folders <= staying.keys()):
             return []
         doomed = {x for x in self._left if x not in staying and staying.keys() & upwards(x)}
+        for path in sorted(self._absent):  # what went after that may be in no file that stays
+            is_covered = staying.keys() & upwards(path) or not os.path.isdir(
+                folder_of(path) or b"/"
+            )
+            inner = (n for x, n in self._absent.items() if path in upwards(x))
+            if (
+                not is_covered
+                and self._picture.look(path)
+                and (self._half_from == math.inf or max(inner) < self._half_from)
+            ):
+                staying[path] = Veiled(path, is_lost=self._log.stage is not Stage.RAISED)
         for path in sorted([*staying, *doomed]):
             self._await_lease()
-            self._weaver.add(path, copies=self._left[path].is_in_place)
+            self._weaver.add(path, copies=path in staying and staying[path].is_in_place)
         self._weaver.save(staying[path] for path in sorted(staying))
         return sorted(doomed)
+
+    def _note_absent(self, change: Change, path: bytes) -> None:
+        """A link would lead elsewhere from its draft's place."""
+        if stat.S_ISLNK(change.mode):
+            self._can_veil &= path not in self._left
+            self._half_from = 0
+        elif not (change.is_cache or os.path.lexists(path)):
+            self._absent.setdefault(path, change.number)
 
     def _note_left(self, change: Change, found: os.stat_result, *, is_finished: bool) -> None:
         """The next step changes this file, which is still under the name that the run left it."""
@@ -259,10 +280,12 @@ class Undoing:
         if is_in_place and (path != change.path or found.st_nlink > 1):
             self._can_veil = False  # a copy would part it from its other name
         leads_to_a_folder = stat.S_ISLNK(found.st_mode) and os.path.isdir(path)
-        if change.is_cache or leads_to_a_folder or not is_finished:
+        is_too_large = is_in_place and found.st_size > _LARGEST_VEILED
+        if change.is_cache or leads_to_a_folder or is_too_large or not is_finished:
             self._unfinished.add(path)
-        if is_in_place and found.st_size > _LARGEST_VEILED:
-            self._unfinished.add(path)
+            self._half_from = (
+                self._half_from if change.is_cache else min(self._half_from, change.number)
+            )
         sight = half_files.as_sight(found)
         closed = change.after or change.before or sight
         self._left.setdefault(
@@ -377,14 +400,14 @@ class Undoing:
         assert change.before is not None
         if stat.S_ISDIR(change.mode):
             if found is None:
+                self._note_absent(change, change.path)
                 self._picture.put(change.path, _NEW_FOLDER)
                 self._steps.append(partial(self._make_folder, change))
             elif not stat.S_ISDIR(found.st_mode):
                 raise _Impossible
         elif found is None and change.kept and change.path not in self._foreign:
-            self._can_veil &= not stat.S_ISLNK(os.lstat(change.kept).st_mode) or (
-                change.path not in self._left  # or it would lead elsewhere from its draft's place
-            )
+            os.lstat(change.kept)
+            self._note_absent(change, change.path)
             self._owe(change)
             self._rename(change.kept, change.path, is_folder=False)
         elif found is None or not self._is_as(change.before, found):
@@ -412,6 +435,7 @@ class Undoing:
             found.st_ino in self._written or self._is_as(change.before, found)
         ):
             raise _Impossible
+        self._note_absent(change, change.source)
         if not stat.S_ISDIR(found.st_mode):
             self._note_left(change, found, is_finished=True)
         elif not is_remade:

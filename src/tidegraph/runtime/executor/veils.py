@@ -13,7 +13,7 @@ import secrets
 import shutil
 import stat
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 import msgspec
@@ -30,8 +30,8 @@ _BLOCK: Final = 1 << 20
 
 class Veiled(msgspec.Struct, array_like=True):
     path: bytes
-    mode: int
-    sight: Sight  # as the lost run left it
+    mode: int = 0
+    sight: Sight | None = None  # as the lost run left it, unless that took it away
     writes: int = 1  # times that it was opened for writing, or given that name
     adds: bool = False  # the last of those kept what was there
     is_in_place: bool = False  # it is an old file, which others may have open
@@ -40,6 +40,10 @@ class Veiled(msgspec.Struct, array_like=True):
     was_read: bool = False  # by its access time, which may be that run's own doing
     is_array: bool = False  # one of Zarr's, that may be half written
     accessed: int = 0  # its access time as it was veiled
+
+    @property
+    def size(self) -> int:
+        return self.sight.size if self.sight else 0
 
 
 class Weaver:
@@ -51,9 +55,8 @@ class Weaver:
 
     def add(self, path: bytes, *, copies: bool) -> None:
         """A folder comes before what is in it. Raises ``OSError``."""
-        self._places[path] = self.holding.put(
-            path, _BASE[1:] + path, _copy if copies else _duplicate
-        )
+        how = _copy if copies else _duplicate if os.path.lexists(path) else lambda *_: None
+        self._places[path] = self.holding.put(path, _BASE[1:] + path, how)
 
     def top(self, path: bytes) -> bytes:
         """The outermost that is veiled, or else the path itself."""
@@ -78,15 +81,24 @@ class Weaver:
 class Veil:
     """As one rerun has it."""
 
-    def __init__(self, folders: Iterable[bytes] = ()) -> None:
+    def __init__(self, folders: Sequence[bytes] = (), task: tuple[int, int] = (0, 0)) -> None:
         """The latest run's come first. Raises ``OSError``."""
+        notes = [b"%s/disputed-%d-%d" % (x, *task) for x in folders if os.path.isdir(x)]
+        self._notes = notes[:1]
+        self.disputed = dict.fromkeys(x for own in notes for x in _names_in(own))
         self.files: dict[bytes, Veiled] = {}
         self.names = defaultdict[bytes, set[bytes]](set)  # of those, by folder
         self._homes: dict[bytes, tuple[bytes, bytes]] = {}  # each one's hidden folder and drafts
         self._drafts: dict[bytes, bytes] = {}  # by the folder that has the hidden ones
         self._checked: dict[bytes, int] = {}  # folders, with their dates
+        self._bases: dict[bytes, bytes] = {}  # of the outermost: the earliest run's
         for folder in folders:
             self._load(folder)
+        for path, base in sorted(self._bases.items()):
+            for inner in (base, *half_files.within(base)):
+                os.makedirs(folder_of(place := self.at(path) + inner[len(base) :]), exist_ok=True)
+                with contextlib.suppress(FileExistsError):
+                    _duplicate(inner, place)
 
     def top(self, path: bytes) -> bytes:
         """The outermost veiled path among this and its folders, if there is one."""
@@ -103,8 +115,8 @@ class Veil:
 
     def base(self, path: bytes) -> bytes:
         """The file that the lost run had found there, if any."""
-        place = self._homes[self.top(path)][0] + _BASE + path
-        return place if os.path.isfile(place) else b""
+        places = (self._bases[x] + path[len(x) :] for x in upwards(path) if x in self._bases)
+        return next(filter(os.path.isfile, places), b"")
 
     def within(self, folder: bytes) -> list[bytes]:
         return sorted(self.names.get(folder, ()))
@@ -112,8 +124,8 @@ class Veil:
     def is_unchanged(self, path: bytes) -> bool:
         """A folder is, while all that it has is veiled."""
         file, now = self.files[path], half_files.sight_at(path)
-        if not (now and stat.S_ISDIR(file.mode)):
-            return bool(now and now[:3] == file.sight[:3])
+        if not (now and file.sight and stat.S_ISDIR(file.mode)):
+            return (now and now[:3]) == (file.sight and file.sight[:3])
         if self._checked.get(path) != now.modified:
             inner = [path + b"/" + name for name in os.listdir(path)] if os.path.isdir(path) else []
             if not all(x in self.files and self.is_unchanged(x) for x in inner):
@@ -126,8 +138,14 @@ class Veil:
         if self.files.pop(path, None):
             self.names[folder_of(path)].discard(path)
         if for_good and path in self._homes:
-            with contextlib.suppress(OSError), open(self._homes[path][0] + _LIFTED, "ab") as file:
-                file.write(path + b"\0")
+            _add_name(self._homes[path][0] + _LIFTED, path)
+
+    def dispute(self, path: bytes) -> None:
+        """It fails the task's automatic retries too, or its user would never hear of it."""
+        if path not in self.disputed:
+            self.disputed[path] = None
+            for notes in self._notes:
+                _add_name(notes, path)
 
     def lower(self, file: Veiled) -> None:
         self.files[file.path] = file
@@ -147,7 +165,7 @@ class Veil:
         place, file = self.at(path), self.files.get(path)
         if os.path.isdir(place) and not os.path.islink(place):
             with contextlib.suppress(FileExistsError):
-                os.mkdir(path)
+                os.mkdir(path, stat.S_IMODE(os.lstat(place).st_mode) | stat.S_IRWXU)
             for inner in {*self.within(path), *(path + b"/" + x for x in os.listdir(place))}:
                 self.reveal(inner)
             os.rmdir(place)
@@ -159,7 +177,7 @@ class Veil:
                 self.reveal(inner)
             with contextlib.suppress(OSError):  # it has somebody else's files
                 os.rmdir(path)
-        elif file and self.is_unchanged(path):
+        elif file and file.sight and self.is_unchanged(path):
             os.unlink(path)
         self.lift(path)
 
@@ -169,26 +187,23 @@ class Veil:
 
     def _load(self, folder: bytes) -> None:
         own = b"%s/%s" % (folder, secrets.token_hex(2).encode())
-        drafts = self._drafts.setdefault(folder_of(os.fsencode(homes.whole(os.fsdecode(folder)))), own)
-        for veiled in [x for x in read(folder) if x.path not in self.files]:
-            self._homes[path := veiled.path] = folder, drafts
-            self.lower(veiled)
-            if self.top(path) == path and os.path.lexists(base := folder + _BASE + path):
-                for inner in (base, *half_files.within(base)):
-                    os.makedirs(
-                        folder_of(place := drafts + path + inner[len(base) :]), exist_ok=True
-                    )
-                    with contextlib.suppress(FileExistsError):
-                        _duplicate(inner, place)
+        drafts = self._drafts.setdefault(
+            folder_of(os.fsencode(homes.whole(os.fsdecode(folder)))), own
+        )
+        files = {veiled.path: veiled for veiled in read(folder)}
+        for path, veiled in files.items():
+            if path not in self.files:
+                self._homes[path] = folder, drafts
+                self.lower(veiled)
+            if folder_of(path) not in files and os.path.lexists(base := folder + _BASE + path):
+                self._bases[path] = base
 
 
 def read(folder: bytes) -> list[Veiled]:
     """What is still veiled by a hidden folder. Raises ``OSError``."""
     if not os.path.isdir(folder):  # it is on another machine's disk, as its files are
         return []
-    lifted: set[bytes] = set()
-    with contextlib.suppress(FileNotFoundError), open(folder + _LIFTED, "rb") as file:
-        lifted = set(file.read().split(b"\0"))
+    lifted = set(_names_in(folder + _LIFTED))
     with open(folder + _LIST, "rb") as file:
         files = msgspec.msgpack.decode(file.read(), type=list[Veiled])
     return [x for x in files if x.path not in lifted]
@@ -204,9 +219,20 @@ def begin_alike(one: bytes, other: bytes, size: int) -> bool:
     return not size
 
 
+def _names_in(notes: bytes) -> list[bytes]:
+    with contextlib.suppress(FileNotFoundError), open(notes, "rb") as file:
+        return file.read().split(b"\0")[:-1]
+    return []
+
+
+def _add_name(notes: bytes, path: bytes) -> None:
+    with contextlib.suppress(OSError), open(notes, "ab") as file:
+        file.write(path + b"\0")
+
+
 def _duplicate(path: bytes, place: bytes) -> None:
     if stat.S_ISDIR(os.lstat(path).st_mode):
-        os.mkdir(place)
+        os.mkdir(place, stat.S_IMODE(os.lstat(path).st_mode) | stat.S_IRWXU)
         return
     try:
         half_files.link(path, place)
