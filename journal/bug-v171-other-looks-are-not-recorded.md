@@ -8,7 +8,7 @@
 
 **In 2cd11efb.** Right in all four cases.
 
-**Options.** None was built.
+**Fixed** by the last of these options: see [the veil](undoing-behind-a-veil.md). What remains is [V190](bug-v190-other-contents-unsaid.md) and [V191](bug-v191-some-undoing-is-public.md).
 
 | Rule | Against it |
 |---|---|
@@ -18,4 +18,4 @@
 | Keep a record of each file until the rerun has made it again, so that whoever meets its absence raises | It misses tasks that are already running, and contents that differ. It is the cheapest next step |
 | Hide the files from the rerun alone, and replace each as that makes it | It is right for all but differing contents. Listings would have to be filtered, and files replaced whole |
 
-**Tests.** `tests/bugs/test_undone_neighbours.py`.
+**Tests.** `tests/bugs/test_undone_neighbours.py` and `tests/faults/test_veiled_files.py`.

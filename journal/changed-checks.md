@@ -1988,3 +1988,10 @@ These changes have no row.
 Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
 
 `test_a_fork_server_is_replaced` kills each child of a worker, and failed when one had already ended. It now passes over such a child. What it demands afterwards is the same.
+
+## Undoing behind a veil
+
+| Check | The change | Why |
+|---|---|---|
+| `test_files_that_a_later_job_has_seen_stay` | The script reads the unseen file with `O_NOATIME`. Its assertions are the same | It demanded that a file which the script had read be drawn again with no error, which is V171. `test_veiled_files.py` demands the error |
+| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` | The veil is lifted before the old assertions. Before that, each veiled path must be as the run left it | Only the rerun sees the undoing |

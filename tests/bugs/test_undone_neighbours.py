@@ -308,6 +308,81 @@ def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
 
 
+@open_bug("V190: the access time may be the task's own doing")
+def test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid(client, tmp_path, gate):
+    def draw():
+        if not split.exists():
+            split.write_text(os.urandom(8).hex())
+        subprocess.check_output(["cat", split])
+        gate()
+
+    split = tmp_path / "split"
+    future = client.submit(draw)
+    gate.executor()
+    read = split.read_text()
+    kill_at(gate)
+    expect(future.exception(PATIENCE) or split.read_text() == read, "another has been drawn")
+
+
+@open_bug("V191: a link to a folder is undone for everybody")
+def test_a_link_to_a_folder_stays_for_others(client, tmp_path, gate, tmp_path_factory):
+    def link():
+        if (tmp_path / "lost").exists():
+            rerun()
+        latest.symlink_to(tmp_path)
+        gate()
+
+    latest, rerun = tmp_path / "latest", Gate(tmp_path_factory.mktemp("rerun"))
+    future = client.submit(link)
+    gate.executor()
+    (tmp_path / "lost").touch()
+    kill_at(gate)
+    rerun.executor()
+    is_there = latest.exists()
+    rerun.open()
+    future.result(PATIENCE)
+    expect(is_there, "it was missing meanwhile")
+
+
+@open_bug("T230: only a change of an old file shows that the run had gone on")
+def test_an_output_that_was_taken_away_is_not_made_again_for_want_of_a_mark(client, tmp_path, gate):
+    def deliver():
+        if not mark.exists():
+            out.write_text("1")
+            mark.touch()
+        gate()
+
+    out, mark = tmp_path / "out", tmp_path / "mark"
+    future = client.submit(deliver)
+    gate.executor()
+    out.unlink()
+    kill_at(gate)
+    expect(future.exception(PATIENCE) or not out.exists(), "it was delivered twice")
+
+
+@open_bug("N220: a run that cannot be undone owes its finished files too")
+def test_a_task_may_note_each_copied_file_in_a_database(client, tmp_path, crash):
+    def copy():
+        for day in "ab":
+            if not query(path, f"select * from done where day = '{day}'"):
+                (tmp_path / day).write_text(day)
+                query(path, f"insert into done values ('{day}')")
+            crash()
+
+    query(path := tmp_path / "db", "create table done (day)")
+    expect(not (error := client.submit(copy).exception(PATIENCE)), str(error))
+
+
+@open_bug("N221: the top of a folder for data has a .tidegraph")
+def test_each_name_at_the_top_of_a_folder_for_data_may_be_removed(rig):
+    (data := rig.folder / "data").mkdir()
+    (data / "old").write_text("1")
+    rig.start()
+    rig.add_worker("--data", str(data))
+    rig.client.submit(os.remove, data / "old").result(PATIENCE)
+    expect(not os.listdir(data), "os.remove would raise for a folder")
+
+
 ON_A_SMALL_DISK = """
 import os, pathlib, sys, tidegraph
 def replace():

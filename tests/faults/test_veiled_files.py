@@ -31,7 +31,7 @@ def client(cluster):
 
 
 class Stage:
-    """A task's ``step`` waits for the test, which lets it go on or kills it. It travels by value."""
+    """A task's ``step`` waits for the test to let it go on or kill it. It travels by value."""
 
     def __init__(self, folder):
         def step():
@@ -145,6 +145,11 @@ def ways(top):
             fill(draft := Path(tempfile.mkdtemp(prefix=".", dir=top)), midway)
             draft.rename(out)
 
+    def a_moved_folder(midway):
+        if not out.exists():
+            (top / "in").rename(out)
+            write(out / "new", midway)
+
     def by_a_shell(midway):
         script = "ls | grep -q out || { mkdir -p out/a; cd out/a; cp -p ../../old b; mv b c; }"
         midway()
@@ -201,7 +206,7 @@ def test_a_rerun_that_fails_takes_nothing_away(client, tmp_path, stage):
     out, step = tmp_path / "out", stage.step
     error = stage.play(client.submit(fill), lambda: ((tmp_path / "broken").touch(), stage.kill()))
     assert isinstance(error, ValueError) and tree(out) == {"a": b"1"}
-    assert (tmp_path / "input").read_text() == "1"
+    assert (tmp_path / "input").read_text() == "1" and f"{out}/a" in " ".join(error.__notes__)
 
 
 def test_a_folder_is_still_unfinished_if_its_rerun_is_stopped(client, tmp_path, stage):
@@ -309,6 +314,15 @@ def test_a_lock_file_is_the_one_that_others_open(client, tmp_path, stage):
 
     path, step = tmp_path / "lock", stage.step
     assert stage.play(client.submit(hold), stage.kill, bool, is_held) is None
+
+
+def test_a_lock_folder_is_freed_as_the_rerun_frees_it(client, tmp_path, stage):
+    def is_free():
+        assert not lock.exists()
+
+    lock, step = tmp_path / "lock", stage.step
+    future = client.submit(lambda: (lock.mkdir(), step(), lock.rmdir(), step()))
+    assert stage.play(future, stage.kill, bool, is_free) is None
 
 
 def test_what_a_rerun_keeps_is_not_hidden_from_the_next(client, tmp_path, stage):

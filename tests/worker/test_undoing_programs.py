@@ -110,7 +110,7 @@ def play(top, seed):
         if y.sight
     )
     assert not any(os.path.lexists(x) for x, y in veil.files.items() if not y.sight)
-    veil.reveal_all()
+    veil.reveal(b"")
     saved = [x for folder in aside.holding.folders for x in os.walk(folder + b"/" + ASIDE_FILES)]
     contents = [open(b"%s/%s" % (at, x), "rb").read() for at, _, names in saved for x in names]  # noqa: SIM115
     now = tree(top)

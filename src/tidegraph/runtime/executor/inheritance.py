@@ -108,7 +108,7 @@ class Inheritance:
                 self.debts += log.debts
                 self.veils += log.kept if log.is_undone else []
         if self._unwatched:  # and nothing could hide them
-            veils.Veil(self.veils).reveal_all()
+            veils.Veil(self.veils).reveal(b"")
         return heard.left
 
     def admit_blindness(self, run: Run) -> None:

@@ -28,6 +28,7 @@ from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import holding, near_modules, programs, recording, system_calls
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.debts import Payments
+from tidegraph.runtime.executor.drafts import Drafts
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Use
 from tidegraph.runtime.executor.journal import (
@@ -209,7 +210,7 @@ class _Recorder:
         self._contested, self._is_superseded, self._is_reported = b"", False, False
 
     def _has_drafts(self) -> bool:
-        return bool(self._rerouting and self._rerouting.drafts)
+        return bool(self._rerouting and self._rerouting.drafts.by_path)
 
     def _is_stopping(self) -> bool:
         """Or it has ended. Whatever is closed from then on may not be finished."""
@@ -504,8 +505,8 @@ class _Recorder:
 
             self._log.note_open(is_open, opened.is_locked)
             self._log.note_unlocking(opened.is_locked)
-        if self._rerouting and self._rerouting.drafts and not self._is_stopping():
-            self._rerouting.publish_ready()
+        if self._rerouting and self._has_drafts() and not self._is_stopping():
+            self._rerouting.drafts.publish_ready()
 
     def _note_start(self) -> None:
         self._catch_up()
@@ -527,7 +528,7 @@ class _Recorder:
         if plan := self._plans.pop(thread, None):
             plan.done(True)  # for all that we know
         if self._rerouting:
-            self._rerouting.ended(thread)
+            self._rerouting.ended(thread, was_killed=was_killed)
         if was_killed:
             self._cut |= self._log.unclosed
         elif thread in self._tracer.processes:
@@ -607,8 +608,8 @@ class _Recorder:
         self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
         self._veils_software = any(path.startswith(_SOFTWARE) for path in veil.files)
         if veil.files or veil.disputed:
-            log = lambda: self._log  # noqa: E731
-            self._rerouting = Rerouting(veil, self._tracer, payments, log, self._commit)
+            drafts = Drafts(veil, self._tracer.processes, payments, lambda: self._log, self._commit)
+            self._rerouting = Rerouting(drafts, self._tracer)
             self._send()
         return Account()
 
@@ -623,7 +624,7 @@ class _Recorder:
     def _keep(self, paths: list[bytes]) -> bool:
         log = self._log
         if self._rerouting:
-            self._rerouting.keep(paths)
+            self._rerouting.drafts.keep(paths)
         if paths:
             log.forget(paths)
             return not self._send()
@@ -641,28 +642,28 @@ class _Recorder:
     def _account(self, report: Report) -> Account:
         if report.run != self._run:
             return Account()
-        rerouting, unrevealed = self._rerouting if report.has_returned else None, []
+        drafts, has_returned = self._rerouting and self._rerouting.drafts, report.has_returned
         self._payments.has_heard |= report.is_connected
-        if rerouting:
-            unrevealed = rerouting.conclude()
-        elif self._rerouting:
-            self._rerouting.fail()
-        owed, excused = self._payments.outstanding() if report.has_returned else ([], [])
-        if rerouting and not (owed or unrevealed or rerouting.disputed):
-            unrevealed = rerouting.reveal_the_rest()
+        unrevealed = drafts.conclude() if drafts and has_returned else []
+        owed, excused = self._payments.outstanding() if has_returned else ([], [])
+        written = [x.path for x in self._log.files.values() if not x.change.is_cache]
+        if drafts and not has_returned:
+            drafts.fail()
+            written[:0] = [path for path, file in drafts.veil.files.items() if file.sight]
+        elif drafts and not (owed or unrevealed or drafts.veil.disputed):
+            unrevealed = drafts.reveal_the_rest()
         self._send()
         self._is_reported = True
-        written = [x.path for x in self._log.files.values() if not x.change.is_cache]
         return Account(
             self._left.summary(),
             os.fsencode(self._left.misread or ""),
             self._contested,
             owed[:_MOST_NAMED],
             [debt.path for debt in excused if debt.left_as],
-            [] if report.has_returned else written[-_MOST_NAMED:],
+            [] if has_returned else written[-_MOST_NAMED:],
             has_log=self._log.has_begun,
             has_kept=bool(self._log.kept.folders),
             has_unclosed=bool(self._log.unclosed),
-            disputed=[*rerouting.disputed][:_MOST_NAMED] if rerouting else [],
+            disputed=[*drafts.veil.disputed][:_MOST_NAMED] if drafts else [],
             unrevealed=unrevealed[:_MOST_NAMED],
         )

@@ -112,7 +112,7 @@ class RunLog:
         self.is_blind = False
         self._emptied: set[bytes] = set()  # or removed, and it has no turn at them now
         self._companions: set[bytes] = set()
-        self._bases: dict[bytes, list[Change]] = {}  # see ``take_over``
+        self._bases: dict[bytes, Change] = {}  # see ``take_over``
         self._names = Counter[bytes]()  # by folder of its own, at any depth
         self._listings: dict[bytes, tuple[int, int]] = {}  # each one's descriptor and inode
         self._listed: set[bytes] = set()  # names in those, of which there is no more to say
@@ -261,7 +261,7 @@ class RunLog:
         if base:
             was = before or half_files.sight_at(base)
             removal = Change(0, How.REMOVE, path, before=was, mode=mode, kept=base)
-            self._bases[path] = [self._add(removal)]
+            self._bases[path] = self._add(removal)
         if (file := self._new(path, mode, **{"before": before, **more})) is None:
             file = self.files[path] = Written(path, self._add(Change(0, How.MAKE, path, mode=mode)))
         file.is_there = True
@@ -269,8 +269,10 @@ class RunLog:
             self._mark(file, Start.FOLDER)
         return file
 
-    def took_over(self, file: Written, writes: int, *, is_open: bool) -> None:
-        """Its draft has taken the place of the earlier run's file."""
+    def took_over(self, file: Written, writes: int, *, is_open: bool, is_shared: bool) -> None:
+        """Its draft has taken the place of the earlier run's file, or been added to that."""
+        if is_shared:
+            self._add(Change(0, How.FOREIGN, file.path))
         if self.files.get(file.path) is file:
             after = None if is_open else half_files.sight_at(file.path)
             holds = file.change.holds and bool(is_open or (after and after.size))
@@ -278,8 +280,15 @@ class RunLog:
             self.unclosed.update([file] * is_open)
             self._shrink(file)
 
+    def added_again(self, file: Written, writes: int, before: Sight, size: int) -> None:
+        """Likewise for an old file, of which only so many bytes are the run's."""
+        self.give_back(file)
+        change = Change(0, How.EDIT, file.path, before=before, added=size, rewrites=writes - 1)
+        self.files[file.path] = Written(file.path, self._add(change), is_there=True)
+
     def give_back(self, file: Written) -> None:
-        for change in self._bases.pop(file.path, ()):
+        """It has not taken that file over after all."""
+        if change := self._bases.pop(file.path, None):
             self._post(replace(change, how=How.VOID))
         self._void(file)
 

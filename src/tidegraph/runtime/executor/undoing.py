@@ -17,7 +17,7 @@ import math
 import os
 import shutil
 import stat
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Container, Iterator
 from functools import partial
 from typing import Final
@@ -39,14 +39,12 @@ from tidegraph.protocol.begun import (
 from tidegraph.runtime import change_lists, half_files
 from tidegraph.runtime.executor.debts import as_built
 from tidegraph.runtime.executor.holding import Holding, discard
-from tidegraph.runtime.executor.veils import Veiled, Weaver
+from tidegraph.runtime.executor.weaving import Weaver
 
 _NEW_FOLDER: Final = b"new"  # in place of a real path
 _SLACK_SECONDS: Final = 3.0  # between two machines' clocks
 _TICK_SECONDS: Final = 0.01  # of a file system's clock
 _GIVING_UP_SECONDS: Final = 0.1  # by which a worker's executors may outlast its connection
-_LARGEST_VEILED: Final = 64 << 20  # of old files that were written in place, which takes copies
-_OF_OLD_FILES: Final = How.REMOVE, How.MOVE, How.EMPTY, How.EDIT
 
 
 class Unmended(Exception):
@@ -173,19 +171,8 @@ class Undoing:
         self._debts: list[Debt] = []
         self._taken: list[bytes] = []
         self._emptied: list[bytes] = []  # where those are now
-        self._weaver = Weaver()
+        self._weaver = Weaver(self._changes, arrays, is_lost=log.stage is not Stage.RAISED)
         self._at = self._weaver.at
-        self._left: dict[bytes, Veiled] = {}  # the paths that the steps would change, as they are
-        self._unfinished: set[bytes] = set()  # among those
-        self._moved_folders: set[bytes] = set()
-        self._absent: dict[bytes, int] = {}  # that steps would put back, with the last changes
-        self._half_from = math.inf  # the number of the first change that is unfinished
-        self._can_veil = True
-        self._writes = Counter[bytes]()
-        for change in (x for x in self._changes if x.how not in (How.REMOVE, How.LIST)):
-            self._writes[change.path] += 1 + change.rewrites
-        olds = (x.number for x in self._changes if x.how in _OF_OLD_FILES and not x.is_cache)
-        self._last_of_old = max(olds, default=0) * (log.stage is not Stage.RAISED)
         self._arrivals = {x.after.inode for x in self._changes if x.source and x.after}
 
     def settle(self) -> Settlement:
@@ -217,7 +204,8 @@ class Undoing:
         count = len(self._aside.paths)
         with self._opened:
             try:
-                doomed = [partial(_remove, path) for path in reversed(self._veil())]
+                self._await_lease()
+                doomed = [partial(_remove, x) for x in self._weaver.weave(self._picture.look)]
                 for step in itertools.chain(self._steps, self._contents, doomed):
                     self._await_lease()
                     step()
@@ -236,73 +224,11 @@ class Undoing:
             with contextlib.suppress(OSError):
                 os.rmdir(folder)
 
-    def _veil(self) -> list[bytes]:
-        """Gives the unfinished paths within veiled folders, which go for everybody."""
-        staying = {
-            path: file
-            for path, file in self._left.items()
-            if self._unfinished.isdisjoint(upwards(path))
-        }
-        if not (self._can_veil and self._moved_folders <= staying.keys()):
-            return []
-        doomed = {x for x in self._left if x not in staying and staying.keys() & upwards(x)}
-        for path in sorted(self._absent):  # what went after that may be in no file that stays
-            is_covered = staying.keys() & upwards(path) or not os.path.isdir(
-                folder_of(path) or b"/"
-            )
-            inner = (n for x, n in self._absent.items() if path in upwards(x))
-            if (
-                not is_covered
-                and self._picture.look(path)
-                and (self._half_from == math.inf or max(inner) < self._half_from)
-            ):
-                staying[path] = Veiled(path, is_lost=self._log.stage is not Stage.RAISED)
-        for path in sorted([*staying, *doomed]):
-            self._await_lease()
-            self._weaver.add(path, copies=path in staying and staying[path].is_in_place)
-        self._weaver.save(staying[path] for path in sorted(staying))
-        return sorted(doomed)
-
-    def _note_absent(self, change: Change, path: bytes) -> None:
-        """A link would lead elsewhere from its draft's place."""
-        if stat.S_ISLNK(change.mode):
-            self._can_veil &= path not in self._left
-            self._half_from = 0
-        elif not (change.is_cache or os.path.lexists(path)):
-            self._absent.setdefault(path, change.number)
-
-    def _note_left(self, change: Change, found: os.stat_result, *, is_finished: bool) -> None:
-        """The next step changes this file, which is still under the name that the run left it."""
+    def _note_left(self, change: Change, found: os.stat_result) -> None:
+        """Unless the run had removed it again."""
         path = self._picture.real(change.path)
-        if not path or path.startswith(_NEW_FOLDER) or any(map(path.startswith, self._log.kept)):
-            return
-        is_in_place = change.how in (How.EMPTY, How.EDIT)
-        if is_in_place and (path != change.path or found.st_nlink > 1):
-            self._can_veil = False  # a copy would part it from its other name
-        leads_to_a_folder = stat.S_ISLNK(found.st_mode) and os.path.isdir(path)
-        is_too_large = is_in_place and found.st_size > _LARGEST_VEILED
-        if change.is_cache or leads_to_a_folder or is_too_large or not is_finished:
-            self._unfinished.add(path)
-            self._half_from = (
-                self._half_from if change.is_cache else min(self._half_from, change.number)
-            )
-        sight = half_files.as_sight(found)
-        closed = change.after or change.before or sight
-        self._left.setdefault(
-            path,
-            Veiled(
-                path,
-                found.st_mode,
-                sight,
-                self._writes[path],
-                change.adds or change.how is How.EDIT,
-                is_in_place,
-                self._log.stage is not Stage.RAISED,
-                change.number < self._last_of_old and not is_in_place and not change.before,
-                found.st_atime_ns > max(closed.changed, found.st_mtime_ns),
-                path in self._arrays,
-            ),
-        )
+        if path and not path.startswith((_NEW_FOLDER, *self._log.kept)):
+            self._weaver.note_left(change, path, found)
 
     def _read(self, listing: Change) -> None:
         """If its end may be missing, a name that it lacks may be the run's or anybody's."""
@@ -372,7 +298,7 @@ class Undoing:
             return  # the call was never made
         if stat.S_ISDIR(found.st_mode) and stat.S_ISDIR(change.mode):
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
-                self._note_left(change, found, is_finished=True)
+                self._note_left(change, found)
                 self._take_away(path, self._put_empty)
                 self._taken.append(path)
             elif path in self._veiled and path not in self._foreign:
@@ -384,14 +310,13 @@ class Undoing:
             return
         if stat.S_ISDIR(found.st_mode) or self._is_others(change, found):
             raise _Impossible
-        is_a_link = change.source and stat.S_ISLNK(change.mode)
-        self._note_left(change, found, is_finished=bool(change.after or is_a_link))
+        self._note_left(change, found)
         self._take_away(path, self._put_aside)
 
     def _was_taken(self, change: Change) -> bool:
         """By somebody else, though the run had finished it and then used up its input, say."""
         is_finished = change.after and change.after.size and change.number not in self._listed
-        if not (change.after and is_finished and change.number < self._last_of_old):
+        if not (change.after and is_finished and self._weaver.has_sequel(change)):
             return False
         is_renamed = not change.source and change.after.inode in self._arrivals
         return not is_renamed and self._picture.real(change.path) == change.path
@@ -400,14 +325,14 @@ class Undoing:
         assert change.before is not None
         if stat.S_ISDIR(change.mode):
             if found is None:
-                self._note_absent(change, change.path)
+                self._weaver.note_absent(change, change.path)
                 self._picture.put(change.path, _NEW_FOLDER)
                 self._steps.append(partial(self._make_folder, change))
             elif not stat.S_ISDIR(found.st_mode):
                 raise _Impossible
         elif found is None and change.kept and change.path not in self._foreign:
             os.lstat(change.kept)
-            self._note_absent(change, change.path)
+            self._weaver.note_absent(change, change.path)
             self._owe(change)
             self._rename(change.kept, change.path, is_folder=False)
         elif found is None or not self._is_as(change.before, found):
@@ -435,11 +360,11 @@ class Undoing:
             found.st_ino in self._written or self._is_as(change.before, found)
         ):
             raise _Impossible
-        self._note_absent(change, change.source)
+        self._weaver.note_absent(change, change.source)
         if not stat.S_ISDIR(found.st_mode):
-            self._note_left(change, found, is_finished=True)
+            self._note_left(change, found)
         elif not is_remade:
-            self._moved_folders.add(self._picture.real(change.path) or b"")
+            self._weaver.moved_folders.add(self._picture.real(change.path) or b"")
         self._rename(change.path, change.source, is_folder=stat.S_ISDIR(found.st_mode))
 
     def _unwrite(self, change: Change, found: os.stat_result | None) -> None:
@@ -460,7 +385,7 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
-        self._note_left(change, found, is_finished=change.how is How.EDIT or bool(change.after))
+        self._note_left(change, found)
         real = change.how is How.EDIT and self._picture.real(change.path)
         self._owe(change, as_built(real, size) if real else None)
         copies = found.st_size > 0 and found.st_ino not in self._copied
@@ -496,7 +421,7 @@ class Undoing:
         before = change.before
         assert before is not None
         self._has_rewritten = True
-        if change.how is How.EMPTY and self._log.may_grow:  # a veiled copy is no longer that file
+        if change.how is How.EMPTY and self._log.may_grow:
             self._detach(change.path, descriptor)
         os.ftruncate(descriptor, before.size)
         if os.pwrite(descriptor, data, 0) < len(data):

@@ -2,7 +2,7 @@
 
 Each such path is *veiled*: it has a second place, in a hidden folder. ``undoing`` works on that
 one, so there it is as the lost run found it, which is mostly absent. ``rerouting`` leads the next
-run to a *draft* of that, and later puts the draft in the file's place.
+run to a *draft* of that, and ``drafts`` puts that in the file's place.
 
 The hidden folders belong to the lost run's log, so they serve any number of reruns.
 """
@@ -13,7 +13,7 @@ import secrets
 import shutil
 import stat
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Final
 
 import msgspec
@@ -22,10 +22,9 @@ from tidegraph.core.files.records import folder_of, upwards
 from tidegraph.graph import homes
 from tidegraph.protocol.begun import Sight
 from tidegraph.runtime import half_files
-from tidegraph.runtime.executor.holding import Holding
 
-_BASE, _LIST, _LIFTED = b"/base", b"/list", b"/lifted"  # in each hidden folder
-_BLOCK: Final = 1 << 20
+BASE: Final = b"/base"  # in each hidden folder: the second places, by their whole paths
+_LIST, _LIFTED = b"/list", b"/lifted"
 
 
 class Veiled(msgspec.Struct, array_like=True):
@@ -35,47 +34,16 @@ class Veiled(msgspec.Struct, array_like=True):
     writes: int = 1  # times that it was opened for writing, or given that name
     adds: bool = False  # the last of those kept what was there
     is_in_place: bool = False  # it is an old file, which others may have open
-    is_lost: bool = False  # its run did not raise, so nobody has been told to doubt it
+    is_a_result: bool = False  # its run wrote it and did not raise, so nobody was told to doubt it
     has_sequel: bool = False  # that run went on to change an old file, as by removing an input
     was_read: bool = False  # by its access time, which may be that run's own doing
     is_array: bool = False  # one of Zarr's, that may be half written
+    was_moved: bool = False  # from here, so it is still to be had
     accessed: int = 0  # its access time as it was veiled
 
     @property
     def size(self) -> int:
         return self.sight.size if self.sight else 0
-
-
-class Weaver:
-    """Veils the paths that one lost run leaves."""
-
-    def __init__(self) -> None:
-        self.holding = Holding("veil", may_be_beside=True)
-        self._places: dict[bytes, bytes] = {}
-
-    def add(self, path: bytes, *, copies: bool) -> None:
-        """A folder comes before what is in it. Raises ``OSError``."""
-        how = _copy if copies else _duplicate if os.path.lexists(path) else lambda *_: None
-        self._places[path] = self.holding.put(path, _BASE[1:] + path, how)
-
-    def top(self, path: bytes) -> bytes:
-        """The outermost that is veiled, or else the path itself."""
-        return [path, *(x for x in upwards(path) if x in self._places)][-1]
-
-    def at(self, path: bytes) -> bytes:
-        top = self.top(path)
-        return self._places.get(top, top) + path[len(top) :]
-
-    def save(self, files: Iterable[Veiled]) -> None:
-        lists = defaultdict[bytes, list[Veiled]](list)
-        for file in files:
-            with contextlib.suppress(FileNotFoundError):
-                file.accessed = os.lstat(file.path).st_atime_ns
-            lists[self._places[file.path].removesuffix(_BASE + file.path)].append(file)
-        for folder in self.holding.folders:
-            with open(folder + _LIST, "xb") as listing:
-                listing.write(msgspec.msgpack.encode(lists[folder]))
-                os.fsync(listing.fileno())
 
 
 class Veil:
@@ -98,7 +66,7 @@ class Veil:
             for inner in (base, *half_files.within(base)):
                 os.makedirs(folder_of(place := self.at(path) + inner[len(base) :]), exist_ok=True)
                 with contextlib.suppress(FileExistsError):
-                    _duplicate(inner, place)
+                    duplicate(inner, place)
 
     def top(self, path: bytes) -> bytes:
         """The outermost veiled path among this and its folders, if there is one."""
@@ -158,32 +126,59 @@ class Veil:
             os.makedirs(folder_of(place), exist_ok=True)
         if is_written and base and os.path.lexists(place) and os.path.samefile(base, place):
             os.unlink(place)
-            _copy(base, place)
+            copy(base, place)
 
-    def reveal(self, path: bytes) -> None:
-        """Make it for everybody as the rerun has it. What that takes away is already set aside."""
-        place, file = self.at(path), self.files.get(path)
-        if os.path.isdir(place) and not os.path.islink(place):
+    def open_the_way(self, path: bytes) -> list[bytes]:
+        """Gives its folders that were veiled. Now the other names in them are, one by one."""
+        opened = []
+        while (top := self.top(path)) and top != path:
             with contextlib.suppress(FileExistsError):
-                os.mkdir(path, stat.S_IMODE(os.lstat(place).st_mode) | stat.S_IRWXU)
-            for inner in {*self.within(path), *(path + b"/" + x for x in os.listdir(place))}:
+                duplicate(self.at(top), top)
+            for inner in (top + b"/" + name for name in os.listdir(self.at(top))):
+                self._homes.setdefault(inner, self._homes[top])
+                self.lower(self.files.get(inner) or Veiled(inner))
+            self.lift(top, for_good=False)
+            opened.append(top)
+        return opened
+
+    def keep(self, path: bytes) -> None:
+        """The rerun's making or removing of names there is to stay. It has no drafts."""
+        if self.top(path):
+            self.reveal(path)
+        for inner in self.within(path):
+            if not self.files[inner].sight:  # or else the rerun has yet to come to it
                 self.reveal(inner)
-            os.rmdir(place)
-        elif os.path.lexists(place):
-            if not os.path.lexists(path) or (file and self.is_unchanged(path)):
-                os.rename(place, path)
-        elif file and stat.S_ISDIR(file.mode):
-            for inner in self.within(path):
-                self.reveal(inner)
-            with contextlib.suppress(OSError):  # it has somebody else's files
-                os.rmdir(path)
-        elif file and file.sight and self.is_unchanged(path):
-            os.unlink(path)
         self.lift(path)
 
-    def reveal_all(self) -> None:
-        for path in [x for x in self.files if self.top(x) == x]:
-            self.reveal(path)
+    def reveal(self, path: bytes) -> None:
+        """Make it and all that is in it for everybody as the rerun has them.
+
+        What that takes away has been set aside already.
+        """
+        is_veiled = bool(self.top(path))
+        for own in [path] if is_veiled else [x for x in self.files if x.startswith(path + b"/")]:
+            if is_veiled or self.top(own) == own:
+                self._reveal(own)
+
+    def _reveal(self, path: bytes) -> None:
+        place, file = self.at(path), self.files.get(path) or Veiled(path)
+        if os.path.isdir(place) and not os.path.islink(place):
+            with contextlib.suppress(FileExistsError):
+                duplicate(place, path)
+            for inner in {*self.within(path), *(path + b"/" + x for x in os.listdir(place))}:
+                self._reveal(inner)
+            shutil.rmtree(place)
+        elif os.path.lexists(place):
+            if not os.path.lexists(path) or half_files.is_as(path, file.sight):
+                os.rename(place, path)
+        elif stat.S_ISDIR(file.mode):
+            for inner in self.within(path):
+                self._reveal(inner)
+            with contextlib.suppress(OSError):  # it has somebody else's files
+                os.rmdir(path)
+        elif file.sight and half_files.is_as(path, file.sight):
+            os.unlink(path)
+        self.lift(path)
 
     def _load(self, folder: bytes) -> None:
         own = b"%s/%s" % (folder, secrets.token_hex(2).encode())
@@ -195,8 +190,15 @@ class Veil:
             if path not in self.files:
                 self._homes[path] = folder, drafts
                 self.lower(veiled)
-            if folder_of(path) not in files and os.path.lexists(base := folder + _BASE + path):
+            if folder_of(path) not in files and os.path.lexists(base := folder + BASE + path):
                 self._bases[path] = base
+
+
+def write(folder: bytes, files: list[Veiled]) -> None:
+    with open(folder + _LIST, "xb") as listing:
+        listing.write(msgspec.msgpack.encode(files))
+        listing.flush()
+        os.fsync(listing.fileno())
 
 
 def read(folder: bytes) -> list[Veiled]:
@@ -207,16 +209,6 @@ def read(folder: bytes) -> list[Veiled]:
     with open(folder + _LIST, "rb") as file:
         files = msgspec.msgpack.decode(file.read(), type=list[Veiled])
     return [x for x in files if x.path not in lifted]
-
-
-def begin_alike(one: bytes, other: bytes, size: int) -> bool:
-    """Whether both files have that many bytes, and those are the same."""
-    with open(one, "rb") as first, open(other, "rb") as second:
-        while size and (block := first.read(min(size, _BLOCK))):
-            if block != second.read(len(block)):
-                break
-            size -= len(block)
-    return not size
 
 
 def _names_in(notes: bytes) -> list[bytes]:
@@ -230,7 +222,8 @@ def _add_name(notes: bytes, path: bytes) -> None:
         file.write(path + b"\0")
 
 
-def _duplicate(path: bytes, place: bytes) -> None:
+def duplicate(path: bytes, place: bytes) -> None:
+    """A folder's duplicate is empty."""
     if stat.S_ISDIR(os.lstat(path).st_mode):
         os.mkdir(place, stat.S_IMODE(os.lstat(path).st_mode) | stat.S_IRWXU)
         return
@@ -239,8 +232,8 @@ def _duplicate(path: bytes, place: bytes) -> None:
     except FileExistsError:
         raise
     except OSError:  # the disk has no links, or the file is another account's
-        _copy(path, place)
+        copy(path, place)
 
 
-def _copy(path: bytes, place: bytes) -> None:
+def copy(path: bytes, place: bytes) -> None:
     shutil.copy2(os.fsdecode(path), os.fsdecode(place), follow_symlinks=False)
