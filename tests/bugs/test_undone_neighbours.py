@@ -378,7 +378,7 @@ def test_each_name_at_the_top_of_a_folder_for_data_may_be_removed(rig):
     (data := rig.folder / "data").mkdir()
     (data / "old").write_text("1")
     rig.start()
-    rig.add_worker("--data", str(data))
+    rig.add_worker("--data", data)
     rig.client.submit(os.remove, data / "old").result(PATIENCE)
     expect(not os.listdir(data), "os.remove would raise for a folder")
 

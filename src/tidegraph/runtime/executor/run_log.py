@@ -279,6 +279,13 @@ class RunLog:
             self._revise(file, before=None, after=after, holds=holds, rewrites=max(writes - 1, 0))
             self.unclosed.update([file] * is_open)
             self._shrink(file)
+            self._disown_if_linked(file.path)
+
+    def _disown_if_linked(self, path: bytes) -> None:
+        """That draft was a link to an old file, so what is done to it from now on is recorded."""
+        if (found := _look(path)) and found.st_nlink > 1:
+            self._listed.discard(path)
+            self.files.pop(path, None)
 
     def added_again(self, file: Written, writes: int, before: Sight, size: int) -> None:
         """Likewise for an old file, of which only so many bytes are the run's."""
@@ -393,7 +400,8 @@ class RunLog:
     def _link(self, call: Call) -> Plan | None:
         """Whatever is later done through another name for an old file is done to that file."""
         plan = self._make(call.path, stat.S_IFLNK | 0o777, source=call.source or call.path)
-        if plan is None or not call.source or self.is_own(call.source):
+        is_own = self.is_own(call.source) and not is_a_draft(call.source)
+        if plan is None or not call.source or is_own:
             return plan
 
         def done(has_succeeded: bool) -> None:
@@ -490,6 +498,8 @@ class RunLog:
                 self.unclosed.add(arrival)
             self._gone(source, mover)
             self._shrink(arrival)
+            if is_a_draft(source):
+                self._disown_if_linked(path)
             return
         inner = source + b"/"
         for own in [source] * bool(mover) + [
