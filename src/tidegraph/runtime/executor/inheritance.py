@@ -125,9 +125,8 @@ class Inheritance:
         """The run has returned. Raises if it has skipped what an earlier one did."""
         if account.disputed:
             raise DisputedFile(*map(os.fsdecode, account.disputed))
-        left = [debt.path for debt in account.owed if debt.left_as]
-        if left := [*map(os.fsdecode, left + account.unrevealed)]:
-            raise UnfinishedFile(*left)
+        if left := [debt.path for debt in account.owed if debt.left_as] + account.unrevealed:
+            raise UnfinishedFile(*map(os.fsdecode, left))
         if removed := [os.fsdecode(debt.path) for debt in account.owed if debt.was_removed]:
             raise RemovedFile(*removed)
         if account.owed:

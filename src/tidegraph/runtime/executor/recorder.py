@@ -265,7 +265,8 @@ class _Recorder:
             self._rerouting.route_listing(stop)
         if shape is None or shape.kind is Kind.LIST:
             return None
-        kind, flags = shape.kind, stop.arguments[shape.flags] if shape.flags >= 0 else 0
+        kind: Kind = shape.kind
+        flags = stop.arguments[shape.flags] if shape.flags >= 0 else 0
         flags = flags if shape.follows else NO_FOLLOW
         mode = stop.arguments[shape.mode] & 0o177777 if shape.mode >= 0 else 0
         if kind is Kind.MKNOD and stat.S_IFMT(mode) not in (0, stat.S_IFREG):
