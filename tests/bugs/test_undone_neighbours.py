@@ -377,8 +377,8 @@ def test_a_task_may_note_each_copied_file_in_a_database(client, tmp_path, crash)
 def test_each_name_at_the_top_of_a_folder_for_data_may_be_removed(rig):
     (data := rig.folder / "data").mkdir()
     (data / "old").write_text("1")
-    rig.start()
-    rig.add_worker("--data", data)
+    rig.start(1)
+    rig.command("share", data)
     rig.client.submit(os.remove, data / "old").result(PATIENCE)
     expect(not os.listdir(data), "os.remove would raise for a folder")
 

@@ -205,9 +205,9 @@ class Undoing:
         with self._opened:
             try:
                 self._await_lease()
-                self._steps += self._contents
-                self._steps += [partial(_remove, x) for x in self._weaver.weave(self._picture.look)]
-                for step in self._steps:
+                doomed: list[Callable[[], object]]
+                doomed = [partial(_remove, x) for x in self._weaver.weave(self._picture.look)]
+                for step in itertools.chain(self._steps, self._contents, doomed):
                     self._await_lease()
                     step()
             except OSError as error:
