@@ -24,6 +24,7 @@ None of the rejected ones was built. They fell by reasoning.
 | A task's own reads | Python's `open` reads a file that the run wrote with `O_NOATIME`. Any other read by the rerun voids the evidence ([V190](bug-v190-other-contents-unsaid.md)) | Stopping every read of every first run |
 | Empty files and folders | The rerun takes them over as they are | Drafts, which as locks would exclude nobody |
 | Others' appends meanwhile | The lost run's lines stand for the rerun's, and the rest is appended | Raising, which refuses every shared manifest |
+| A database's journal | One that is made beside an open draft is a draft too | Leaving it public: whoever opened the lost run's database would roll that back |
 | V170's records of looks | They stay | Deleting them. A later job that has read a random split is right with them. Without them it raises at best, and is V190 on NFS |
 
 ## What went wrong on the way
@@ -31,6 +32,17 @@ None of the rejected ones was built. They fell by reasoning.
 - **A link changes a file's `ctime`,** which the rule for runs that cannot be undone takes for a repair by the user. So once one link is made, a full disk names the files, and does not fall back to that rule.
 - **After a second loss** a Zarr array's folder seemed to hold somebody else's files. They were the first run's, still veiled.
 - **An older test demanded the bug:** that a file which its script had read be drawn again.
+
+## Figures
+
+All are from real clusters on a busy machine.
+
+| What | Result |
+|---|---|
+| The tester's five forms of V171: a later job, a listing, an earlier job, the same graph, another user | All right. Four were silently wrong |
+| 56 kills of `cdo`, `ncap2` and `tar` | All right |
+| 150 random programs, each killed once | All right. No finished file changed for others |
+| 130 more, each killed twice | 129 right. One raised, having added to an old file and then rewritten it. One other met V191 |
 
 ## The price
 

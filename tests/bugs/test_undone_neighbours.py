@@ -374,13 +374,9 @@ def test_a_task_may_note_each_copied_file_in_a_database(client, tmp_path, crash)
 
 
 @open_bug("N221: the top of a folder for data has a .tidegraph")
-def test_each_name_at_the_top_of_a_folder_for_data_may_be_removed(rig):
-    (data := rig.folder / "data").mkdir()
-    (data / "old").write_text("1")
-    rig.start(1)
-    rig.command("share", data)
-    rig.client.submit(os.remove, data / "old").result(PATIENCE)
-    expect(not os.listdir(data), "os.remove would raise for a folder")
+def test_each_name_at_the_top_of_a_folder_for_data_may_be_removed(tmp_path):
+    subprocess.run([sys.executable, "-m", "tidegraph", "share", tmp_path], check=True)
+    expect(not any(map(Path.is_dir, tmp_path.iterdir())), "os.remove would raise for a folder")
 
 
 ON_A_SMALL_DISK = """

@@ -4,9 +4,11 @@ import fcntl
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 import tempfile
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -149,6 +151,13 @@ def ways(top):
         if not out.exists():
             (top / "in").rename(out)
             write(out / "new", midway)
+
+    def by_sqlite(midway):
+        if not out.exists():
+            with closing(sqlite3.connect(out)) as base, base:
+                base.execute("create table t (n)")
+                base.execute("insert into t values (1)")
+                midway()
 
     def by_a_shell(midway):
         script = "ls | grep -q out || { mkdir -p out/a; cd out/a; cp -p ../../old b; mv b c; }"

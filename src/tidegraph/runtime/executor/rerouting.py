@@ -9,12 +9,14 @@ import errno
 import os
 import shutil
 import stat
+import sys
 from collections.abc import Callable
 from typing import Final
 
 from tidegraph.core.files.records import folder_of
 from tidegraph.protocol.begun import Start
 from tidegraph.runtime import half_files
+from tidegraph.runtime.executor import programs
 from tidegraph.runtime.executor.drafts import Draft, Drafts, is_one_file
 from tidegraph.runtime.executor.listings import Listings
 from tidegraph.runtime.executor.run_log import Call
@@ -136,11 +138,29 @@ class Rerouting:
                 if call.flags & os.O_EXCL:
                     self._tracer.alter(stop, {shape.flags: call.flags & ~os.O_EXCL})
                 return call._replace(flags=call.flags & ~os.O_EXCL)
+        if not veil.top(path) and (database := self._database_of(call)):
+            veil.lower(Veiled(path, writes=sys.maxsize), like=database)
         if veil.top(path) and call.kind in (Kind.UNLINK, Kind.MKDIR):
             self._payments.wrote(path, is_afresh=True)
         elif veil.top(path):
             self._write(stop, call)
         return call
+
+    def _database_of(self, call: Call) -> bytes:
+        """A draft that is being updated, if this file may be its journal.
+
+        Whoever opened the veiled file would apply that to it. See ``RunLog.note_companions``.
+        """
+        flags = call.flags & (os.O_RDWR | os.O_CREAT | os.O_EXCL | os.O_TRUNC)
+        if call.kind is Kind.OPEN and flags == os.O_RDWR | os.O_CREAT:
+            opened = programs.Outputs(self._tracer.processes)
+            for path, draft in self.drafts.by_path.items():
+                is_beside = folder_of(path) == folder_of(call.path) and not os.path.lexists(
+                    call.path
+                )
+                if is_beside and draft.place in opened.updated_in(folder_of(draft.place)):
+                    return path
+        return b""
 
     def _prepare_move(self, call: Call) -> None:
         """No folder takes veiled files along, and no draft may be all that is left of a file."""

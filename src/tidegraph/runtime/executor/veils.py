@@ -115,7 +115,10 @@ class Veil:
             for notes in self._notes:
                 _add_name(notes, path)
 
-    def lower(self, file: Veiled) -> None:
+    def lower(self, file: Veiled, like: bytes = b"") -> None:
+        """One that no lost run has left gets its draft near another's."""
+        if like:
+            self._homes.setdefault(file.path, self._homes[like])
         self.files[file.path] = file
         self.names[folder_of(file.path)].add(file.path)
 
@@ -135,8 +138,7 @@ class Veil:
             with contextlib.suppress(FileExistsError):
                 duplicate(self.at(top), top)
             for inner in (top + b"/" + name for name in os.listdir(self.at(top))):
-                self._homes.setdefault(inner, self._homes[top])
-                self.lower(self.files.get(inner) or Veiled(inner))
+                self.lower(self.files.get(inner) or Veiled(inner), like=top)
             self.lift(top, for_good=False)
             opened.append(top)
         return opened
