@@ -282,7 +282,7 @@ class _Recorder:
         if kind is Kind.TOUCH or (kind is Kind.OPEN and flags & os.O_PATH):
             return None
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
-        if is_a_look and kind is Kind.OPEN and self._reads.minds(stop.thread, flags):
+        if is_a_look and kind is Kind.OPEN and self._reads.minds(flags):
             opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
             self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
         if is_a_look and self._near and not self._missed:
@@ -341,10 +341,13 @@ class _Recorder:
 
     def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
         real = self._tracer.path(stop, *shape.path, _SOFTWARE)
+        opens = shape.kind is Kind.OPEN
+        if opens and (disk := os.fsdecode(real or b"")) in near.disks:
+            opens = self._reads.lists(stop.thread, disk, stop.arguments[shape.flags])
         self._missed = near_modules.judge(
             near,
             real or os.path.normpath(self._tracer.last_text),  # as for a path within an archive
-            opens=shape.kind is Kind.OPEN,
+            opens=opens,
             is_a_programs=lambda: not os.path.exists(f"/proc/{self._executor}/task/{stop.thread}"),
         )
 
