@@ -2,9 +2,11 @@
 
 **Found by** an independent tester.
 
-**How it showed.** The script took each output away as it appeared. After a loss, the first came a second time. The tester's task removed each input, and that form now raises. One that makes a new mark for each output still delivers twice.
+**How it showed.** The script took each output away as it appeared. After a loss, the first came a second time.
 
-**Cause.** A finished file that is missing may be one that the run itself removed, since that news is not awaited, or a shared scratch file. So it counts as taken only if the run went on to change an old file. Awaiting each removal would double the cost of a temporary file.
+**Cause.** Undoing took a missing file for one that was never made, and put back its input or removed its mark.
+
+**Fixed.** The task raises if a finished file has gone, and its rerun makes it again and leaves it. A scratch file, or one whose removal was not yet reported, is removed by the rerun too, so costs no error. A first rule asked whether the run had gone on to change an old file, and missed new marks.
 
 **In 2cd11efb.** Right, by reading: closed files stayed, and the rerun skipped them.
 

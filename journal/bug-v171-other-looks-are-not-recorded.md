@@ -8,7 +8,7 @@
 
 **In 2cd11efb.** Right in all four cases.
 
-**Fixed** by the last of these options: see [the veil](undoing-behind-a-veil.md). What remains is [V190](bug-v190-other-contents-unsaid.md) and [V191](bug-v191-some-undoing-is-public.md).
+**Fixed** by the last of these options: see [the veil](undoing-behind-a-veil.md). What remains is [V190](bug-v190-other-contents-unsaid.md).
 
 | Rule | Against it |
 |---|---|

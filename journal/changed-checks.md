@@ -2011,4 +2011,4 @@ Since that review, `failures.py` and `deadlines.py` are restored as it proposes,
 | Check | The change | Why |
 |---|---|---|
 | `test_files_that_a_later_job_has_seen_stay` | The script reads the unseen file with `O_NOATIME`. Its assertions are the same | It demanded that a file which the script had read be drawn again with no error, which is V171. `test_veiled_files.py` demands the error |
-| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` | The veil is lifted before the old assertions. Before that, each veiled path must be as the run left it | Only the rerun sees the undoing |
+| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` | The veil is lifted before the old assertions. Before that, each veiled path must be as the run left it. A run that wrote an old file of two names must instead be left untouched, with that file named (N222) | Only the rerun sees the undoing |

@@ -308,23 +308,34 @@ def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
 
 
-@open_bug("V190: the access time may be the task's own doing")
-def test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid(client, tmp_path, gate):
+UNCONFINED = pytest.param(
+    False, marks=open_bug("V190: the access time may be the task's own doing")
+)
+
+
+@pytest.mark.parametrize("is_confined", [True, UNCONFINED])
+def test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid(request, is_confined):
     def draw():
         if not split.exists():
             split.write_text(os.urandom(8).hex())
         subprocess.check_output(["cat", split])
         gate()
 
-    split = tmp_path / "split"
+    if is_confined:
+        (rig := request.getfixturevalue("rig")).start(1)
+        if "Not confined: tasks can reach all" in rig.messages():
+            pytest.skip("this machine cannot confine tasks")
+    client = rig.client if is_confined else request.getfixturevalue("client")
+    folder = rig.folder if is_confined else request.getfixturevalue("tmp_path")
+    split, gate = folder / "split", Gate(folder)
     future = client.submit(draw)
     gate.executor()
+    time.sleep(0.05)  # for the file system's clock
     read = split.read_text()
     kill_at(gate)
     expect(future.exception(PATIENCE) or split.read_text() == read, "another has been drawn")
 
 
-@open_bug("V191: a link to a folder is undone for everybody")
 def test_a_link_to_a_folder_stays_for_others(client, tmp_path, gate, tmp_path_factory):
     def link():
         if (tmp_path / "lost").exists():
@@ -344,7 +355,6 @@ def test_a_link_to_a_folder_stays_for_others(client, tmp_path, gate, tmp_path_fa
     expect(is_there, "it was missing meanwhile")
 
 
-@open_bug("T230: only a change of an old file shows that the run had gone on")
 def test_an_output_that_was_taken_away_is_not_made_again_for_want_of_a_mark(client, tmp_path, gate):
     def deliver():
         if not mark.exists():
@@ -371,6 +381,19 @@ def test_a_task_may_note_each_copied_file_in_a_database(client, tmp_path, crash)
 
     query(path := tmp_path / "db", "create table done (day)")
     expect(not (error := client.submit(copy).exception(PATIENCE)), str(error))
+
+
+@open_bug("N222: a copy would part the file from its other name")
+def test_a_task_may_add_to_a_file_of_two_names(client, tmp_path, crash):
+    def add():
+        with path.open("a") as file:
+            file.write(" new")
+        crash()
+
+    (path := tmp_path / "old").write_text("old")
+    os.link(path, tmp_path / "twin")
+    expect(not (error := client.submit(add).exception(PATIENCE)), str(error))
+    assert path.read_text() == "old new"
 
 
 @open_bug("N221: the top of a folder for data has a .tidegraph")

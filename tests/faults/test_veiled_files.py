@@ -129,6 +129,21 @@ def ways(top):
     def linked(midway):
         return out.exists() or (midway(), out.symlink_to("old"))
 
+    def linked_to_a_folder(midway):
+        return (out / "old").exists() or (midway(), out.symlink_to("in"))
+
+    def linked_anew(midway):
+        if (top / "link").read_text() == "old":
+            write(out, midway)
+            (top / "link").unlink()
+            (top / "link").symlink_to("out")
+
+    def moved_and_added_to(midway):
+        return out.exists() or ((top / "old").rename(out), write(out, midway, "a"))
+
+    def added_to_and_moved(midway):
+        return out.exists() or (write(top / "old", midway, "a"), (top / "old").rename(out))
+
     def fill(folder, midway):
         for number in range(40):
             write(folder / str(number), midway if number == 35 else bool)
@@ -178,11 +193,14 @@ def prepared(top):
     (top / "in").mkdir(parents=True)
     for name in ("old", "in/old"):
         (top / name).write_text("old")
+    (top / "link").symlink_to("in/old")
     return top
 
 
 def shown(top):
-    return {name: x for name, x in tree(top).items() if not name.startswith(".")}
+    paths = {str(x.relative_to(top)): x for x in top.rglob("*")}
+    read = {name: x.is_dir() or (x.exists() and x.read_bytes()) for name, x in paths.items()}
+    return {name: x for name, x in read.items() if not name.startswith(".")}
 
 
 @pytest.mark.parametrize("losses", [1, *slow(2)])
@@ -199,7 +217,7 @@ def test_others_find_it_whole_at_each_step_of_the_rerun(client, tmp_path, stage,
     acts = [bool, bool, lambda: (time.sleep(0.6), stage.kill())]  # once it is seen to have closed
     acts += [is_whole, stage.kill] * (losses - 1) + [is_whole] * 3  # so it did not skip
     assert stage.play(future, *acts) is None
-    assert tree(top) == serial
+    assert shown(top) == serial and not [*top.glob(".*")]
 
 
 def test_a_rerun_that_fails_takes_nothing_away(client, tmp_path, stage):
@@ -309,6 +327,18 @@ def test_a_file_that_another_rewrites_under_its_draft_is_kept_and_named(client, 
     assert f"taken {path} as an" in str(error) and path.read_text() == "theirs"
 
 
+def test_what_cannot_be_veiled_stays_and_is_named(client, tmp_path, stage):
+    def add():
+        with path.open("a") as file:
+            file.write(" new")
+        step()
+
+    (path := tmp_path / "old").write_text("old")
+    step, _ = stage.step, os.link(path, tmp_path / "twin")
+    assert f"changed {path}, which" in str(stage.play(client.submit(add), stage.kill))
+    assert path.read_text() == "old new"
+
+
 def test_a_lock_file_is_the_one_that_others_open(client, tmp_path, stage):
     def hold():
         path.touch()
@@ -367,4 +397,4 @@ def test_an_output_that_was_taken_away_is_not_delivered_again_unsaid(client, tmp
         else [stage.kill, out.unlink]
     )
     error = stage.play(client.submit(deliver), bool, *acts)
-    assert (f"{tmp_path}/a.in" if when == "before the loss" else f"taken {out}") in str(error)
+    assert f"taken {out}" in str(error)

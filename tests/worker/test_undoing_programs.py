@@ -18,6 +18,7 @@ from tidegraph.runtime.executor.run_log import Call, RunLog
 from tidegraph.runtime.executor.system_calls import Kind
 from tidegraph.runtime.executor.undoing import SetAside, Undoing
 from tidegraph.runtime.executor.veils import Veil
+from tidegraph.runtime.executor.weaving import Unveilable
 
 FILES = ["a", "b", "c", "d/x", "d/y", "e/x", "d/f/x", "e/f/y"]
 FOLDERS = ["d", "e", "d/f", "e/f"]
@@ -87,7 +88,7 @@ class Program:
 
 
 def play(top, seed):
-    """Gives whether it was undone."""
+    """Gives whether it was undone, or is left for having written an old file of two names."""
     chance = random.Random(seed)
     top.mkdir()
     for name in (x for x in FOLDERS + FILES if chance.random() < 0.4):
@@ -101,7 +102,11 @@ def play(top, seed):
     kept = program.log.kept.folders
     log = ChangeLog(1, "ada", Run(1, 0, 1), 1, time.time(), stage=Stage.LOST, kept=kept)
     changes = [change for change in program.recorded.values() if change.how is not How.VOID]
-    settled = Undoing(log, changes, aside, bool).settle()
+    try:
+        settled = Undoing(log, changes, aside, bool).settle()
+    except Unveilable as error:
+        assert tree(top) == left and all(os.stat(x).st_nlink > 1 for x in error.args)
+        return True
     finished = {x: y for x, y in tree(top).items() if left.get(x) == y}
     veil = Veil(settled.veils)
     assert all(

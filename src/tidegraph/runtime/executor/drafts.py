@@ -5,7 +5,8 @@ the lost run had, and closed it. So others find at least what they could have fo
 rerun never makes is taken away only as it succeeds.
 
 A file is *disputed*, and the task fails, if somebody else has changed it under its draft, has taken
-it away, or is known to have read what the rerun then made otherwise.
+away what the rerun delivers again, or is known to have read what the rerun then made otherwise. Only
+a file's access time can say so. So a run reads its own files without setting that, where it can.
 """
 
 import contextlib
@@ -74,8 +75,9 @@ class Drafts:
                 return
             is_there, self.payments.has_heard = os.path.lexists(top), True
             is_replaced = not file.sight and os.path.isfile(place) and os.path.getsize(place)
-            is_taken = not is_there and file.has_sequel and stat.S_ISREG(file.mode)
-            if is_replaced or is_taken or (is_there and file.is_array):
+            if not is_there and file.is_a_result and stat.S_ISREG(file.mode):
+                veil.note_taken(top)
+            if is_replaced or (is_there and file.is_array):
                 veil.dispute(top)
             veil.lift(top, for_good=not (top in veil.disputed or stat.S_ISDIR(file.mode)))
 
@@ -114,6 +116,8 @@ class Drafts:
 
         for path in filter(is_kept, list(self.by_path)):
             self._publish(path)
+        for path in filter(self.log().is_own, filter(is_kept, sorted(self.veil.taken))):
+            self.veil.dispute(path)
         for path in filter(is_kept, sorted(self.touched)):
             self.touched.remove(path)
             self.await_record()
@@ -125,7 +129,7 @@ class Drafts:
         for path in list(self.by_path):
             with contextlib.suppress(OSError):
                 self._publish(path)
-        for path in sorted(self._altered):
+        for path in sorted(self._altered | {*filter(self.log().is_own, veil.taken)}):
             veil.dispute(path)
         for path in [x for x, file in veil.files.items() if stat.S_ISREG(file.mode)]:
             is_mended = os.path.lexists(path) and not veil.is_unchanged(path)  # as by its user

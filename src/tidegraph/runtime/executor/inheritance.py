@@ -30,6 +30,7 @@ from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.left_files import UnfinishedFile, listed
 from tidegraph.runtime.executor.recording import Account
 from tidegraph.runtime.executor.undoing import SetAside, Undoing, Unmended
+from tidegraph.runtime.executor.weaving import Unveilable
 
 _MOST_NAMED: Final = 100
 _MOST_DEBTS: Final = 5000  # that are saved of one run: the earliest, which are skipped first
@@ -62,6 +63,15 @@ class DisputedFile(UnfinishedFile):
             "this task left it, and this run has made it anew, so the two may disagree. "
             "`tidegraph aside` gets the earlier one back. Have the task call "
             "tidegraph.keep_files() once such a file is finished"
+        )
+
+
+class SharedFile(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"an earlier run of this task changed {listed(self.args)}, which cannot be undone "
+            "without others missing it, so the task was not run again. Check its files, and have "
+            "it call tidegraph.keep_files() once such a file is finished"
         )
 
 
@@ -107,8 +117,8 @@ class Inheritance:
             else:
                 self.debts += log.debts
                 self.veils += log.kept if log.is_undone else []
-        if self._unwatched:  # and nothing could hide them
-            veils.Veil(self.veils).reveal(b"")
+        if self._unwatched and (left := [x.path for own in self.veils for x in veils.read(own)]):
+            raise SharedFile(*map(os.fsdecode, left))  # since nothing could hide them
         return heard.left
 
     def admit_blindness(self, run: Run) -> None:
@@ -144,6 +154,8 @@ class Inheritance:
         self._teller.ask(Event.UNDOES, about=Settlement(log.id))
         try:
             settled = Undoing(log, changes, aside, self._await_lease, arrays, veiled).settle()
+        except Unveilable as error:
+            raise SharedFile(*map(os.fsdecode, error.args)) from None
         except Unmended as error:
             paths = {os.fsdecode(x.path): None for x in changes if x.how is not How.FOREIGN}
             raise UnfinishedFile(*paths) from error.__cause__

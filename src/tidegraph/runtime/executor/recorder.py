@@ -148,6 +148,12 @@ def _follow_lifeline(lifeline: int) -> int:
     return own
 
 
+def _is_owned_file(path: bytes) -> bool:
+    with contextlib.suppress(OSError):
+        return stat.S_ISREG((found := os.lstat(path)).st_mode) and found.st_uid == os.geteuid()
+    return False
+
+
 class _Recorder:
     def __init__(self, executor: int, descriptors: Descriptors) -> None:
         self._journal = Journal(descriptors.journal)
@@ -274,7 +280,8 @@ class _Recorder:
         if kind in (Kind.CREAT, Kind.TRUNCATE, Kind.MKNOD):
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
-        routed = Call(kind, b"", b"", flags & 0xFFFFFFFF, mode & 0o7777)
+        is_minded = kind is Kind.OPEN and not flags & WRITING and self._reads.minds(flags)
+        routed = Call(kind, b"", b"", flags & 0xFFFFFFFF | os.O_NOATIME * is_minded, mode & 0o7777)
         if self._rerouting:
             if (rerouted := self._reroute(self._rerouting, stop, shape, routed)) is None:
                 return None
@@ -282,9 +289,11 @@ class _Recorder:
         if kind is Kind.TOUCH or (kind is Kind.OPEN and flags & os.O_PATH):
             return None
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
-        if is_a_look and kind is Kind.OPEN and self._reads.minds(flags):
+        if is_minded:
             opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
             self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
+            if opened and self._log.is_own(opened) and _is_owned_file(opened):
+                self._tracer.alter(stop, {shape.flags: flags | os.O_NOATIME})  # see ``drafts``
         if is_a_look and self._near and not self._missed:
             self._judge(self._near, stop, shape)
         if is_a_look and not (self._left.watched or self._minds_news or self._sights.folders):
@@ -328,13 +337,24 @@ class _Recorder:
         self, rerouting: Rerouting, stop: Stop, shape: system_calls.Shape, call: Call
     ) -> Call | None:
         """None if it touches only drafts."""
-        path, source = self._paths(stop, shape, call.is_a_look and not self._veils_software)
-        if path is None or source is None:
-            return call
+        veil, but = rerouting.veil, _SOFTWARE if call.is_a_look and not self._veils_software else ()
+
+        def both(at: tuple[int, int], *, follows: bool) -> tuple[bytes, bytes | None]:
+            """What the kernel would find, and what the run means."""
+            path = self._tracer.path(stop, *at, but)
+            if path and follows and os.path.islink(path) and not path.startswith(_NO_FILES):
+                path = os.path.realpath(path)
+            whole = veil.has_links and self._tracer.last_whole
+            meant = veil.resolve(whole, follows=follows) if whole else None
+            return path or b"", meant or (path and veil.meant(path))
+
         try:
-            if call.follows and os.path.islink(path) and not rerouting.veil.top(path):
-                path = path if path.startswith(_NO_FILES) else os.path.realpath(path)
-            return rerouting.route(stop, shape, call._replace(path=path, source=source))
+            path, meant = both(shape.path, follows=call.follows)
+            source, meant_source = both(shape.source, follows=False) if shape.source else (b"", b"")
+            if meant is None or meant_source is None:
+                return call
+            call = call._replace(path=meant, source=meant_source)
+            return rerouting.route(stop, shape, call, (path, source))
         except OSError as error:
             self._tracer.answer(stop, -(error.errno or errno.EIO))
             return None
@@ -611,7 +631,7 @@ class _Recorder:
         self._reset(payments := Payments(request.debts, veil.at))
         self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
         self._veils_software = any(path.startswith(_SOFTWARE) for path in veil.files)
-        if veil.files or veil.disputed:
+        if veil.files or veil.disputed or veil.taken:
             drafts = Drafts(veil, self._tracer.processes, payments, lambda: self._log, self._commit)
             self._rerouting = Rerouting(drafts, self._tracer)
             self._send()

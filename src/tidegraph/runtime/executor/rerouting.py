@@ -41,10 +41,14 @@ class Rerouting:
             if file.is_array or (stat.S_ISDIR(file.mode) and self.veil.top(path) == path):
                 self._log().answer_for(path, Start.PARTIAL if file.is_array else Start.FOLDER)
 
-    def route(self, stop: Stop, shape: Shape, given: Call) -> Call | None:
-        """Gives what the call does to everybody's paths. Raises ``OSError`` if it must fail."""
+    def route(
+        self, stop: Stop, shape: Shape, call: Call, given: tuple[bytes, bytes]
+    ) -> Call | None:
+        """Gives what the call does to everybody's paths. Raises ``OSError`` if it must fail.
+
+        The kernel would take its path and its source for those that are ``given``.
+        """
         veil, drafts = self.veil, self.drafts
-        call = given._replace(path=veil.meant(given.path), source=veil.meant(given.source))
         if call.kind is Kind.OPEN and not call.flags & (os.O_WRONLY | os.O_NOATIME | os.O_PATH):
             drafts.note_read(call.path)
         if drafts.by_path and not call.is_a_look:
@@ -59,8 +63,8 @@ class Rerouting:
         path, source = veil.at(call.path), call.source and veil.at(call.source)
         is_a_question = call.only_makes or (call.is_a_look and call.follows)
         drafts.has_asked |= is_a_question and path != call.path
-        places = {shape.path[1]: path} if path != given.path else {}
-        places |= {shape.source[1]: source} if shape.source and source != given.source else {}
+        places = {shape.path[1]: path} if path != given[0] else {}
+        places |= {shape.source[1]: source} if shape.source and source != given[1] else {}
         if places:
             self._tracer.alter(stop, places)
         if path == call.path:

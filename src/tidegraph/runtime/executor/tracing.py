@@ -65,6 +65,7 @@ class Tracer:
         self._text = ctypes.create_string_buffer(_PAGE + 1)
         self._text_span = _span_of(self._text)
         self.last_text = b""  # that ``path`` has read
+        self.last_whole = b""  # and that with its folder, with no link followed
         self._followed: dict[int, Stop | None] = {}  # with the call that each is in
         self._altered: dict[int, dict[int, int]] = {}  # what each thread's registers had
         self._message = ctypes.c_ulong()
@@ -140,7 +141,7 @@ class Tracer:
         Raises ``PermissionError`` if that process lets nobody read its memory.
         """
         thread, address = stop.thread, stop.arguments[name] % (1 << 64)
-        self.last_text = b""
+        self.last_text = self.last_whole = b""
         first = _PAGE - address % _PAGE  # the next page may not be there
         theirs = struct.pack("4Q", address, first, (address + first) % (1 << 64), _PAGE - first)
         if _libc.process_vm_readv(thread, self._text_span, 1, theirs, 2, 0) < 0:
@@ -156,6 +157,7 @@ class Tracer:
             path = b"/proc/%d/%s/%s" % (thread, within, path)
         elif path.startswith((b"/proc/", b"/dev/")):
             path = _as_seen_by(thread, path)
+        self.last_whole = path
         return _real(path)
 
     def _stopped(self, thread: int, event: int, number: int) -> Stop | None:

@@ -37,6 +37,7 @@ from tidegraph.protocol.begun import (
     Stage,
 )
 from tidegraph.runtime import change_lists, half_files
+from tidegraph.runtime.executor import veils
 from tidegraph.runtime.executor.debts import as_built
 from tidegraph.runtime.executor.holding import Holding, discard
 from tidegraph.runtime.executor.weaving import Weaver
@@ -173,10 +174,9 @@ class Undoing:
         self._emptied: list[bytes] = []  # where those are now
         self._weaver = Weaver(self._changes, arrays, is_lost=log.stage is not Stage.RAISED)
         self._at = self._weaver.at
-        self._arrivals = {x.after.inode for x in self._changes if x.source and x.after}
 
     def settle(self) -> Settlement:
-        """Raises ``Unmended``."""
+        """Raises ``Unmended``, or ``Unveilable`` with nothing changed."""
         with contextlib.suppress(_Impossible, OSError):
             if self._is_incomplete:
                 raise _Impossible
@@ -191,8 +191,8 @@ class Undoing:
                 )
                 for x in self._debts
             ]
-            veils = self._weaver.holding.folders
-            return Settlement(self._log.id, True, debts, self._taken, self._unseen, veils)
+            hidden = self._weaver.holding.folders
+            return Settlement(self._log.id, True, debts, self._taken, self._unseen, hidden)
         if self._log.stage is Stage.UNDOING:  # and that was cut short
             raise Unmended
         self._picture, self._rewound = _Picture(), {}
@@ -221,6 +221,9 @@ class Undoing:
                     ]
                     discard([] if self._has_rewritten else self._weaver.holding.folders)
                 raise Unmended from error
+        for path in self._weaver.inputs_at_risk():
+            with contextlib.suppress(OSError):
+                self._put_aside(path, veils.duplicate)
         for folder in self._emptied:  # or a program that is working in one would write there
             with contextlib.suppress(OSError):
                 os.rmdir(folder)
@@ -293,8 +296,9 @@ class Undoing:
             if found and found.st_size and change.adds and (real := self._picture.real(path)):
                 debt = debt._replace(built=as_built(real, found.st_size))
             self._debts.append(debt)
-        if found is None and self._was_taken(change):
-            raise _Impossible
+        is_unmade = change.source and self._picture.look(change.source)  # by a rename
+        if found is None and change.after and not (is_unmade or change.is_cache):
+            self._weaver.note_taken(path)
         if found is None or (change.before and self._is_as(change.before, found)):
             return  # the call was never made
         if stat.S_ISDIR(found.st_mode) and stat.S_ISDIR(change.mode):
@@ -313,14 +317,6 @@ class Undoing:
             raise _Impossible
         self._note_left(change, found)
         self._take_away(path, self._put_aside)
-
-    def _was_taken(self, change: Change) -> bool:
-        """By somebody else, though the run had finished it and then used up its input, say."""
-        is_finished = change.after and change.after.size and change.number not in self._listed
-        if not (change.after and is_finished and self._weaver.has_sequel(change)):
-            return False
-        is_renamed = not change.source and change.after.inode in self._arrivals
-        return not is_renamed and self._picture.real(change.path) == change.path
 
     def _unremove(self, change: Change, found: os.stat_result | None) -> None:
         assert change.before is not None

@@ -24,7 +24,9 @@ from tidegraph.protocol.begun import Sight
 from tidegraph.runtime import half_files
 
 BASE: Final = b"/base"  # in each hidden folder: the second places, by their whole paths
-_LIST, _LIFTED = b"/list", b"/lifted"
+_LIST, _LIFTED, _TAKEN = b"/list", b"/lifted", b"/taken"
+_COPY: Final = b".copy"
+_MOST_LINKS: Final = 40  # on the way to one file
 
 
 class Veiled(msgspec.Struct, array_like=True):
@@ -35,7 +37,6 @@ class Veiled(msgspec.Struct, array_like=True):
     adds: bool = False  # the last of those kept what was there
     is_in_place: bool = False  # it is an old file, which others may have open
     is_a_result: bool = False  # its run wrote it and did not raise, so nobody was told to doubt it
-    has_sequel: bool = False  # that run went on to change an old file, as by removing an input
     was_read: bool = False  # by its access time, which may be that run's own doing
     is_array: bool = False  # one of Zarr's, that may be half written
     was_moved: bool = False  # from here, so it is still to be had
@@ -54,6 +55,7 @@ class Veil:
         notes = [b"%s/disputed-%d-%d" % (x, *task) for x in folders if os.path.isdir(x)]
         self._notes = notes[:1]
         self.disputed = dict.fromkeys(x for own in notes for x in _names_in(own))
+        self.taken = {x for folder in folders for x in _names_in(folder + _TAKEN)}  # by others
         self.files: dict[bytes, Veiled] = {}
         self.names = defaultdict[bytes, set[bytes]](set)  # of those, by folder
         self._homes: dict[bytes, tuple[bytes, bytes]] = {}  # each one's hidden folder and drafts
@@ -62,11 +64,15 @@ class Veil:
         self._bases: dict[bytes, bytes] = {}  # of the outermost: the earliest run's
         for folder in folders:
             self._load(folder)
+        self.has_links = any(stat.S_ISLNK(file.mode) for file in self.files.values())
+        self._old_inodes: set[int] = set()
         for path, base in sorted(self._bases.items()):
             for inner in (base, *half_files.within(base)):
                 os.makedirs(folder_of(place := self.at(path) + inner[len(base) :]), exist_ok=True)
                 with contextlib.suppress(FileExistsError):
                     duplicate(inner, place)
+                self.has_links |= stat.S_ISLNK((found := os.lstat(inner)).st_mode)
+                self._old_inodes.add(found.st_ino)
 
     def top(self, path: bytes) -> bytes:
         """The outermost veiled path among this and its folders, if there is one."""
@@ -81,10 +87,31 @@ class Veil:
         own = (x for x in self._drafts.values() if path.startswith(x + b"/"))
         return path.removeprefix(next(own, b""))
 
+    def resolve(self, path: bytes, *, follows: bool) -> bytes | None:
+        """As the kernel would for the rerun, if that leads by a veiled link."""
+        real, parts, links, is_met = b"", path.split(b"/")[::-1], 0, False
+        while parts:
+            if (part := parts.pop()) in (b"", b".", b".."):
+                real = folder_of(real) if part == b".." else real
+                continue
+            place = self.at(own := self.meant(real + b"/" + part))
+            is_followed = (bool(parts) or follows) and links < _MOST_LINKS
+            is_met |= is_followed and place != own and any(map(os.path.islink, (own, place)))
+            if is_followed and os.path.islink(place):
+                parts += (target := os.readlink(place)).split(b"/")[::-1]
+                real, links = b"" if target.startswith(b"/") else real, links + 1
+            else:
+                real = own
+        return real if is_met else None
+
+    def note_taken(self, path: bytes) -> None:
+        self.taken.add(path)
+        _add_name(self._homes[path][0] + _TAKEN, path)
+
     def base(self, path: bytes) -> bytes:
         """The file that the lost run had found there, if any."""
         places = (self._bases[x] + path[len(x) :] for x in upwards(path) if x in self._bases)
-        return next(filter(os.path.isfile, places), b"")
+        return next((x for x in places if os.path.isfile(x) or os.path.islink(x)), b"")
 
     def within(self, folder: bytes) -> list[bytes]:
         return sorted(self.names.get(folder, ()))
@@ -124,12 +151,12 @@ class Veil:
 
     def prepare(self, path: bytes, *, is_written: bool) -> None:
         """For a call that may make its draft, or write to it."""
-        place, base = self.at(path), self.base(path)
+        place = self.at(path)
         if self.top(path) == path:
             os.makedirs(folder_of(place), exist_ok=True)
-        if is_written and base and os.path.lexists(place) and os.path.samefile(base, place):
-            os.unlink(place)
-            copy(base, place)
+        if is_written and os.path.isfile(place) and os.lstat(place).st_ino in self._old_inodes:
+            copy(place, own := b"%s/%s" % (self._homes[self.top(path)][1], _COPY))
+            os.rename(own, place)
 
     def open_the_way(self, path: bytes) -> list[bytes]:
         """Gives its folders that were veiled. Now the other names in them are, one by one."""
@@ -196,7 +223,9 @@ class Veil:
                 self._bases[path] = base
 
 
-def write(folder: bytes, files: list[Veiled]) -> None:
+def write(folder: bytes, files: list[Veiled], taken: list[bytes]) -> None:
+    for path in taken:
+        _add_name(folder + _TAKEN, path)
     with open(folder + _LIST, "xb") as listing:
         listing.write(msgspec.msgpack.encode(files))
         listing.flush()

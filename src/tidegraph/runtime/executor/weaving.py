@@ -19,9 +19,12 @@ from tidegraph.runtime.executor import veils
 from tidegraph.runtime.executor.holding import Holding
 from tidegraph.runtime.executor.veils import BASE, Veiled
 
-_LARGEST_COPY: Final = 64 << 20  # of an old file that was written in place
+_LARGEST_COPY: Final = 1 << 30  # of an old file that was written in place
 _MOST_MOVED: Final = 100_000  # names in old folders
-_OF_OLD_FILES: Final = How.REMOVE, How.MOVE, How.EMPTY, How.EDIT
+
+
+class Unveilable(Exception):
+    """Undoing these paths would take them from everybody."""
 
 
 class Weaver:
@@ -34,31 +37,24 @@ class Weaver:
         self._writes = Counter[bytes]()
         for change in (x for x in changes if x.how not in (How.REMOVE, How.LIST)):
             self._writes[change.path] += 1 + change.rewrites
-        olds = (x.number for x in changes if x.how in _OF_OLD_FILES and not x.is_cache)
-        self._last_of_old = max(olds, default=0)
         self._left: dict[bytes, Veiled] = {}
         self._unfinished: set[bytes] = set()  # among those
         self._absent: dict[bytes, int] = {}  # with the numbers of the changes that took them
         self._sources: set[bytes] = set()  # among those, of moves
         self._half_from = math.inf  # the number of the first change that is unfinished
-        self._is_possible = True
+        self._obstacles: list[bytes] = []
+        self._taken: list[bytes] = []
         self._places: dict[bytes, bytes] = {}
-
-    def has_sequel(self, change: Change) -> bool:
-        """The run went on to change an old file, as by removing the input of this one."""
-        return self._is_lost and change.number < self._last_of_old
 
     def note_left(self, change: Change, path: bytes, found: os.stat_result) -> None:
         """A step takes that back, in the file that is now at this path."""
-        is_in_place, is_a_link = change.how in (How.EMPTY, How.EDIT), stat.S_ISLNK(found.st_mode)
-        if is_in_place and (path != change.path or found.st_nlink > 1):
-            self._is_possible = False  # a copy would part it from its other name
+        is_in_place = change.how in (How.EMPTY, How.EDIT)
         is_open = change.how in (How.MAKE, How.EMPTY) and stat.S_ISREG(change.mode)
-        is_open &= not change.after
-        is_too_large = is_in_place and found.st_size > _LARGEST_COPY
-        if change.is_cache or is_open or is_too_large or (is_a_link and os.path.isdir(path)):
+        if change.is_cache or (is_open and not change.after):
             self._unfinished.add(path)
             self._half_from = min(self._half_from, math.inf if change.is_cache else change.number)
+        elif is_in_place and (found.st_nlink > 1 or found.st_size > _LARGEST_COPY):
+            self._obstacles.append(path)  # a copy would part it from its other name, or take long
         sight = half_files.as_sight(found)
         closed = max((change.after or change.before or sight).changed, sight.modified)
         file = Veiled(
@@ -69,36 +65,34 @@ class Weaver:
             adds=change.adds or change.how is How.EDIT,
             is_in_place=is_in_place,
             is_a_result=self._is_lost and change.how is not How.MOVE,
-            has_sequel=self.has_sequel(change) and not change.before,
             was_read=found.st_atime_ns > closed,
             is_array=path in self._arrays,
         )
-        self._left.setdefault(path, file)
+        self._left.setdefault(path, file).is_in_place |= is_in_place
+
+    def note_taken(self, path: bytes) -> None:
+        """The run had finished it, and it has gone."""
+        self._taken += [path] * self._is_lost
 
     def note_absent(self, change: Change, path: bytes) -> None:
-        """A step puts this back. A link would lead elsewhere from a second place."""
-        if stat.S_ISLNK(change.mode):
-            self._is_possible &= path not in self._left
-            self._half_from = 0
-        elif not (change.is_cache or os.path.lexists(path)):
+        """A step puts this back."""
+        if not (change.is_cache or os.path.lexists(path)):
             self._absent.setdefault(path, change.number)
             self._sources.update([path] * (change.how is How.MOVE))
 
     def weave(self, will_be_there: Callable[[bytes], object]) -> list[bytes]:
-        """Gives the unfinished paths in veiled folders, which must go. Raises ``OSError``."""
+        """Gives the unfinished paths in veiled folders, which must go. Raises ``OSError`` too."""
         trees = (
             (x, *itertools.islice(half_files.within(x), _MOST_MOVED)) for x in self.moved_folders
         )
         moved = {path for tree in trees for path in tree} - self._left.keys()
-        if not self._is_possible or len(moved) >= _MOST_MOVED:
-            return []
+        if self._obstacles or len(moved) >= _MOST_MOVED:
+            raise Unveilable(*self._obstacles or self.moved_folders)
         for path, found in ((x, os.lstat(x)) for x in moved):
             self._left[path] = Veiled(path, found.st_mode, half_files.as_sight(found), writes=0)
         files = {x: y for x, y in self._left.items() if self._unfinished.isdisjoint(upwards(x))}
         doomed = [x for x in self._left if x not in files and files.keys() & upwards(x)]
-        # An input that went as an unfinished file was written may be in no file that stays.
-        needed = {y for x, n in self._absent.items() if n > self._half_from for y in upwards(x)}
-        for path in sorted(filter(will_be_there, self._absent.keys() - needed)):
+        for path in sorted(filter(will_be_there, self._absent)):
             if os.path.isdir(folder_of(path) or b"/") and not files.keys() & upwards(path):
                 files[path] = Veiled(path, was_moved=path in self._sources)
         lists = defaultdict[bytes, list[Veiled]](list)
@@ -110,9 +104,17 @@ class Weaver:
             with contextlib.suppress(FileNotFoundError):
                 file.accessed = os.lstat(path).st_atime_ns
             lists[place.removesuffix(BASE + path)] += [file] * (path in files)
+        if self._taken and not self.holding.folders:
+            near = next(x for x in upwards(self._taken[0]) if os.path.isdir(folder_of(x) or b"/"))
+            self.holding.put(near, BASE[1:], _nothing)
         for folder in self.holding.folders:
-            veils.write(folder, lists[folder])
+            veils.write(folder, lists[folder], self._taken)
         return sorted(doomed, reverse=True)
+
+    def inputs_at_risk(self) -> list[bytes]:
+        """They went as an unfinished file was written, so may be in no file that stays."""
+        late = (x for x, number in self._absent.items() if number > self._half_from)
+        return [x for x in late if x not in self._sources and os.path.isfile(self.at(x))]
 
     def top(self, path: bytes) -> bytes:
         """The outermost that is veiled, or else the path itself."""
