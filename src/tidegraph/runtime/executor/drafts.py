@@ -4,9 +4,9 @@ That is done in one step, once the rerun has *caught up* with a file: it has wri
 the lost run had, and closed it. So others find at least what they could have found before. What the
 rerun never makes is taken away only as it succeeds.
 
-A file is *disputed*, and the task fails, if somebody else has changed it under its draft, has taken
-away what the rerun delivers again, or is known to have read what the rerun then made otherwise. Only
-a file's access time can say so. So a run reads its own files without setting that, where it can.
+A file is *disputed*, and the task fails, if somebody else has changed it under its draft, has
+taken what the rerun delivers again, or has read what the rerun then made otherwise. Only a file's
+access time can say that. So a run reads its own files without setting it, where it can.
 """
 
 import contextlib
