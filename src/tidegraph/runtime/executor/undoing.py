@@ -205,8 +205,8 @@ class Undoing:
         with self._opened:
             try:
                 self._await_lease()
-                doomed: list[Callable[[], object]]
-                doomed = [partial(_remove, x) for x in self._weaver.weave(self._picture.look)]
+                unfinished = self._weaver.weave(self._picture.look, self._rewound)
+                doomed: list[Callable[[], object]] = [partial(_remove, x) for x in unfinished]
                 for step in itertools.chain(self._steps, self._contents, doomed):
                     self._await_lease()
                     step()

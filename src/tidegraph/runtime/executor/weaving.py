@@ -80,17 +80,25 @@ class Weaver:
             self._absent.setdefault(path, change.number)
             self._sources.update([path] * (change.how is How.MOVE))
 
-    def weave(self, will_be_there: Callable[[bytes], object]) -> list[bytes]:
-        """Gives the unfinished paths in veiled folders, which must go. Raises ``OSError`` too."""
+    def weave(
+        self, will_be_there: Callable[[bytes], object], rewound: Container[int]
+    ) -> list[bytes]:
+        """Gives the unfinished paths in veiled folders, which must go.
+
+        The steps put back the contents of the ``rewound`` inodes. Raises ``OSError`` too.
+        """
         trees = (
             (x, *itertools.islice(half_files.within(x), _MOST_MOVED)) for x in self.moved_folders
         )
         moved = {path for tree in trees for path in tree} - self._left.keys()
-        if self._obstacles or len(moved) >= _MOST_MOVED:
-            raise Unveilable(*self._obstacles or self.moved_folders)
+        if len(moved) >= _MOST_MOVED:
+            raise Unveilable(*self.moved_folders)
         for path, found in ((x, os.lstat(x)) for x in moved):
             self._left[path] = Veiled(path, found.st_mode, half_files.as_sight(found), writes=0)
         files = {x: y for x, y in self._left.items() if self._unfinished.isdisjoint(upwards(x))}
+        linked = [x for x, y in files.items() if y.sight and y.sight.inode in rewound]
+        if obstacles := [*self._obstacles, *(x for x in linked if not files[x].is_in_place)]:
+            raise Unveilable(*obstacles)
         doomed = [x for x in self._left if x not in files and files.keys() & upwards(x)]
         for path in sorted(filter(will_be_there, self._absent)):
             if os.path.isdir(folder_of(path) or b"/") and not files.keys() & upwards(path):
