@@ -686,7 +686,7 @@ class _Recorder:
             [debt.path for debt in excused if debt.left_as],
             [] if has_returned else written[-_MOST_NAMED:],
             has_log=self._log.has_begun,
-            has_kept=bool(self._log.kept.folders),
+            has_kept=bool(self._log.kept.folders or (drafts and drafts.veil.old_inodes)),
             has_unclosed=bool(self._log.unclosed),
             disputed=[*drafts.veil.disputed][:_MOST_NAMED] if drafts else [],
             unrevealed=unrevealed[:_MOST_NAMED],

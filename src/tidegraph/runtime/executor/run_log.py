@@ -113,6 +113,7 @@ class RunLog:
         self._emptied: set[bytes] = set()  # or removed, and it has no turn at them now
         self._companions: set[bytes] = set()
         self._bases: dict[bytes, Change] = {}  # see ``take_over``
+        self._borrowed: dict[bytes, int] = {}  # old inodes, which a veil has under their old names
         self._names = Counter[bytes]()  # by folder of its own, at any depth
         self._listings: dict[bytes, tuple[int, int]] = {}  # each one's descriptor and inode
         self._listed: set[bytes] = set()  # names in those, of which there is no more to say
@@ -286,6 +287,7 @@ class RunLog:
         if (found := _look(path)) and found.st_nlink > 1:
             self._listed.discard(path)
             self.files.pop(path, None)
+            self._borrowed[path] = found.st_ino
 
     def added_again(self, file: Written, writes: int, before: Sight, size: int) -> None:
         """Likewise for an old file, of which only so many bytes are the run's."""
@@ -414,6 +416,7 @@ class RunLog:
     def _unlink(self, path: bytes, found: os.stat_result) -> Plan | None:
         self._payments.wrote(path, is_afresh=True)
         is_own, file = self.is_own(path), self.files.get(path)
+        is_own |= file is None and self._borrowed.get(path) == found.st_ino
         if not (is_own or _is_data(found)):
             return None
         wants_turn = not (stat.S_ISDIR(found.st_mode) or path.startswith(self._cache))

@@ -65,14 +65,14 @@ class Veil:
         for folder in folders:
             self._load(folder)
         self.has_links = any(stat.S_ISLNK(file.mode) for file in self.files.values())
-        self._old_inodes: set[int] = set()
+        self.old_inodes: set[int] = set()  # of what the lost runs had found
         for path, base in sorted(self._bases.items()):
             for inner in (base, *half_files.within(base)):
                 os.makedirs(folder_of(place := self.at(path) + inner[len(base) :]), exist_ok=True)
                 with contextlib.suppress(FileExistsError):
                     duplicate(inner, place)
                 self.has_links |= stat.S_ISLNK((found := os.lstat(inner)).st_mode)
-                self._old_inodes.add(found.st_ino)
+                self.old_inodes.add(found.st_ino)
 
     def top(self, path: bytes) -> bytes:
         """The outermost veiled path among this and its folders, if there is one."""
@@ -154,7 +154,7 @@ class Veil:
         place = self.at(path)
         if self.top(path) == path:
             os.makedirs(folder_of(place), exist_ok=True)
-        if is_written and os.path.isfile(place) and os.lstat(place).st_ino in self._old_inodes:
+        if is_written and os.path.isfile(place) and os.lstat(place).st_ino in self.old_inodes:
             copy(place, own := b"%s/%s" % (self._homes[self.top(path)][1], _COPY))
             os.rename(own, place)
 
