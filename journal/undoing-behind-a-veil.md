@@ -42,7 +42,8 @@ All are from real clusters on a busy machine.
 | The tester's five forms of V171: a later job, a listing, an earlier job, the same graph, another user | All right. Four were silently wrong |
 | 56 kills of `cdo`, `ncap2` and `tar` | All right |
 | 150 random programs, each killed once | All right. No finished file changed for others |
-| 130 more, each killed twice | 129 right. One raised, having added to an old file and then rewritten it. One other met V191, before its fix |
+| 230 more, each killed twice, after the fixes of V191 and T230 | 221 right, and 8 raised. One added a line twice, since removing a file of a moved folder could not be undone. That is fixed |
+| 130 before those, each killed twice | 129 right. One raised, having added to an old file and then rewritten it. One other met V191, before its fix |
 
 ## The price
 
