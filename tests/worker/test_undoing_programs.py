@@ -4,6 +4,7 @@ Each call is planned by the real ``RunLog``, and its news is lost or kept as a d
 """
 
 import contextlib
+import ctypes
 import os
 import random
 import time
@@ -12,7 +13,7 @@ import pytest
 
 from tests.faults.half_writers import tree
 from tidegraph.protocol.begun import ASIDE_FILES, ChangeLog, How, Run, Stage
-from tidegraph.runtime.executor import run_log
+from tidegraph.runtime.executor import run_log, system_calls, tracing
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.run_log import Call, RunLog
 from tidegraph.runtime.executor.system_calls import Kind
@@ -149,3 +150,12 @@ def test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost(
             error.add_note(f"seed {seed}")
             raise
     assert len(failures) < len(seeds) / 100, failures
+
+
+def test_a_call_whose_thread_is_killed_as_it_returns_is_not_taken_to_have_failed():
+    tracer, thread = object.__new__(tracing.Tracer), os.getpid()  # whose registers cannot be read
+    tracer._machine = machine = system_calls.machine()
+    tracer._registers = (ctypes.c_long * machine.registers)(*[-1] * machine.registers)
+    tracer._span, tracer._altered = tracing._span_of(tracer._registers), {}
+    tracer._followed = {thread: tracing.Stop(thread, machine.calls["mkdirat"], [])}
+    assert tracer._stopped(thread, 0, tracing._AT_A_CALL) is None

@@ -165,7 +165,8 @@ class Tracer:
             return self._entered(thread)
         if number == _AT_A_CALL:
             if (stop := self._followed.get(thread)) is not None:
-                _ptrace(_GET_REGISTERS, thread, _GENERAL, self._span)
+                if _ptrace(_GET_REGISTERS, thread, _GENERAL, self._span):
+                    return None  # it has been killed, and its call may have succeeded
                 stop.result = self._registers[self._machine.result]
                 if former := self._altered.pop(thread, None):
                     for register, value in former.items():
