@@ -2005,3 +2005,10 @@ Since that review, `failures.py` and `deadlines.py` are restored as it proposes,
 | `test_what_no_recorder_sees_of_a_refused_folder` | It is now `test_what_no_hook_sees_of_a_refused_folder`. It allowed the right answer or an error, and had two expected failures. It now demands the right answer without tracing, and the error with it | Stricter |
 | `test_a_restarted_scheduler_does_not_uncover_its_file_to_a_lingering_process` | Its untraced worker now needs `--read-only /` to run an analyst's code | As strict. More is readable, and the cluster file must still be hidden |
 | `test_missing_folders_are_fenced_too` | A write without a recorder now leaves a witness, as one with a recorder did. The fence must hold exactly that, where it had to be empty | As strict: no draft may be left |
+
+## Undoing behind a veil
+
+| Check | The change | Why |
+|---|---|---|
+| `test_files_that_a_later_job_has_seen_stay` | The script reads the unseen file with `O_NOATIME`. Its assertions are the same | It demanded that a file which the script had read be drawn again with no error, which is V171. `test_veiled_files.py` demands the error |
+| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` | The veil is lifted before the old assertions. Before that, each veiled path must be as the run left it. A run that wrote an old file of two names must instead be left untouched, with that file named (N222) | Only the rerun sees the undoing |

@@ -178,7 +178,6 @@ def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path
     first.exception(PATIENCE)
 
 
-@open_bug("V171: only tasks' looks are seen")
 def test_so_can_the_script(client, tmp_path, gate):
     def draw():
         if not split.exists():
@@ -214,7 +213,6 @@ def test_a_program_may_work_in_a_folder_that_a_lost_run_had_made(client, tmp_pat
     expect(not healthy.exception(PATIENCE) and (out / "b").exists(), "its file was not written")
 
 
-@open_bug("V171: only a later job's look at the file itself is on record")
 @pytest.mark.parametrize("how", ["by a listing", "begun earlier"])
 def test_any_job_that_has_skipped_a_file_can_count_on_it(client, tmp_path, gate, how):
     def convert():
@@ -308,6 +306,100 @@ def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     rig.start_scheduler()
     rig.add_worker()
     expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
+
+
+UNCONFINED = pytest.param(
+    False, marks=open_bug("V190: the access time may be the task's own doing")
+)
+
+
+@pytest.mark.parametrize("is_confined", [True, UNCONFINED])
+def test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid(request, is_confined):
+    def draw():
+        if not split.exists():
+            split.write_text(os.urandom(8).hex())
+        subprocess.check_output(["cat", split])
+        gate()
+
+    if is_confined:
+        (rig := request.getfixturevalue("rig")).start(1)
+        if "Not confined: tasks can reach all" in rig.messages():
+            pytest.skip("this machine cannot confine tasks")
+    client = rig.client if is_confined else request.getfixturevalue("client")
+    folder = rig.folder if is_confined else request.getfixturevalue("tmp_path")
+    split, gate = folder / "split", Gate(folder)
+    future = client.submit(draw)
+    gate.executor()
+    time.sleep(0.05)  # for the file system's clock
+    read = split.read_text()
+    kill_at(gate)
+    expect(future.exception(PATIENCE) or split.read_text() == read, "another has been drawn")
+
+
+def test_a_link_to_a_folder_stays_for_others(client, tmp_path, gate, tmp_path_factory):
+    def link():
+        if (tmp_path / "lost").exists():
+            rerun()
+        latest.symlink_to(tmp_path)
+        gate()
+
+    latest, rerun = tmp_path / "latest", Gate(tmp_path_factory.mktemp("rerun"))
+    future = client.submit(link)
+    gate.executor()
+    (tmp_path / "lost").touch()
+    kill_at(gate)
+    rerun.executor()
+    is_there = latest.exists()
+    rerun.open()
+    future.result(PATIENCE)
+    expect(is_there, "it was missing meanwhile")
+
+
+def test_an_output_that_was_taken_away_is_not_made_again_for_want_of_a_mark(client, tmp_path, gate):
+    def deliver():
+        if not mark.exists():
+            out.write_text("1")
+            mark.touch()
+        gate()
+
+    out, mark = tmp_path / "out", tmp_path / "mark"
+    future = client.submit(deliver)
+    gate.executor()
+    out.unlink()
+    kill_at(gate)
+    expect(future.exception(PATIENCE) or not out.exists(), "it was delivered twice")
+
+
+@open_bug("N220: a run that cannot be undone owes its finished files too")
+def test_a_task_may_note_each_copied_file_in_a_database(client, tmp_path, crash):
+    def copy():
+        for day in "ab":
+            if not query(path, f"select * from done where day = '{day}'"):
+                (tmp_path / day).write_text(day)
+                query(path, f"insert into done values ('{day}')")
+            crash()
+
+    query(path := tmp_path / "db", "create table done (day)")
+    expect(not (error := client.submit(copy).exception(PATIENCE)), str(error))
+
+
+@open_bug("N222: a copy would part the file from its other name")
+def test_a_task_may_add_to_a_file_of_two_names(client, tmp_path, crash):
+    def add():
+        with path.open("a") as file:
+            file.write(" new")
+        crash()
+
+    (path := tmp_path / "old").write_text("old")
+    os.link(path, tmp_path / "twin")
+    expect(not (error := client.submit(add).exception(PATIENCE)), str(error))
+    assert path.read_text() == "old new"
+
+
+@open_bug("N221: the top of a folder for data has a .tidegraph")
+def test_each_name_at_the_top_of_a_folder_for_data_may_be_removed(tmp_path):
+    subprocess.run([sys.executable, "-m", "tidegraph", "share", tmp_path], check=True)
+    expect(not any(map(Path.is_dir, tmp_path.iterdir())), "os.remove would raise for a folder")
 
 
 ON_A_SMALL_DISK = """

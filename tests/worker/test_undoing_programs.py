@@ -4,6 +4,7 @@ Each call is planned by the real ``RunLog``, and its news is lost or kept as a d
 """
 
 import contextlib
+import ctypes
 import os
 import random
 import time
@@ -12,11 +13,13 @@ import pytest
 
 from tests.faults.half_writers import tree
 from tidegraph.protocol.begun import ASIDE_FILES, ChangeLog, How, Run, Stage
-from tidegraph.runtime.executor import run_log
+from tidegraph.runtime.executor import run_log, system_calls, tracing
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.run_log import Call, RunLog
 from tidegraph.runtime.executor.system_calls import Kind
 from tidegraph.runtime.executor.undoing import SetAside, Undoing
+from tidegraph.runtime.executor.veils import Veil
+from tidegraph.runtime.executor.weaving import Unveilable
 
 FILES = ["a", "b", "c", "d/x", "d/y", "e/x", "d/f/x", "e/f/y"]
 FOLDERS = ["d", "e", "d/f", "e/f"]
@@ -86,7 +89,7 @@ class Program:
 
 
 def play(top, seed):
-    """Gives whether it was undone."""
+    """Gives whether it was undone, or is left for having written an old file of two names."""
     chance = random.Random(seed)
     top.mkdir()
     for name in (x for x in FOLDERS + FILES if chance.random() < 0.4):
@@ -97,9 +100,23 @@ def play(top, seed):
         program.run()
     program.log.close()
     left, aside = tree(top), SetAside()
-    log = ChangeLog(1, "ada", Run(1, 0, 1), 1, time.time(), stage=Stage.LOST)
+    kept = program.log.kept.folders
+    log = ChangeLog(1, "ada", Run(1, 0, 1), 1, time.time(), stage=Stage.LOST, kept=kept)
     changes = [change for change in program.recorded.values() if change.how is not How.VOID]
-    settled = Undoing(log, changes, aside, bool).settle()
+    try:
+        settled = Undoing(log, changes, aside, bool).settle()
+    except Unveilable as error:
+        assert tree(top) == left and all(os.stat(x).st_nlink > 1 for x in error.args)
+        return True
+    finished = {x: y for x, y in tree(top).items() if left.get(x) == y}
+    veil = Veil(settled.veils)
+    assert all(
+        os.path.relpath(x, bytes(top)).decode() in finished
+        for x, y in veil.files.items()
+        if y.sight
+    )
+    assert not any(os.path.lexists(x) for x, y in veil.files.items() if not y.sight)
+    veil.reveal(b"")
     saved = [x for folder in aside.holding.folders for x in os.walk(folder + b"/" + ASIDE_FILES)]
     contents = [open(b"%s/%s" % (at, x), "rb").read() for at, _, names in saved for x in names]  # noqa: SIM115
     now = tree(top)
@@ -133,3 +150,12 @@ def test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost(
             error.add_note(f"seed {seed}")
             raise
     assert len(failures) < len(seeds) / 100, failures
+
+
+def test_a_call_whose_thread_is_killed_as_it_returns_is_not_taken_to_have_failed():
+    tracer, thread = object.__new__(tracing.Tracer), os.getpid()  # whose registers cannot be read
+    tracer._machine = machine = system_calls.machine()
+    tracer._registers = (ctypes.c_long * machine.registers)(*[-1] * machine.registers)
+    tracer._span, tracer._altered = tracing._span_of(tracer._registers), {}
+    tracer._followed = {thread: tracing.Stop(thread, machine.calls["mkdirat"], [])}
+    assert tracer._stopped(thread, 0, tracing._AT_A_CALL) is None

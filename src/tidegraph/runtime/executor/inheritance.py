@@ -8,6 +8,8 @@ import time
 from collections.abc import Callable, Hashable
 from typing import Final
 
+from msgspec.structs import replace
+
 from tidegraph.protocol.begun import (
     Aside,
     BegunFile,
@@ -23,11 +25,12 @@ from tidegraph.protocol.begun import (
     Stage,
     Start,
 )
-from tidegraph.runtime.executor import holding
+from tidegraph.runtime.executor import holding, veils
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.left_files import UnfinishedFile, listed
 from tidegraph.runtime.executor.recording import Account
 from tidegraph.runtime.executor.undoing import SetAside, Undoing, Unmended
+from tidegraph.runtime.executor.weaving import Unveilable
 
 _MOST_NAMED: Final = 100
 _MOST_DEBTS: Final = 5000  # that are saved of one run: the earliest, which are skipped first
@@ -50,6 +53,25 @@ class RemovedFile(UnfinishedFile):
             f"this run did without {listed(self.args)}, so the files that it wrote may be short: "
             "an earlier run of this task had moved or removed it, and could not be undone. "
             "`tidegraph aside` may get it back"
+        )
+
+
+class DisputedFile(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"somebody else has read, changed or taken {listed(self.args)} as an earlier run of "
+            "this task left it, and this run has made it anew, so the two may disagree. "
+            "`tidegraph aside` gets the earlier one back. Have the task call "
+            "tidegraph.keep_files() once such a file is finished"
+        )
+
+
+class SharedFile(UnfinishedFile):
+    def __str__(self) -> str:
+        return (
+            f"an earlier run of this task changed {listed(self.args)}, which cannot be undone "
+            "without others missing it, so the task was not run again. Check its files, and have "
+            "it call tidegraph.keep_files() once such a file is finished"
         )
 
 
@@ -76,6 +98,7 @@ class Inheritance:
 
     def forget(self) -> None:
         self.debts: list[Debt] = []
+        self.veils: list[bytes] = []
         self.has_records = False  # which only its return can end
 
     def receive(self, call: int) -> list[BegunFile]:
@@ -83,12 +106,19 @@ class Inheritance:
         heard = self._teller.ask(Event.INHERITS, call=call)
         self.has_records = bool(heard.logs)
         arrays = {file.path for file in heard.left if file.start is Start.PARTIAL}
+        earlier = [x for log, _ in heard.logs if log.is_undone for x in log.kept]
+        veiled = {file.path for folder in earlier for file in veils.read(folder)}
         for log, changes in heard.logs:
             reasons = [os.fsdecode(change.path) for change in changes if change.how is How.UNKNOWN]
             if reasons and log.stage is not Stage.RAISED and not heard.repeats:
                 raise UnwatchedRun(reasons[0])
-            is_settled = log.stage is Stage.SETTLED
-            self.debts += log.debts if is_settled else self._settle(log, changes, arrays)
+            if log.stage is not Stage.SETTLED:
+                self._settle(log, changes, arrays, veiled)
+            else:
+                self.debts += log.debts
+                self.veils += log.kept if log.is_undone else []
+        if self._unwatched and (left := [x.path for own in self.veils for x in veils.read(own)]):
+            raise SharedFile(*map(os.fsdecode, left))  # since nothing could hide them
         return heard.left
 
     def admit_blindness(self, run: Run) -> None:
@@ -103,8 +133,10 @@ class Inheritance:
 
     def conclude(self, account: Account) -> None:
         """The run has returned. Raises if it has skipped what an earlier one did."""
-        if left := [os.fsdecode(debt.path) for debt in account.owed if debt.left_as]:
-            raise UnfinishedFile(*left)
+        if account.disputed:
+            raise DisputedFile(*map(os.fsdecode, account.disputed))
+        if left := [debt.path for debt in account.owed if debt.left_as] + account.unrevealed:
+            raise UnfinishedFile(*map(os.fsdecode, left))
         if removed := [os.fsdecode(debt.path) for debt in account.owed if debt.was_removed]:
             raise RemovedFile(*removed)
         if account.owed:
@@ -115,24 +147,27 @@ class Inheritance:
                 aside.put(path)
         self._report(aside)
 
-    def _settle(self, log: ChangeLog, changes: list[Change], arrays: set[bytes]) -> list[Debt]:
+    def _settle(
+        self, log: ChangeLog, changes: list[Change], arrays: set[bytes], veiled: set[bytes]
+    ) -> None:
         aside = SetAside()
         self._teller.ask(Event.UNDOES, about=Settlement(log.id))
         try:
-            settled = Undoing(log, changes, aside, self._await_lease, arrays).settle()
+            settled = Undoing(log, changes, aside, self._await_lease, arrays, veiled).settle()
+        except Unveilable as error:
+            raise SharedFile(*map(os.fsdecode, error.args)) from None
         except Unmended as error:
             paths = {os.fsdecode(x.path): None for x in changes if x.how is not How.FOREIGN}
             raise UnfinishedFile(*paths) from error.__cause__
         finally:
             self._report(aside)
         debts = settled.debts[-_MOST_DEBTS:] if settled.is_undone else settled.debts[:_MOST_DEBTS]
-        about = Settlement(
-            log.id, settled.is_undone, debts, settled.taken[-_MOST_DEBTS:], settled.unseen
-        )
+        about = replace(settled, debts=debts, taken=settled.taken[-_MOST_DEBTS:])
         self._teller.put(Event.SETTLES, about)
         if settled.is_undone:
             holding.discard(log.kept)
-        return settled.debts
+        self.debts += settled.debts
+        self.veils += settled.veils
 
     def _report(self, aside: SetAside) -> None:
         if not aside.paths:

@@ -28,6 +28,7 @@ from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import holding, near_modules, programs, recording, system_calls
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.debts import Payments
+from tidegraph.runtime.executor.drafts import Drafts
 from tidegraph.runtime.executor.file_news import Teller
 from tidegraph.runtime.executor.file_watch import Use
 from tidegraph.runtime.executor.journal import (
@@ -66,11 +67,13 @@ from tidegraph.runtime.executor.recording import (
     Updates,
     Watch,
 )
-from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
+from tidegraph.runtime.executor.rerouting import Rerouting
+from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written, is_a_draft
 from tidegraph.runtime.executor.sights import Sights
 from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 from tidegraph.runtime.executor.tracing import Stop, Tracer
 from tidegraph.runtime.executor.unseen_paths import Reads
+from tidegraph.runtime.executor.veils import Veil
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
 _SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
@@ -145,6 +148,12 @@ def _follow_lifeline(lifeline: int) -> int:
     return own
 
 
+def _is_owned_file(path: bytes) -> bool:
+    with contextlib.suppress(OSError):
+        return stat.S_ISREG((found := os.lstat(path)).st_mode) and found.st_uid == os.geteuid()
+    return False
+
+
 class _Recorder:
     def __init__(self, executor: int, descriptors: Descriptors) -> None:
         self._journal = Journal(descriptors.journal)
@@ -170,7 +179,8 @@ class _Recorder:
     def serve(self) -> None:
         pause, due = _FIRST_PAUSE, 0.0
         while True:
-            is_looking = (self._log.unclosed or self._log.updated) and not self._is_stopping()
+            is_writing = self._log.unclosed or self._log.updated or self._has_drafts()
+            is_looking = is_writing and not self._is_stopping()
             stops = self._tracer.wait(max(due - time.monotonic(), 0) if is_looking else None)
             if not (stops and all(map(self._only_asks, stops))):
                 self._words[WOKEN] = 1
@@ -204,8 +214,13 @@ class _Recorder:
         self._following: dict[int, dict[int, tuple[Written, bool]]] = {}  # and whether it appends
         self._cut: set[Written] = set()  # open as a process was killed
         self._awaited_appends = 0
+        self._rerouting: Rerouting | None = None
+        self._veils_software = False
         self._minds_news = payments.since < math.inf
         self._contested, self._is_superseded, self._is_reported = b"", False, False
+
+    def _has_drafts(self) -> bool:
+        return bool(self._rerouting and self._rerouting.drafts.by_path)
 
     def _is_stopping(self) -> bool:
         """Or it has ended. Whatever is closed from then on may not be finished."""
@@ -256,29 +271,44 @@ class _Recorder:
     def _decode(self, stop: Stop, shape: system_calls.Shape | None) -> Call | None:
         if stop.number < 0 or (shape and shape.kind is Kind.NEW_ROOT):
             raise PermissionError
-        if shape is None:
+        if shape and shape.kind is Kind.LIST and self._rerouting:
+            self._rerouting.route_listing(stop)
+        if shape is None or shape.kind is Kind.LIST:
             return None
-        kind, flags = shape.kind, stop.arguments[shape.flags] if shape.flags >= 0 else 0
-        flags = NO_FOLLOW if stop.number == self._calls.get("lstat") else flags
+        kind: Kind = shape.kind
+        flags = stop.arguments[shape.flags] if shape.flags >= 0 else 0
+        flags = flags if shape.follows else NO_FOLLOW
         mode = stop.arguments[shape.mode] & 0o177777 if shape.mode >= 0 else 0
         if kind is Kind.MKNOD and stat.S_IFMT(mode) not in (0, stat.S_IFREG):
             return None
         if kind in (Kind.CREAT, Kind.TRUNCATE, Kind.MKNOD):
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
+        is_minded = kind is Kind.OPEN and not flags & WRITING and self._reads.minds(flags)
+        routed = Call(kind, b"", b"", flags & 0xFFFFFFFF | os.O_NOATIME * is_minded, mode & 0o7777)
+        if self._rerouting:
+            if (rerouted := self._reroute(self._rerouting, stop, shape, routed)) is None:
+                return None
+            kind, flags, routed = rerouted.kind, rerouted.flags, rerouted
+        if kind is Kind.TOUCH or (kind is Kind.OPEN and flags & os.O_PATH):
+            return None
         is_a_look = kind is Kind.LOOK or (kind is Kind.OPEN and not flags & WRITING)
-        if is_a_look and kind is Kind.OPEN and self._reads.minds(flags):
+        if is_minded:
             opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
             self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
+            if opened and self._log.is_own(opened) and _is_owned_file(opened):
+                self._tracer.alter(stop, {shape.flags: flags | os.O_NOATIME})  # see ``drafts``
         if is_a_look and self._near and not self._missed:
             self._judge(self._near, stop, shape)
         if is_a_look and not (self._left.watched or self._minds_news or self._sights.folders):
             return None
-        path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
-        source = self._tracer.path(stop, *shape.source) if shape.source else b""
+        path, source = (
+            (routed.path, routed.source) if routed.path else self._paths(stop, shape, is_a_look)
+        )
         if path is None or source is None:
             return None
-        is_ours = _OURS in path or _OURS in source or _BYTECODE in path + b"/"
+        is_ours = _OURS in path or (_OURS in source and not is_a_draft(source))
+        is_ours |= _BYTECODE in path + b"/"
         is_ours |= path.startswith(_NO_FILES) and not path.startswith(b"/proc/%d/fd/" % stop.thread)
         follows = kind is Kind.LOOK or (
             kind is Kind.OPEN and not flags & (os.O_EXCL | os.O_NOFOLLOW)
@@ -300,6 +330,38 @@ class _Recorder:
         if is_a_look and self._sights.folders and not (is_ours or self._log.is_own(path)):
             self._sights.note(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
+
+    def _paths(
+        self, stop: Stop, shape: system_calls.Shape, is_a_look: bool
+    ) -> tuple[bytes | None, bytes | None]:
+        path = self._tracer.path(stop, *shape.path, _SOFTWARE if is_a_look else ())
+        return path, self._tracer.path(stop, *shape.source) if shape.source else b""
+
+    def _reroute(
+        self, rerouting: Rerouting, stop: Stop, shape: system_calls.Shape, call: Call
+    ) -> Call | None:
+        """None if it touches only drafts."""
+        veil, but = rerouting.veil, _SOFTWARE if call.is_a_look and not self._veils_software else ()
+
+        def both(at: tuple[int, int], *, follows: bool) -> tuple[bytes, bytes | None]:
+            """What the kernel would find, and what the run means."""
+            path = self._tracer.path(stop, *at, but)
+            if path and follows and os.path.islink(path) and not path.startswith(_NO_FILES):
+                path = os.path.realpath(path)
+            whole = veil.has_links and self._tracer.last_whole
+            meant = veil.resolve(whole, follows=follows) if whole else None
+            return path or b"", meant or (path and veil.meant(path))
+
+        try:
+            path, meant = both(shape.path, follows=call.follows)
+            source, meant_source = both(shape.source, follows=False) if shape.source else (b"", b"")
+            if meant is None or meant_source is None:
+                return call
+            call = call._replace(path=meant, source=meant_source)
+            return rerouting.route(stop, shape, call, (path, source))
+        except OSError as error:
+            self._tracer.answer(stop, -(error.errno or errno.EIO))
+            return None
 
     def _judge(self, near: Near, stop: Stop, shape: system_calls.Shape) -> None:
         real = self._tracer.path(stop, *shape.path, _SOFTWARE)
@@ -412,6 +474,7 @@ class _Recorder:
             self._steps += min(_STEPS, (now - self._stepped_at) * _STEPS_A_SECOND)
             self._stepped_at = now
         follow = any(stop.thread in x for x in (self._plans, self._long_shots, self._following))
+        follow |= bool(self._rerouting and self._rerouting.follows(stop.thread))
         self._tracer.release(stop, follow=follow)
 
     def _entering(self, stop: Stop) -> None:
@@ -452,6 +515,8 @@ class _Recorder:
                 self._note_open()
             elif file and appends and stop.number in (self._calls["write"], self._calls["writev"]):
                 self._log.appended(file, max(result, 0))
+        if self._rerouting and not self._is_stopping():
+            self._rerouting.returned(thread, result, has_closed=stop.number == self._calls["close"])
         self._send()
         self._release(stop)
 
@@ -468,6 +533,8 @@ class _Recorder:
 
             self._log.note_open(is_open, opened.is_locked)
             self._log.note_unlocking(opened.is_locked)
+        if self._rerouting and self._has_drafts() and not self._is_stopping():
+            self._rerouting.drafts.publish_ready()
 
     def _note_start(self) -> None:
         self._catch_up()
@@ -488,6 +555,8 @@ class _Recorder:
         self._long_shots.pop(thread, None)
         if plan := self._plans.pop(thread, None):
             plan.done(True)  # for all that we know
+        if self._rerouting:
+            self._rerouting.ended(thread, was_killed=was_killed)
         if was_killed:
             self._cut |= self._log.unclosed
         elif thread in self._tracer.processes:
@@ -519,8 +588,7 @@ class _Recorder:
                 self._cache, self._run = request.cache, request.run
                 self._watched = frozenset(map(os.fsdecode, request.watched))
                 self._sights = Sights(self._teller, request.filling)
-                self._reset(Payments(request.debts))
-                self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
+                return self._watch(request)
             case Fenced():
                 self._witnesses = witnesses.Excuses(request.by_folder)
             case Updates():
@@ -554,11 +622,37 @@ class _Recorder:
                 return has_outlets
             case HasUnclosed():
                 self._note_open()
-                return bool(self._log.unclosed)
+                return bool(self._log.unclosed) or self._has_drafts()
         return True
+
+    def _watch(self, request: Watch) -> Account:
+        try:
+            veil = Veil(request.veils, request.run[:2])
+        except (OSError, msgspec.DecodeError):
+            return Account(
+                unrevealed=[x.path for x in request.debts[:_MOST_NAMED]] or request.veils
+            )
+        self._reset(payments := Payments(request.debts, veil.at))
+        self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
+        self._veils_software = any(path.startswith(_SOFTWARE) for path in veil.files)
+        if veil.files or veil.disputed or veil.taken:
+            drafts = Drafts(veil, self._tracer.processes, payments, lambda: self._log, self._commit)
+            self._rerouting = Rerouting(drafts, self._tracer)
+            self._send()
+        return Account()
+
+    def _commit(self) -> int:
+        """Like ``_send``, for a change that the recorder makes on the run's behalf."""
+        self._words[NOTED] = self._run.assignment
+        self._act()
+        error = self._send()
+        self._await_lease()
+        return error
 
     def _keep(self, paths: list[bytes]) -> bool:
         log = self._log
+        if self._rerouting:
+            self._rerouting.drafts.keep(paths)
         if paths:
             log.forget(paths)
             return not self._send()
@@ -576,19 +670,28 @@ class _Recorder:
     def _account(self, report: Report) -> Account:
         if report.run != self._run:
             return Account()
+        drafts, has_returned = self._rerouting and self._rerouting.drafts, report.has_returned
+        self._payments.has_heard |= report.is_connected
+        unrevealed = drafts.conclude() if drafts and has_returned else []
+        owed, excused = self._payments.outstanding() if has_returned else ([], [])
+        written = [x.path for x in self._log.files.values() if not x.change.is_cache]
+        if drafts and not has_returned:
+            drafts.fail()
+            written[:0] = [path for path, file in drafts.veil.files.items() if file.sight]
+        elif drafts and not (owed or unrevealed or drafts.veil.disputed):
+            unrevealed = drafts.reveal_the_rest()
         self._send()
         self._is_reported = True
-        self._payments.has_heard |= report.is_connected
-        owed, excused = self._payments.outstanding() if report.has_returned else ([], [])
-        written = [x.path for x in self._log.files.values() if not x.change.is_cache]
         return Account(
             self._left.summary(),
             os.fsencode(self._left.misread or ""),
             self._contested,
             owed[:_MOST_NAMED],
             [debt.path for debt in excused if debt.left_as],
-            [] if report.has_returned else written[-_MOST_NAMED:],
+            [] if has_returned else written[-_MOST_NAMED:],
             has_log=self._log.has_begun,
-            has_kept=bool(self._log.kept.folders),
+            has_kept=bool(self._log.kept.folders or (drafts and drafts.veil.old_inodes)),
             has_unclosed=bool(self._log.unclosed),
+            disputed=[*drafts.veil.disputed][:_MOST_NAMED] if drafts else [],
+            unrevealed=unrevealed[:_MOST_NAMED],
         )

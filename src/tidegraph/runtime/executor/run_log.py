@@ -20,11 +20,12 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.core.files.records import folder_of, upwards
+from tidegraph.graph.recipes.anchors import HOME
 from tidegraph.protocol.begun import MOST_CHANGES, BegunFile, Change, Changes, How, Sight, Start
 from tidegraph.runtime import change_lists, half_files
 from tidegraph.runtime.executor.debts import Payments
 from tidegraph.runtime.executor.holding import Holding
-from tidegraph.runtime.executor.system_calls import Kind
+from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
 
 _LISTED_FROM: Final = 32  # names in a new folder
 _LARGEST_COPY: Final = 4 << 20
@@ -33,6 +34,7 @@ _MOST_PATH_BYTES: Final = 2 << 20
 _SETTLING_SECONDS: Final = 0.01  # for an open that we do not follow
 _TICK_SECONDS: Final = 2  # within which a file system may give two writes one time
 _NO_REPLACE: Final = 1  # of a rename's flags
+_DRAFTS: Final = re.compile(rb"/%s[^/]*(?:/[^/]*)?veil-\w+-\d+/" % re.escape(HOME.encode()))
 
 
 class Call(NamedTuple):
@@ -48,6 +50,19 @@ class Call(NamedTuple):
         if self.kind is Kind.OPEN:
             return bool(self.flags & os.O_EXCL and self.flags & os.O_CREAT)
         return self.kind in (Kind.MKDIR, Kind.LINK, Kind.SYMLINK)
+
+    @property
+    def is_a_look(self) -> bool:
+        """It changes no name and no contents."""
+        is_a_read = self.kind is Kind.OPEN and not self.flags & WRITING
+        return is_a_read or self.kind in (Kind.LOOK, Kind.TOUCH)
+
+    @property
+    def follows(self) -> bool:
+        """A link at the end of its path."""
+        if self.kind is Kind.OPEN:
+            return not self.flags & (os.O_EXCL | os.O_NOFOLLOW)
+        return self.kind in (Kind.LOOK, Kind.TOUCH) and not self.flags & NO_FOLLOW
 
 
 @dataclass(slots=True, eq=False)
@@ -97,6 +112,8 @@ class RunLog:
         self.is_blind = False
         self._emptied: set[bytes] = set()  # or removed, and it has no turn at them now
         self._companions: set[bytes] = set()
+        self._bases: dict[bytes, Change] = {}  # see ``take_over``
+        self._borrowed: dict[bytes, int] = {}  # old inodes, which a veil has under their old names
         self._names = Counter[bytes]()  # by folder of its own, at any depth
         self._listings: dict[bytes, tuple[int, int]] = {}  # each one's descriptor and inode
         self._listed: set[bytes] = set()  # names in those, of which there is no more to say
@@ -234,6 +251,56 @@ class RunLog:
                 own.is_there = True
                 self.unclosed.add(own)
 
+    def answer_for(self, folder: bytes, start: Start) -> None:
+        """An earlier run was filling it, so it is unfinished unless this one returns."""
+        mark = half_files.describe(os.fsdecode(folder), start)
+        self._begun[folder], self.must_wait = mark, True
+
+    def take_over(self, path: bytes, base: bytes, mode: int, **more: Any) -> Written:
+        """The run is to make again what an earlier one left. ``base`` is what that one found."""
+        before = None if stat.S_ISDIR(mode) else half_files.sight_at(path)
+        if base:
+            was = before or half_files.sight_at(base)
+            removal = Change(0, How.REMOVE, path, before=was, mode=mode, kept=base)
+            self._bases[path] = self._add(removal)
+        if (file := self._new(path, mode, **{"before": before, **more})) is None:
+            file = self.files[path] = Written(path, self._add(Change(0, How.MAKE, path, mode=mode)))
+        file.is_there = True
+        if stat.S_ISDIR(mode):
+            self._mark(file, Start.FOLDER)
+        return file
+
+    def took_over(self, file: Written, writes: int, *, is_open: bool, is_shared: bool) -> None:
+        """Its draft has taken the place of the earlier run's file, or been added to that."""
+        if is_shared:
+            self._add(Change(0, How.FOREIGN, file.path))
+        if self.files.get(file.path) is file:
+            after = None if is_open else half_files.sight_at(file.path)
+            holds = file.change.holds and bool(is_open or (after and after.size))
+            self._revise(file, before=None, after=after, holds=holds, rewrites=max(writes - 1, 0))
+            self.unclosed.update([file] * is_open)
+            self._shrink(file)
+            self._disown_if_linked(file.path)
+
+    def _disown_if_linked(self, path: bytes) -> None:
+        """That draft was a link to an old file, so what is done to it from now on is recorded."""
+        if (found := _look(path)) and found.st_nlink > 1:
+            self._listed.discard(path)
+            self.files.pop(path, None)
+            self._borrowed[path] = found.st_ino
+
+    def added_again(self, file: Written, writes: int, before: Sight, size: int) -> None:
+        """Likewise for an old file, of which only so many bytes are the run's."""
+        self.give_back(file)
+        change = Change(0, How.EDIT, file.path, before=before, added=size, rewrites=writes - 1)
+        self.files[file.path] = Written(file.path, self._add(change), is_there=True)
+
+    def give_back(self, file: Written) -> None:
+        """It has not taken that file over after all."""
+        if change := self._bases.pop(file.path, None):
+            self._post(replace(change, how=How.VOID))
+        self._void(file)
+
     def close(self) -> list[BegunFile]:
         """Gives the files that are on record as unfinished."""
         for descriptor, _ in self._listings.values():
@@ -306,6 +373,7 @@ class RunLog:
             self.must_wait = True
 
     def _reopen(self, file: Written, *, empties: bool, holds: bool) -> None:
+        self._revise(file, rewrites=file.change.rewrites + 1)
         change = file.change
         if change.how is How.EDIT:
             return
@@ -334,7 +402,8 @@ class RunLog:
     def _link(self, call: Call) -> Plan | None:
         """Whatever is later done through another name for an old file is done to that file."""
         plan = self._make(call.path, stat.S_IFLNK | 0o777, source=call.source or call.path)
-        if plan is None or not call.source or self.is_own(call.source):
+        is_own = self.is_own(call.source) and not is_a_draft(call.source)
+        if plan is None or not call.source or is_own:
             return plan
 
         def done(has_succeeded: bool) -> None:
@@ -347,6 +416,7 @@ class RunLog:
     def _unlink(self, path: bytes, found: os.stat_result) -> Plan | None:
         self._payments.wrote(path, is_afresh=True)
         is_own, file = self.is_own(path), self.files.get(path)
+        is_own |= file is None and self._borrowed.get(path) == found.st_ino
         if not (is_own or _is_data(found)):
             return None
         wants_turn = not (stat.S_ISDIR(found.st_mode) or path.startswith(self._cache))
@@ -379,6 +449,7 @@ class RunLog:
             is_closed = mover is None or mover not in self.unclosed
             after = half_files.as_sight(moved) if is_closed else None
             both: dict[str, Any] = {"before": found and half_files.as_sight(found), "after": after}
+            both["rewrites"] = target.change.rewrites + 1 if target and target.is_own else 0
             arrival = self._new(path, moved.st_mode | stat.S_IRGRP, source=source, **both, **turn)
             self._restore_name(path, target)
         else:
@@ -430,6 +501,8 @@ class RunLog:
                 self.unclosed.add(arrival)
             self._gone(source, mover)
             self._shrink(arrival)
+            if is_a_draft(source):
+                self._disown_if_linked(path)
             return
         inner = source + b"/"
         for own in [source] * bool(mover) + [
@@ -453,7 +526,8 @@ class RunLog:
             self._listings[own] = self._listings[own][0], -1  # its list has the former names
 
     def is_own(self, path: bytes) -> bool:
-        return path in self._listed or (path in self.files and self.files[path].is_own)
+        is_made = path in self._listed or (path in self.files and self.files[path].is_own)
+        return is_made or is_a_draft(path)
 
     def _new(self, path: bytes, mode: int, *, is_new: bool = True, **more: Any) -> Written | None:
         """None if its folder is missing, and no other run can have made that."""
@@ -575,6 +649,11 @@ class RunLog:
         self._listings = {x: (n, i * (n != file.listing)) for x, (n, i) in self._listings.items()}
         file.listing, file.change = -1, self._add(file.change)
         return None
+
+
+def is_a_draft(path: bytes) -> bool:
+    """See ``veils``."""
+    return bool(_DRAFTS.search(path))
 
 
 def _look(path: bytes) -> os.stat_result | None:

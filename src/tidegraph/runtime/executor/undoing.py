@@ -6,6 +6,9 @@ rename into a hidden folder. Nothing is touched that anybody else has changed si
 All the steps are first tried on a picture of the disk. If one is impossible, none is made, and the
 run's files are its task's debts. If the disk then refuses one, those before it are taken back.
 Contents are put back last, since only a rename can be taken back.
+
+Others may count on what it had finished. So those paths are veiled first, and the steps are made
+behind the veil, where only the task's next run looks. See ``veils``.
 """
 
 import contextlib
@@ -34,8 +37,10 @@ from tidegraph.protocol.begun import (
     Stage,
 )
 from tidegraph.runtime import change_lists, half_files
+from tidegraph.runtime.executor import veils
 from tidegraph.runtime.executor.debts import as_built
-from tidegraph.runtime.executor.holding import Holding
+from tidegraph.runtime.executor.holding import Holding, discard
+from tidegraph.runtime.executor.weaving import Weaver
 
 _NEW_FOLDER: Final = b"new"  # in place of a real path
 _SLACK_SECONDS: Final = 3.0  # between two machines' clocks
@@ -57,17 +62,21 @@ class SetAside:
         self.paths: list[bytes] = []
         self._count = itertools.count()
 
-    def put(self, path: bytes, how: Callable[[bytes, bytes], object] = os.rename) -> bytes:
-        def once(path: bytes, place: bytes) -> None:
+    def put(
+        self, path: bytes, how: Callable[[bytes, bytes], object] = os.rename, near: bytes = b""
+    ) -> bytes:
+        """``near`` stands for it, if its folder may be missing."""
+
+        def once(_: bytes, place: bytes) -> None:
             if os.path.lexists(place):
                 raise FileExistsError(place)
             how(path, place)
 
         try:
-            place = self.holding.put(path, ASIDE_FILES + path, once)
+            place = self.holding.put(near or path, ASIDE_FILES + path, once)
         except (FileExistsError, NotADirectoryError):  # the run had used that name twice
             place = self.holding.put(
-                path, b"%s/%d%s" % (ASIDE_FILES, next(self._count), path), once
+                near or path, b"%s/%d%s" % (ASIDE_FILES, next(self._count), path), once
             )
         self.paths.append(path)
         return place
@@ -125,9 +134,13 @@ class Undoing:
         aside: SetAside,
         await_lease: Callable[[], None],
         arrays: Container[bytes] = (),
+        veiled: Container[bytes] = (),
     ) -> None:
-        """Each of Zarr's ``arrays`` is a folder that counts as one file."""
-        self._arrays = arrays
+        """Each of Zarr's ``arrays`` is a folder that counts as one file.
+
+        The ``veiled`` paths are an earlier run's, and stay so.
+        """
+        self._arrays, self._veiled = arrays, veiled
         self._log, self._aside, self._await_lease = log, aside, await_lease
         seen = [x for x in changes if half_files.is_in_sight(x.path, x.place)]
         self._unseen = sorted({x.place.disk for x in changes} - {x.place.disk for x in seen})
@@ -159,9 +172,11 @@ class Undoing:
         self._debts: list[Debt] = []
         self._taken: list[bytes] = []
         self._emptied: list[bytes] = []  # where those are now
+        self._weaver = Weaver(self._changes, arrays, is_lost=log.stage is not Stage.RAISED)
+        self._at = self._weaver.at
 
     def settle(self) -> Settlement:
-        """Raises ``Unmended``."""
+        """Raises ``Unmended``, or ``Unveilable`` with nothing changed."""
         with contextlib.suppress(_Impossible, OSError):
             if self._is_incomplete:
                 raise _Impossible
@@ -171,10 +186,13 @@ class Undoing:
             slack = max(map(self._slack, self._changes), default=0.0) + _TICK_SECONDS
             since = 0.0 if self._has_traces else self._log.began - slack
             debts = [
-                x._replace(since=since, until=self._log.time, is_put_back=os.path.isfile(x.path))
+                x._replace(
+                    since=since, until=self._log.time, is_put_back=os.path.isfile(self._at(x.path))
+                )
                 for x in self._debts
             ]
-            return Settlement(self._log.id, True, debts, self._taken, self._unseen)
+            hidden = self._weaver.holding.folders
+            return Settlement(self._log.id, True, debts, self._taken, self._unseen, hidden)
         if self._log.stage is Stage.UNDOING:  # and that was cut short
             raise Unmended
         self._picture, self._rewound = _Picture(), {}
@@ -186,11 +204,14 @@ class Undoing:
         count = len(self._aside.paths)
         with self._opened:
             try:
-                for step in itertools.chain(self._steps, self._contents):
+                self._await_lease()
+                unfinished = self._weaver.weave(self._picture.look, self._rewound)
+                doomed: list[Callable[[], object]] = [partial(_remove, x) for x in unfinished]
+                for step in itertools.chain(self._steps, self._contents, doomed):
                     self._await_lease()
                     step()
             except OSError as error:
-                if not (self._ways_back or self._has_rewritten):
+                if not (self._ways_back or self._has_rewritten or self._weaver.holding.folders):
                     raise
                 with contextlib.suppress(OSError):
                     for step in () if self._has_rewritten else reversed(self._ways_back):
@@ -198,10 +219,20 @@ class Undoing:
                     del self._aside.paths[
                         len(self._aside.paths) if self._has_rewritten else count :
                     ]
+                    discard([] if self._has_rewritten else self._weaver.holding.folders)
                 raise Unmended from error
+        for path in self._weaver.inputs_at_risk():
+            with contextlib.suppress(OSError):
+                self._put_aside(path, veils.duplicate)
         for folder in self._emptied:  # or a program that is working in one would write there
             with contextlib.suppress(OSError):
                 os.rmdir(folder)
+
+    def _note_left(self, change: Change, found: os.stat_result) -> None:
+        """Unless the run had removed it again."""
+        path = self._picture.real(change.path)
+        if path and not path.startswith((_NEW_FOLDER, *self._log.kept)):
+            self._weaver.note_left(change, path, found)
 
     def _read(self, listing: Change) -> None:
         """If its end may be missing, a name that it lacks may be the run's or anybody's."""
@@ -213,7 +244,8 @@ class Undoing:
         self._listed.update(change.number for change in changes)
         if self._log.may_grow:
             known = self._foreign.union(change.path for change in self._changes)
-            self._is_incomplete |= not known.issuperset(half_files.within(listing.path))
+            there = half_files.within(listing.path)
+            self._is_incomplete |= not all(x in known or x in self._veiled for x in there)
 
     def _counted_on(self, sights: list[Change]) -> dict[bytes, int]:
         """A file that was written in one go is kept. Any other stays with all the rest.
@@ -264,12 +296,18 @@ class Undoing:
             if found and found.st_size and change.adds and (real := self._picture.real(path)):
                 debt = debt._replace(built=as_built(real, found.st_size))
             self._debts.append(debt)
+        is_unmade = change.source and self._picture.look(change.source)  # by a rename
+        if found is None and change.after and not (is_unmade or change.is_cache):
+            self._weaver.note_taken(path)
         if found is None or (change.before and self._is_as(change.before, found)):
             return  # the call was never made
         if stat.S_ISDIR(found.st_mode) and stat.S_ISDIR(change.mode):
             if path not in self._foreign and self._picture.is_empty(path):  # or it is another's too
+                self._note_left(change, found)
                 self._take_away(path, self._put_empty)
                 self._taken.append(path)
+            elif path in self._veiled and path not in self._foreign:
+                return
             elif path in self._arrays:
                 raise _Impossible
             else:
@@ -277,18 +315,21 @@ class Undoing:
             return
         if stat.S_ISDIR(found.st_mode) or self._is_others(change, found):
             raise _Impossible
-        self._take_away(path, self._aside.put)
+        self._note_left(change, found)
+        self._take_away(path, self._put_aside)
 
     def _unremove(self, change: Change, found: os.stat_result | None) -> None:
         assert change.before is not None
         if stat.S_ISDIR(change.mode):
             if found is None:
+                self._weaver.note_absent(change, change.path)
                 self._picture.put(change.path, _NEW_FOLDER)
                 self._steps.append(partial(self._make_folder, change))
             elif not stat.S_ISDIR(found.st_mode):
                 raise _Impossible
         elif found is None and change.kept and change.path not in self._foreign:
             os.lstat(change.kept)
+            self._weaver.note_absent(change, change.path)
             self._owe(change)
             self._rename(change.kept, change.path, is_folder=False)
         elif found is None or not self._is_as(change.before, found):
@@ -316,6 +357,11 @@ class Undoing:
             found.st_ino in self._written or self._is_as(change.before, found)
         ):
             raise _Impossible
+        self._weaver.note_absent(change, change.source)
+        if not stat.S_ISDIR(found.st_mode):
+            self._note_left(change, found)
+        elif not is_remade:
+            self._weaver.moved_folders.add(self._picture.real(change.path) or b"")
         self._rename(change.path, change.source, is_folder=stat.S_ISDIR(found.st_mode))
 
     def _unwrite(self, change: Change, found: os.stat_result | None) -> None:
@@ -336,6 +382,7 @@ class Undoing:
                 raise _Impossible
         elif before.size:
             raise _Impossible
+        self._note_left(change, found)
         real = change.how is How.EDIT and self._picture.real(change.path)
         self._owe(change, as_built(real, size) if real else None)
         copies = found.st_size > 0 and found.st_ino not in self._copied
@@ -354,7 +401,8 @@ class Undoing:
 
     def _prepare(self, change: Change, data: bytes, *, copies: bool) -> None:
         """While it has that name."""
-        file = self._opened.enter_context(open(change.path, "r+b", buffering=0))  # noqa: SIM115
+        place = self._at(change.path)
+        file = self._opened.enter_context(open(place, "r+b", buffering=0))  # noqa: SIM115
 
         def copy(_: bytes, place: bytes) -> None:
             with open(place, "xb") as own:
@@ -362,7 +410,7 @@ class Undoing:
                 shutil.copyfileobj(file, own)
 
         if copies:
-            self._ways_back.append(partial(os.unlink, self._aside.put(change.path, copy)))
+            self._ways_back.append(partial(os.unlink, self._put_aside(change.path, copy)))
         self._contents.append(partial(self._put_back, change, file.fileno(), data))
 
     def _put_back(self, change: Change, descriptor: int, data: bytes) -> None:
@@ -435,18 +483,24 @@ class Undoing:
                             self._aside.put(path, partial(_link_from, change.kept))
                     yield Debt(path, 0, False, was_removed=True)
 
+    def _put_aside(self, path: bytes, how: Callable[[bytes, bytes], object] = os.rename) -> bytes:
+        return self._aside.put(path, lambda _, to: how(self._at(path), to), self._weaver.top(path))
+
     def _put_empty(self, folder: bytes) -> bytes:
-        self._emptied.append(self._aside.spare_place(folder, os.rename))
+        top, place = self._weaver.top(folder), self._at(folder)
+        self._emptied.append(self._aside.spare_place(top, lambda _, to: os.rename(place, to)))
         return self._emptied[-1]
 
     def _take_away(self, path: bytes, put: Callable[[bytes], bytes]) -> None:
         self._picture.put(path, None)
-        self._steps.append(lambda: self._ways_back.append(partial(os.rename, put(path), path)))
+        self._steps.append(
+            lambda: self._ways_back.append(partial(os.rename, put(path), self._at(path)))
+        )
 
     def _rename(self, source: bytes, target: bytes, *, is_folder: bool) -> None:
         def rename() -> None:
-            os.rename(source, target)
-            self._ways_back.append(partial(os.rename, target, source))
+            os.rename(self._at(source), self._at(target))
+            self._ways_back.append(partial(os.rename, self._at(target), self._at(source)))
 
         if not self._picture.look(folder_of(target) or b"/"):
             raise _Impossible
@@ -454,10 +508,10 @@ class Undoing:
         self._steps.append(rename)
 
     def _make_folder(self, change: Change) -> None:
-        os.mkdir(change.path)
-        self._ways_back.append(partial(os.rmdir, change.path))
+        os.mkdir(place := self._at(change.path))
+        self._ways_back.append(partial(os.rmdir, place))
         with contextlib.suppress(OSError):  # some file systems have no modes
-            os.chmod(change.path, stat.S_IMODE(change.mode))
+            os.chmod(place, stat.S_IMODE(change.mode))
 
     def _within(self, folder: bytes) -> Iterator[bytes]:
         real = self._picture.real(folder) or folder
@@ -490,6 +544,10 @@ class Undoing:
     def _slack(self, change: Change) -> float:
         """Only a machine's own disk has the clock that its worker has."""
         return 0.0 if half_files.place_of(os.fsdecode(change.path)).disk else _SLACK_SECONDS
+
+
+def _remove(path: bytes) -> None:
+    os.rmdir(path) if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink(path)
 
 
 def _link_from(kept: bytes, _: bytes, place: bytes) -> None:
