@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 FILE = "history.jsonl"
 LARGE_CLIENT = "large-client"  # begins the name of an analyst who submits only large graphs

@@ -17,7 +17,7 @@ import numpy as np
 import xxhash
 
 from tidegraph import current_task
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 Seen = dict[str, set[int]]  # for each random task upstream, the values that got this far
 Traced = tuple[Seen, bytes]  # and padding

@@ -18,6 +18,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## The design
 
 - [Splitting state from I/O: what others do, and what we took](state-and-io.md)
+- [Moving the source's files](moving-the-files.md)
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)
 - [Exchanges: an all-to-all as one thing](exchange.md)

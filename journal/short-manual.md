@@ -133,10 +133,10 @@ Tests in `tests/faults/`: `test_writers.py` and `test_remote_writers.py` kill a 
 
 | To | Change | Test in |
 |---|---|---|
-| Add an option or annotation for tasks, like `timeout=` | `client/client.py` and `client/submission.py` take it, and `graph/dask/adapter.py` reads annotations. `graph/compile/compiler.py` puts it in `Submit` (`protocol/jobs.py`). `core/scheduler/safety/lifecycle.py` checks it, `core/scheduler/model/graph.py` keeps it, `core/scheduler/safety/orders.py` puts it in `Assign` (`protocol/control.py`), and `core/worker/running.py` acts on it. If it needs a clock or the executor, it goes on in `Execute` (`protocol/worker_io.py`) to `runtime/worker/slot.py` and `sim/model/executor.py` | `tests/client/` |
+| Add an option or annotation for tasks, like `timeout=` | `client/client.py` and `client/submission.py` take it, and `integrations/dask/adapter.py` reads annotations. `client/compile/compiler.py` puts it in `Submit` (`protocol/jobs.py`). `core/scheduler/safety/lifecycle.py` checks it, `core/scheduler/model/graph.py` keeps it, `core/scheduler/safety/orders.py` puts it in `Assign` (`protocol/control.py`), and `core/worker/running.py` acts on it. If it needs a clock or the executor, it goes on in `Execute` (`protocol/worker_io.py`) to `runtime/worker/slot.py` and `sim/model/executor.py` | `tests/client/` |
 | Change which worker gets a task, or keep tasks to some workers | See Placement. What a worker says of itself is `WorkerHello` in `protocol/wire.py`, which `runtime/scheduler/sessions/workers.py` turns into a stimulus for `core/scheduler/safety/membership.py` | `tests/scheduler/` |
-| Change whose turn it is, or limit a user | `core/scheduler/policy/crews.py`, `core/scheduler/policy/fairness.py` and `core/scheduler/policy/limits.py`. Graphs are admitted in `core/scheduler/safety/lifecycle.py`. A user's limits are not settings: they go from `cli/users.py` to `net/auth/users.py`, and `runtime/scheduler/sessions/members.py` posts them in `ClientJoined` and `UserChanged` (`protocol/scheduler_io.py`), to be kept in `core/scheduler/model/parties.py` | `tests/scheduler/`, `sim/checks/shares.py` |
-| Change the order of a graph's own tasks | `graph/order/numbering.py` | `tests/graph/` |
+| Change whose turn it is, or limit a user | `core/scheduler/policy/assigning/crews.py`, `core/scheduler/policy/sharing/fairness.py` and `core/scheduler/policy/capacity/limits.py`. Graphs are admitted in `core/scheduler/safety/lifecycle.py`. A user's limits are not settings: they go from `cli/users.py` to `net/auth/users.py`, and `runtime/scheduler/sessions/members.py` posts them in `ClientJoined` and `UserChanged` (`protocol/scheduler_io.py`), to be kept in `core/scheduler/model/parties.py` | `tests/scheduler/`, `sim/checks/shares.py` |
+| Change the order of a graph's own tasks | `integrations/dask/numbering.py` | `tests/graph/` |
 | Change what is copied against a death | See Checkpoints | `tests/scheduler/`, `tests/faults/` |
 | Keep checkpoints on another kind of storage | `runtime/checkpoints/`. The path goes from `runtime/scheduler/process.py`, in `Welcome` (`protocol/wire.py`), to `runtime/worker/incarnation.py`, and `runtime/worker/protection.py` hides it from tasks | `tests/faults/` |
 | Change retries, or add a way to fail | `core/scheduler/safety/reports.py` decides, `Ending` in `protocol/jobs.py` names it, and `client/endings.py` words it, as one of `errors.py` | `scenarios/` |
@@ -149,10 +149,10 @@ Tests in `tests/faults/`: `test_writers.py` and `test_remote_writers.py` kill a 
 | Pass on more of what a task says, like its prints and warnings | `runtime/executor/printing.py` makes a `Printed` (`protocol/wire.py`), which bypasses both cores, and `client/notices.py` shows it | `tests/client/` |
 | Change how values travel | From whom, and when to give up: `core/worker/fetching.py`. The bytes: `net/transfer/frames.py`, with `net/transfer/server.py` and `net/transfer/fetcher.py` at its ends. `net/transfer/sealing.py` encrypts them, and the threads of `net/transfer/porters.py` move large values. The relay does not use those frames: `net/transfer/relay.py` asks, `runtime/scheduler/sessions/relay.py` passes on, and `runtime/worker/incarnation.py` answers. Clients fetch both ways too (`client/gather.py`) | `tests/net/` |
 | Encode a new type of value | `values/codec.py`, or `values/foreign.py` if it only pickles badly. Fingerprints follow from the bytes | `tests/values/`, `tests/fuzz/` |
-| Follow a new release of Dask | `graph/dask/`. The names of its writers are in `graph/writes/writers.py`. Compare its array optimiser with `graph/dask/layers/selection.py` and its shuffles with `graph/rewrites/`, and raise `NEWEST_DASK` in `graph/dask/releases.py` | `make test-dask`, `.ci/dask-versions` |
-| Run another of Dask's all-to-all operations as an exchange | A module in `graph/rewrites/` builds its tasks, and a hook in `client/exchanges.py` has Dask call it. The compiler and the cores need no change | `tests/rewrites/` |
-| Make another writer safe | Name it in `graph/writes/writers.py`, and plan it in `graph/writes/files.py` or `graph/writes/tables.py`. For a file that only one process may write: `graph/writes/file_targets.py` and `client/file_savers.py` | `tests/faults/test_writers.py` |
-| Carry another library's settings to tasks | `graph/recipes/settings.py` | `tests/client/test_settings.py` |
+| Follow a new release of Dask | `integrations/dask/`. The names of its writers are in `integrations/writers/writers.py`. Compare its array optimiser with `integrations/dask/layers/selection.py` and its shuffles with `graph/rewrites/`, and raise `NEWEST_DASK` in `integrations/dask/releases.py` | `make test-dask`, `.ci/dask-versions` |
+| Run another of Dask's all-to-all operations as an exchange | A module in `graph/rewrites/` builds its tasks, and a hook in `integrations/in_client/exchanges.py` has Dask call it. The compiler and the cores need no change | `tests/rewrites/` |
+| Make another writer safe | Name it in `integrations/writers/writers.py`, and plan it in `integrations/writers/files.py` or `integrations/writers/tables.py`. For a file that only one process may write: `integrations/writers/file_targets.py` and `client/file_savers.py` | `tests/faults/test_writers.py` |
+| Carry another library's settings to tasks | `usercode/settings.py` | `tests/client/test_settings.py` |
 | Show a new figure on a job's page | `protocol/reports.py`, filled by `runtime/scheduler/jobs/record.py` and drawn by `dashboard/static/job.js`. Workers' figures come in `Activity` (`protocol/wire.py`), from `runtime/worker/activity.py`. Keep them bounded: the scheduler pays nothing by the task | `tests/dashboard/` |
 | Show a new figure | `protocol/views.py`, filled by `core/scheduler/views.py`. A worker's own figures come in `Pong` (`protocol/control.py`), from `core/worker/machine.py` to `core/scheduler/safety/membership.py`. Then `cli/tables.py` for `status`, `dashboard/metrics.py` for Prometheus, or `dashboard/overview.py` and `dashboard/static/panels.js` | `tests/cli/`, `tests/dashboard/` |
 | Add a command | `cli/operate.py`, listed in `cli/__init__.py`. If it asks the scheduler: a `Query` in `protocol/wire.py`, sent by `cli/remote.py` and answered by `runtime/scheduler/sessions/queries.py`. If it changes anything, that posts a stimulus (`protocol/scheduler_io.py`) for `core/scheduler/machine.py`, which `sim/cluster/scheduler.py` and `sim/cluster/forgery.py` must know too. `sim/generate/faults.py` sends it at random, and `eventlog/story_of_scheduler.py` words it | `tests/cli/` |
@@ -259,42 +259,42 @@ Tests in `tests/faults/`: `test_writers.py` and `test_remote_writers.py` kill a 
 The client gives each task a *place* (`graph/order/plan.py`), such that neighbours share data. The workers' slots
 form a ring that divides the places evenly, so in a stencil each worker keeps a band and needs few peers, whoever
 comes or goes. A ready task's *home* is the worker with most of its input bytes, with a bonus for the one that the
-plan names (`core/scheduler/policy/affinity.py`). Quick tasks on small values have none.
+plan names (`core/scheduler/policy/placement/affinity.py`). Quick tasks on small values have none.
 
 Each worker takes roots from a *stretch* of its own, so it combines its own results. One that runs out splits the
 longest. When much is held, only the lowest roots are given out, and those that have run far ahead of the oldest
-unfinished task are held back (`core/scheduler/policy/stretches.py`).
+unfinished task are held back (`core/scheduler/policy/placement/stretches.py`).
 
-When several graphs have work, each keeps to a *crew* of workers (`core/scheduler/policy/crews.py`). A worker serves
+When several graphs have work, each keeps to a *crew* of workers (`core/scheduler/policy/assigning/crews.py`). A worker serves
 the graphs that it has a part of, by their users' fair clocks. It joins another only if that one lags by a *toll*,
 which grows with its crew, or if it would otherwise idle. So a small job stays on one machine and moves nothing. A graph that
 has piled up a tenth of a worker's memory moves on, unless it has nearly as much everywhere. An exchange whose splits are on
 at most half of the workers is merged by those, and others help only as far as the holders' links allow.
 
-Work is given out in *blocks* (`core/scheduler/policy/blocks.py`). A block starts from ready tasks, and grows by
+Work is given out in *blocks* (`core/scheduler/policy/assigning/blocks.py`). A block starts from ready tasks, and grows by
 every reader that waits only for that worker, which is assigned *ahead*, until it fills a window of time. A task
 with side effects ends its block. While a worker has more to do, it holds back its reports of small values for up
-to half a window. A small graph, and a large one's last tasks, go ahead of others' queues (`core/scheduler/policy/prompting.py`).
+to half a window. A small graph, and a large one's last tasks, go ahead of others' queues (`core/scheduler/policy/assigning/prompting.py`).
 
 While some workers idle, those whose queues are not moving are asked to hand half back
-(`core/scheduler/policy/balance.py`). A graph stays on workers with one Python and one set of libraries, so they
-can be upgraded a few at a time (`core/scheduler/policy/environments.py`). Tasks that need *resources* wait in
-queues of their own, and a worker is given no more of them than it could run at once (`core/scheduler/policy/resources.py`).
+(`core/scheduler/policy/assigning/balance.py`). A graph stays on workers with one Python and one set of libraries, so they
+can be upgraded a few at a time (`core/scheduler/policy/placement/environments.py`). Tasks that need *resources* wait in
+queues of their own, and a worker is given no more of them than it could run at once (`core/scheduler/policy/sharing/resources.py`).
 A graph whose tasks all need the same, of workers that have enough for every slot, is *pinned* to those and runs like any other
-(`core/scheduler/policy/pinning.py`). Workers hold back whatever would exceed their amounts (`core/worker/needs.py`).
-A task with several cores needs slots as a resource (`core/scheduler/policy/cores.py`).
+(`core/scheduler/policy/placement/pinning.py`). Workers hold back whatever would exceed their amounts (`core/worker/needs.py`).
+A task with several cores needs slots as a resource (`core/scheduler/policy/sharing/cores.py`).
 
 ### Checkpoints
 
 A graph's *frontier* is the values that its unfinished tasks read. From time to time it is made a *cut*: those
 values are backed up on one or two other workers, and are kept after their readers finish, so recomputation stops
-there (`core/scheduler/policy/cuts.py`). A cut is taken when it costs little beside the work that it insures, and
+there (`core/scheduler/policy/copies/cuts.py`). A cut is taken when it costs little beside the work that it insures, and
 more often while workers are dying. A large value that is cheap to remake is left out. A cut is let go only once
 a newer one is safe, and a few older ones stay, against a wave that takes a value with all its backups. In a large
 cluster, workers back each other up in threes, and backups that a death has taken are replaced at once.
 
 A small value that sums up much work is also kept by the worker that handed it to another, so that a death at the end of a reduction
-costs only that worker's share (`core/scheduler/policy/summaries.py`).
+costs only that worker's share (`core/scheduler/policy/copies/summaries.py`).
 
 Given shared storage, each worker writes its part of a cut there as one *pack*, which needs no memory. A saved
 value that is lost is *restored* under its old assignment. If its pack cannot be read (for two leases, if it may be irreplaceable), the task runs again
@@ -303,9 +303,9 @@ value that is lost is *restored* under its old assignment. If its pack cannot be
 ### Exchanges
 
 An all-to-all of N inputs and M outputs is N *splits*, one *barrier* and M *merges*, with N + M edges
-(`graph/exchange/pieces.py`). `graph/compile/exchanges.py` finds them, and tells the scheduler each merge's *part*.
+(`graph/exchange/pieces.py`). `client/compile/exchanges.py` finds them, and tells the scheduler each merge's *part*.
 
-While a client is open, `client/exchanges.py` has Dask build its rechunks and shuffles in this form, with `graph/rewrites/`.
+While a client is open, `integrations/in_client/exchanges.py` has Dask build its rechunks and shuffles in this form, with `graph/rewrites/`.
 A rechunk that falls into 16 or more independent parts of at most 64 MiB has no exchanges: one ordinary task holds each part's pieces (`graph/exchange/pools.py`).
 
 A split is an ordinary value that begins with an index of its parts (`values/pieces.py`). The barrier never runs.
@@ -322,11 +322,11 @@ The more splits an exchange has, the more merges a worker is given at once, so t
 A worker keeps splits in memory until it is two fifths full, and then writes new ones to its spill files as it makes them (`core/worker/memory.py`).
 
 After the last merge, splits are still *retained*, since remaking one merge's result would otherwise mean remaking them all
-(`core/scheduler/policy/retention.py`). They are let go if a disk is full, if the graph holds half of its user's cap, or once a
+(`core/scheduler/policy/placement/retention.py`). They are let go if a disk is full, if the graph holds half of its user's cap, or once a
 persisted graph is complete.
 
 A death costs that worker's share of every exchange so far. When deaths are so frequent that this takes a good part of the
-graph's time, the splits that are still to be read are backed up (`core/scheduler/policy/split_backups.py`).
+graph's time, the splits that are still to be read are backed up (`core/scheduler/policy/copies/split_backups.py`).
 
 ### Persisted graphs
 
@@ -338,7 +338,7 @@ announced, as are those of a detached graph: if it is then remade with another f
 
 So `x = step(x).persist()` in a loop holds only its latest *generations*. Lest a death replay the whole
 loop, one generation is now and then copied whole, and let go once a later one has been
-(`core/scheduler/policy/generations.py`). With `--checkpoint-dir`, all that is live of the loop is also saved there from time to time.
+(`core/scheduler/policy/copies/generations.py`). With `--checkpoint-dir`, all that is live of the loop is also saved there from time to time.
 
 A published *dataset* is a tiny detached job that carries a pickled collection, and claims its outputs for as long as it lives (`core/scheduler/safety/publishing.py`).
 Its readers may import just those outputs, and their executors are given copies of them.
@@ -386,10 +386,10 @@ have ended, so that no ancestor is remade twice for one loss.
 without waiting for its lease to end. So is an output that the client has failed to fetch from it. Other workers stop waiting for its values at once. A straggler is *preempted*, once: its executor is killed, and only then does
 it run elsewhere. Neither happens to a known write, an `at_most_once` task, a kind of task that returns `None`, or
 a graph that forbids speculation. In a graph with an exchange, a worker that has only just joined is given less time, since it may
-be importing or compiling while others are idle (`core/scheduler/policy/newcomers.py`). A run is also preempted for a user who has had no slot for 10 s
-(`core/scheduler/policy/interrupting.py`). Only runs of *harmless* graphs are ever preempted: those whose code is all known
+be importing or compiling while others are idle (`core/scheduler/policy/placement/newcomers.py`). A run is also preempted for a user who has had no slot for 10 s
+(`core/scheduler/policy/assigning/interrupting.py`). Only runs of *harmless* graphs are ever preempted: those whose code is all known
 (`graph/recipes/known_code.py`), or declared to have no side effects. Beside any other run, the user is lent an *extra slot*
-for as long as that run lasts (`core/scheduler/policy/guests.py`).
+for as long as that run lasts (`core/scheduler/policy/sharing/extra_slots.py`).
 
 **A recomputed value may differ.** If more than one party could have seen it, its fingerprint is
 compared with the old one. On a mismatch the graph is *fenced*: nothing is assigned or announced

@@ -23,8 +23,8 @@ from benchmarks.support.report import Row, benchmark, figure, percentile
 from benchmarks.support.scripted import Rig, ScriptedClient, on_loop, workers_port
 from benchmarks.support.scripted_worker import ScriptedWorker
 from benchmarks.workloads import sharing
-from tidegraph.graph.compile.compiler import CompiledGraph, compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import CompiledGraph, compile_graph
+from tidegraph.integrations.dask.collections import Arguments
 from tidegraph.protocol.jobs import Close, Outputs, Start
 from tidegraph.protocol.wire import StatusReport
 

@@ -18,8 +18,8 @@ from msgspec import structs
 from benchmarks.workloads.analyses import ANALYSES
 from benchmarks.workloads.inputs import Inputs
 from tests.graph.serial_runner import Run, columns
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
 from tidegraph.protocol.jobs import Structure, Submit
 from tidegraph.sim.large import Scenario, simulate
 from tidegraph.sim.large.graphs import Graph, content

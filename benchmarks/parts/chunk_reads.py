@@ -9,8 +9,8 @@ import zarr
 from benchmarks.support.references import FULL_SIZE, stored
 from benchmarks.support.trials import require_right
 from benchmarks.workloads.inputs import Inputs
+from tidegraph.integrations.in_executor.whole_chunks import WholeChunks
 from tidegraph.runtime.executor import heap
-from tidegraph.runtime.executor.whole_chunks import WholeChunks
 
 
 def main() -> None:

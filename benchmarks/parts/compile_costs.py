@@ -21,10 +21,10 @@ from dask.core import flatten
 from dask.order import order
 
 from benchmarks.workloads.graphs import SHAPES, Graph
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.order.numbering import _post_order
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.order.streaming import peak_held
+from tidegraph.integrations.dask.numbering import _post_order
+from tidegraph.integrations.dask.scan import Scan
 
 DAYS = 3000
 

@@ -17,7 +17,7 @@ from benchmarks.support.references import Case, prepare
 from benchmarks.workloads.analyses import eddy_fluxes
 from benchmarks.workloads.inputs import Inputs
 from tidegraph import Client, LocalCluster
-from tidegraph.graph.dask.layers import selection
+from tidegraph.integrations.dask.layers import selection
 
 _SAMPLE = 20
 

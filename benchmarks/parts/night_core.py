@@ -15,8 +15,8 @@ import msgspec
 
 from benchmarks.parts.scheduler_core import answers
 from benchmarks.workloads.graphs import SHAPES, Graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import graph_id

@@ -16,8 +16,8 @@ from benchmarks.commands.fleet_shared_night import deal
 from benchmarks.support import options
 from benchmarks.workloads.sharing import JOBS
 from tests.graph.serial_runner import columns
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
 from tidegraph.protocol.jobs import Structure, Submit
 from tidegraph.sim.large import Report, Scenario, simulate
 from tidegraph.sim.large.graphs import Graph, content

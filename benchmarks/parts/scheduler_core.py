@@ -10,8 +10,8 @@ import time
 from collections import deque
 
 from benchmarks.workloads.graphs import SHAPES, Graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import graph_id

@@ -16,8 +16,8 @@ import psutil
 import uvloop
 
 from benchmarks.support.processes import SPAWN
+from tidegraph.client.compile.compiler import CompiledGraph
 from tidegraph.eventlog import LogSettings
-from tidegraph.graph.compile.compiler import CompiledGraph
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener

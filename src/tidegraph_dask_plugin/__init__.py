@@ -19,7 +19,10 @@ class _Annotations:
 
     def set(self, annotations: dict[str, Any]) -> Any:
         if annotations.get("at_most_once"):
-            from tidegraph.graph.safeguards import checks, registry  # and so sets ``mark_hooks``
+            from tidegraph.integrations.safeguards import (  # and so sets ``mark_hooks``
+                checks,
+                registry,
+            )
 
             vars(sys.modules["dask.base"])["_annotations"] = self._variable
             checks.require(registry.MARKS)  # this call began before any hook could see it

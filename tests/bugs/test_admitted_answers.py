@@ -25,10 +25,10 @@ from tests.rewrites.comparing import exchanging
 from tests.support import folders
 from tests.support.tasks import count_run, runs
 from tidegraph import ClusterError, GraphError, TaskError, wait
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
 from tidegraph.protocol.write_log import MOST_WRITES
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -268,8 +268,8 @@ import dask, dask.array as da
 with dask.annotate(at_most_once=True):
     array = da.ones(2, chunks=1).map_blocks(abs)
 marked = list(array.to_delayed())
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
 print(len(compile_graph(*Arguments(marked, True).graph()).at_most_once))
 """
 
@@ -424,7 +424,7 @@ def test_a_cached_file_has_one_version_after_many_others(rig, tmp_path):
         return reading.result(PATIENCE)
 
     def fetch_others():
-        from tidegraph.graph.recipes import cached_copies
+        from tidegraph.integrations.fsspec import cached_copies
 
         cached_copies._ask({}, dict.fromkeys(range(MOST_WRITES + 1), (0.0, 1)))
 

@@ -28,7 +28,7 @@ from tests.support.shell import Shell
 from tests.support.waiting import eventually, is_running
 from tidegraph.net.auth.users import add_user, write_issued
 from tidegraph.runtime import confinement
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 from tidegraph.runtime.worker import profiler
 from tidegraph.runtime.worker.allowance import allow
 from tidegraph.runtime.worker.config import WorkerConfig

@@ -25,7 +25,7 @@ from tests.support import folders
 from tests.support.stores import Bucket
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphError, TargetInDoubt, TaskError, wait
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -235,7 +235,7 @@ def test_a_late_append_without_locks_does_not_reach_a_newer_graphs_file(rig):
     stop = stopping(rig.folder / "marker", appends)
 
     def without_locks():
-        from tidegraph.graph.writes import in_place
+        from tidegraph.writes import in_place
 
         in_place._lock = lambda *_: None
         stop()

@@ -21,8 +21,8 @@ from tests.faults.rig import BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.graph.recipes import anchors
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.filesystem import anchors
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 

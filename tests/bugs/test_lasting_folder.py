@@ -32,7 +32,7 @@ def client():
 @pytest.fixture
 def top(tmp_path, monkeypatch):
     """It passes for a disk of its own, as a container's volume is."""
-    monkeypatch.setattr("tidegraph.graph.homes._is_mount_point", lambda x: x == str(tmp_path))
+    monkeypatch.setattr("tidegraph.filesystem.homes._is_mount_point", lambda x: x == str(tmp_path))
     return tmp_path
 
 
@@ -110,7 +110,7 @@ for name in {"_cat_file", "_cat_ranges"} & set(vars(Cache)):
     delattr(Cache, name)
 
 from tidegraph import Client, GraphError, LocalCluster
-from tidegraph.graph.safeguards import drills
+from tidegraph.integrations.safeguards import drills
 
 drills._fetches = lambda folder: ()  # nor what this tries
 with LocalCluster(1) as cluster, Client(cluster):

@@ -117,7 +117,7 @@ def test_a_scripts_ctypes_library_is_right_or_named(outcome):
 
 COUNTS_CALLS = """
 import cProfile, h
-from tidegraph.client import set_ups
+from tidegraph.client.own_modules import set_ups
 with cProfile.Profile() as profile:
     set_ups.refusals({"h": h})
 print(sum(x.callcount for x in profile.getstats()))

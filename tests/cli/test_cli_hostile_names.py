@@ -11,7 +11,7 @@ import pytest
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 from tidegraph.cli import messages, tables
-from tidegraph.graph.compile import compiler
+from tidegraph.client.compile import compiler
 from tidegraph.net.stream import reliable
 from tidegraph.protocol.job_ids import format_job_id, parse_job_id
 from tidegraph.protocol.names import graph_id

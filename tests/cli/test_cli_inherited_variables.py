@@ -13,9 +13,9 @@ import pytest
 from tests.support.shell import Shell, start_script
 from tests.support.waiting import eventually
 from tidegraph import Client
-from tidegraph.graph.recipes import inherited, readers
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import http_token
+from tidegraph.usercode import inherited, readers
 
 WORKERS = {"BOTH": "same", "DIFFERS": "worker's", "ONLY_THERE": "worker's", "SLURM_JOB_ID": "1"}
 WORKERS |= {"STRAY": "worker's", "stray": "worker's", "NODE_DISK": "/node"}

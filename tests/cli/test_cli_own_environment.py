@@ -15,7 +15,7 @@ from chaos import environments
 from tests.cli.test_cli_confinement import started, undeclared_folder
 from tests.support.waiting import eventually
 from tidegraph import Client, TaskError, UnusableEnvironment, VersionMismatchWarning
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 VERSION = f"__import__({environments.LIBRARY!r}).VERSION"
 
@@ -111,7 +111,7 @@ def test_one_that_cannot_be_used_is_refused_at_submission_until_it_is_mended(lab
 
 def test_another_python_than_the_clients_is_refused(lab, tmp_path, monkeypatch):
     prefix = environments.make(tmp_path / "env", 1)
-    monkeypatch.setattr("tidegraph.graph.recipes.environment.PYTHON", "Python 3.99")
+    monkeypatch.setattr("tidegraph.usercode.environment.PYTHON", "Python 3.99")
     with connect(lab, prefix) as ada, pytest.raises(UnusableEnvironment, match=r"Python 3\.99"):
         ada.submit(abs, -1)
 

@@ -45,8 +45,8 @@ def test_the_first_mark_is_kept_by_functions_that_were_named_before_it(tmp_path)
         early = dask.optimize, da.Array.to_delayed
         array = ThreadPoolExecutor().submit(mark).result()
         optimized = [list(function(array)) for function in early]
-        from tidegraph.graph.compile.compiler import compile_graph
-        from tidegraph.graph.dask.collections import Arguments
+        from tidegraph.client.compile.compiler import compile_graph
+        from tidegraph.integrations.dask.collections import Arguments
 
         for collections in optimized:
             assert len(compile_graph(*Arguments(collections, True).graph()).at_most_once) == 2

@@ -66,7 +66,7 @@ def imitate():
 def main(cluster_file, folder):
     import tidegraph
     from tidegraph.cli import tidegraph as command
-    from tidegraph.values import open_files
+    from tidegraph.values.imaging import open_files
 
     assert all(getattr(tidegraph, name) for name in tidegraph.__all__)
     for start in (tidegraph.LocalCluster, lambda: command(["worker"], standalone_mode=False)):

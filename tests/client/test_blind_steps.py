@@ -14,9 +14,9 @@ import pytest
 
 from tests.rewrites.comparing import exchanging
 from tidegraph import GraphError
-from tidegraph.graph.dask import unknown_divisions
-from tidegraph.graph.dask.blind_steps import Given
-from tidegraph.graph.dask.unknowns import ENDS, PARTITIONS
+from tidegraph.integrations.dask.frames import unknown_divisions
+from tidegraph.integrations.dask.frames.blind_steps import Given
+from tidegraph.integrations.dask.frames.unknowns import ENDS, PARTITIONS
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -11,9 +11,9 @@ import pytest
 from dask._task_spec import Task, TaskRef
 from dask.blockwise import Blockwise
 
-from tidegraph.client import building
 from tidegraph.graph import collector
-from tidegraph.graph.dask.layers.tables import Tables
+from tidegraph.integrations.dask.layers.tables import Tables
+from tidegraph.integrations.in_client import building
 
 MONTHS = np.arange(1001) // 30 % 12
 QUICK = {

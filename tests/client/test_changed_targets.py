@@ -34,8 +34,8 @@ from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, LocalCluster, SchedulerUnavailable
 from tidegraph.client.holding import holding
-from tidegraph.graph.writes import rivals
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.writes import rivals
+from tidegraph.writes.claims import Claims
 
 
 def days(count, value):
@@ -126,7 +126,7 @@ def saving_elsewhere(cluster, path, ending):
     script = f"""if True:
         import os, tidegraph
         from tests.client.test_changed_targets import days
-        from tidegraph.graph.writes import cleanup
+        from tidegraph.writes import cleanup
         client = tidegraph.Client({str(cluster.cluster_file)!r})
         write = days(20, 1).to_netcdf({str(path)!r}, compute=False)
         print(flush=True), input()
@@ -177,7 +177,7 @@ def test_a_file_that_a_dead_machine_was_writing_in_place_is_refused(
     script = f"""if True:
         import os, dask, tidegraph
         from tests.client.test_changed_targets import days
-        from tidegraph.graph.writes import cleanup, pieces
+        from tidegraph.writes import cleanup, pieces
         die = lambda *_: (cleanup._child.kill(), os._exit(7))
         if {compute}:  # its draft is being copied over the file
             cleanup.overwrite = lambda _, path: die(os.truncate(path, 100))
@@ -204,7 +204,7 @@ def test_a_skeleton_that_a_dead_machine_was_making_is_refused(cluster, client, t
     script = f"""if True:
         import os, tidegraph
         from tests.client.test_changed_targets import days
-        from tidegraph.graph.writes import cleanup, sidecars
+        from tidegraph.writes import cleanup, sidecars
         sidecars.note_new = lambda *_: (cleanup._child.kill(), os._exit(7))
         client = tidegraph.Client({str(cluster.cluster_file)!r})
         days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False)
@@ -237,7 +237,7 @@ def test_a_file_from_before_a_dead_machines_save_is_read(cluster, client, tmp_pa
     script = f"""if True:
         import os, tidegraph
         from tests.client.test_changed_targets import days
-        from tidegraph.graph.writes import cleanup, sidecars
+        from tidegraph.writes import cleanup, sidecars
         sidecars.note_new = lambda *_: (cleanup._child.kill(), os._exit(7))
         client = tidegraph.Client({str(cluster.cluster_file)!r})
         days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False)
@@ -267,7 +267,7 @@ def test_a_dead_machine_leaves_a_copy_of_what_it_was_writing_in_place(cluster, c
     script = f"""if True:
         import os, tidegraph
         from tests.client.test_changed_targets import days
-        from tidegraph.graph.writes import cleanup, pieces
+        from tidegraph.writes import cleanup, pieces
         pieces.receive = lambda *_: (cleanup._child.kill(), os._exit(7))
         client = tidegraph.Client({str(cluster.cluster_file)!r})
         days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False).compute()

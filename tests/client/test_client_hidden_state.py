@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.tasks import Gate
 from tidegraph import ClusterError, LocalCluster, keep_files
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 
 
 @pytest.fixture(scope="module")

@@ -77,7 +77,7 @@ def test_ctrl_c_cancels_the_graph_and_spares_the_cluster(tmp_path):
     source = """
         import pathlib, signal, sys, time
         from tidegraph import Client, LocalCluster
-        from tidegraph.runtime.executor.recording import unrecorded
+        from tidegraph.runtime.executor.files.recording import unrecorded
 
         signal.signal(signal.SIGINT, signal.default_int_handler)
 

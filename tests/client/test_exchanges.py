@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.exchanges import Exchange, cut, digest
 from tidegraph import TaskError
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.exchange.pieces import barrier, take
 
 

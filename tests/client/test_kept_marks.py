@@ -8,10 +8,10 @@ import pandas as pd
 import pytest
 
 from tests.graph.serial_runner import Run
-from tidegraph.client import kept_marks
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph import once
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.integrations.dask.collections import Arguments
+from tidegraph.integrations.in_client import kept_marks
 
 pytestmark = pytest.mark.filterwarnings("ignore:Dask annotations")
 

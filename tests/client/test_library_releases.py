@@ -19,7 +19,7 @@ import zarr
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 
 from tidegraph import Client, GraphError, LocalCluster, TaskError, keep_files
-from tidegraph.graph.recipes import cached_copies
+from tidegraph.integrations.fsspec import cached_copies
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])

@@ -22,7 +22,7 @@ import xarray as xr
 from tests.bugs.marks import expect
 from tests.client.test_module_values import load, lone, run, run_script  # noqa: F401
 from tidegraph import Client, GraphError, LocalCluster
-from tidegraph.client import module_images
+from tidegraph.client.own_modules import module_images
 
 # Each is a module, and what the script does to it before a task calls its ``get``.
 CHANGED = {
@@ -401,7 +401,7 @@ def test_a_graph_of_only_libraries_code_takes_no_image(lone, load, monkeypatch):
     import dask.array as da
 
     load("K = 1")
-    monkeypatch.delattr("tidegraph.client.module_images._Images._bring_up_to_date")
+    monkeypatch.delattr("tidegraph.client.own_modules.module_images._Images._bring_up_to_date")
     with Client(lone):
         assert da.ones(9).sum().compute() == 9
 

@@ -29,7 +29,7 @@ from tests.client.test_single_files import (
 from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
-from tidegraph.graph.writes import staging
+from tidegraph.writes import staging
 
 pytestmark = pytest.mark.filterwarnings("ignore::PendingDeprecationWarning:rioxarray")
 

@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.tasks import count_run, runs
 from tidegraph import PythonMismatch
-from tidegraph.graph.recipes import environment
+from tidegraph.usercode import environment
 from tidegraph.version import PYTHON
 
 

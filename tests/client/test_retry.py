@@ -25,8 +25,8 @@ import zarr
 from tests.support import folders
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, GraphError, TaskError, at_most_once, wait
-from tidegraph.graph.writes import marks
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
+from tidegraph.writes import marks
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 

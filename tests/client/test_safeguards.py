@@ -20,11 +20,10 @@ import xarray as xr
 import zarr
 from dask.dataframe.dask_expr import _shuffle
 
-from tidegraph import Client, GraphError
-from tidegraph.graph.dask import serial_names
-from tidegraph.graph.recipes import library_hooks
-from tidegraph.graph.safeguards import checks, drills, registry
-from tidegraph.graph.writes import writers
+from tidegraph import Client, GraphError, library_hooks
+from tidegraph.integrations.dask.frames import serial_names
+from tidegraph.integrations.safeguards import checks, drills, registry
+from tidegraph.integrations.writers import writers
 
 ROOT = Path(__file__).parents[2]
 
@@ -49,7 +48,7 @@ def test_every_hook_is_in_the_registry(client, tmp_path):
     def hooked():
         import gc
 
-        from tidegraph.graph.writes import zarr_fences
+        from tidegraph.integrations.writers.zarr import zarr_fences
 
         zarr_fences.install()
         tables = [x for x in gc.get_objects() if type(x) is library_hooks.Hooks]

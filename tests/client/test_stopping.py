@@ -36,7 +36,7 @@ from tidegraph import (
     keep_files,
     wait,
 )
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 
@@ -266,7 +266,7 @@ def test_a_repeat_of_unfinished_persisted_work_comes_after_it(client, tmp_path, 
 
 
 def test_persisting_under_the_same_name_comes_after_what_that_drops(client, tmp_path, monkeypatch):
-    monkeypatch.setattr("tidegraph.client.forerunners._REBINDING_SECONDS", 2)
+    monkeypatch.setattr("tidegraph.client.replaced_data._REBINDING_SECONDS", 2)
     data = client.persist(dask.delayed(label)(tmp_path, "old"), wait=False)
     await_file(tmp_path / "began")
     threading.Timer(6, (tmp_path / "gate").touch).start()

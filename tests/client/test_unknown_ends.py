@@ -9,7 +9,7 @@ from dask.dataframe.dask_expr import _repartition, _shuffle
 
 from tests.rewrites.comparing import exchanging
 from tidegraph import GraphError, wait
-from tidegraph.graph.dask import serial_sizes
+from tidegraph.integrations.dask.frames import serial_sizes
 
 ROWS = 4000
 NAMES = pd.DataFrame({"k": range(7), "label": range(10, 17)})

@@ -23,8 +23,8 @@ from tests.support.folders import kept_for, leftovers
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, TaskError
-from tidegraph.graph import homes
-from tidegraph.graph.writes import rivals
+from tidegraph.filesystem import homes
+from tidegraph.writes import rivals
 
 pytestmark = pytest.mark.filterwarnings(
     "ignore:Consolidated", "ignore::tidegraph.UnsavedResultsWarning"
@@ -102,7 +102,7 @@ def test_another_clusters_writer_waits_for_a_client_and_ousts_a_job_without_one(
     store = da.store(array(dask.delayed(lambda: (wait(), 1)[1])()), target, compute=False)
     script = f"""if True:
         import zarr
-        from tidegraph.graph.writes.claims import Claims
+        from tidegraph.writes.claims import Claims
         (claims := Claims()).add({str(out)!r}, "")
         claims.take(None)
         zarr.open_array({str(out)!r})[:] = 2

@@ -19,7 +19,7 @@ import pytest
 from tests.graph.serial_runner import Run
 from tests.support.tasks import Gate, count_run, runs
 from tidegraph import Client, GraphError, IgnoredOptionWarning, TaskError, fire_and_forget, wait
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.values import encode
 
 CONTAINERS = [

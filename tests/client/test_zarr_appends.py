@@ -21,7 +21,7 @@ from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import CannotRetry, Client, GraphError, LocalCluster
 from tidegraph.client.turns import SessionTurns
-from tidegraph.graph.writes import unfilled
+from tidegraph.integrations.writers.zarr import unfilled
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated")
 cloudpickle.register_pickle_by_value(sys.modules[__name__])

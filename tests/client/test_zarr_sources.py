@@ -25,8 +25,8 @@ from zarr.experimental.cache_store import CacheStore
 from zarr.storage import FsspecStore, LocalStore, MemoryStore, WrapperStore
 
 from tidegraph.client import environment
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.writes.zarr_identity import address
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.writers.zarr.zarr_identity import address
 
 VALUES = np.arange(1.0, 13.0)
 UNSEEN = "cannot see the Zarr array"

@@ -11,7 +11,7 @@ import pytest
 from fsspec.implementations.dirfs import DirFileSystem
 
 from tidegraph import GraphError
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 
 TABLE = pd.DataFrame({"n": range(12), "kind": [0, 1] * 6})
 

@@ -14,8 +14,8 @@ import zarr
 from dask._task_spec import Task
 from dask.array.core import load_store_chunk
 
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
 
 
 def numbers(*shape):

@@ -5,7 +5,7 @@ import re
 from jupyter_client.manager import run_kernel
 
 from tidegraph.client.naming import job_name
-from tidegraph.graph.writes.staging import folder_beside
+from tidegraph.writes.staging import folder_beside
 
 CELL = """
 import pathlib, time

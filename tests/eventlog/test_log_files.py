@@ -403,7 +403,9 @@ def by_name(module: str, name: str, argument: str) -> bytes:
         lambda mark: pickle.dumps(Call(os.mkdir, mark)),
         lambda mark: pickle.dumps(Call(exec, f"open({mark!r}, 'w')")),
         lambda mark: by_name("tidegraph.eventlog.snapshots", "os.mkdir", mark),
-        lambda mark: by_name("tidegraph.core.scheduler.policy.cuts", "np.ctypeslib.os.mkdir", mark),
+        lambda mark: by_name(
+            "tidegraph.core.scheduler.policy.copies.cuts", "np.ctypeslib.os.mkdir", mark
+        ),
         lambda mark: by_name("tidegraph.core.worker.state", "Lane.__init__.__globals__.get", mark),
         lambda mark: by_name("io", "FileIO", mark),
     ],

@@ -37,7 +37,7 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError, keep_files
 from tidegraph.protocol.begun import BegunFile, Place, SetAside, Start
-from tidegraph.runtime import half_files
+from tidegraph.runtime.executor.files import half_files
 
 crash, in_place = half_writers.crash, half_writers.in_place
 LARGE = "old" * (2 << 20)  # of which no copy is kept

@@ -22,7 +22,7 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.faults.test_undoing_machines import WITHOUT_PTRACE
 from tests.support.waiting import eventually
 from tidegraph import TaskError, UnmetResourcesWarning, at_most_once
-from tidegraph.graph import mounts, views
+from tidegraph.filesystem import mounts, views
 from tidegraph.runtime.scheduler.sessions.mounts import MountTables
 
 DAYS = range(8)
@@ -241,7 +241,7 @@ def test_all_workers_serve_a_cluster_that_says_it_shares_nothing(rig):
 
 
 AS_IF_REMOTE = """
-import re, runpy, sys, tidegraph.graph.mounts as mounts
+import re, runpy, sys, tidegraph.filesystem.mounts as mounts
 mounts._REMOTE = re.compile(b" - ramfs ")
 del sys.argv[1:4]
 runpy.run_module("tidegraph", run_name="__main__")

@@ -23,7 +23,7 @@ from tests.support.waiting import eventually, holds_nothing
 from tidegraph import ClusterError, GraphError, GraphLost, TaskError, wait
 from tidegraph.client.connection import Patience
 from tidegraph.client.job import Job
-from tidegraph.graph.dask.persisted import Persisted
+from tidegraph.integrations.dask.persisted import Persisted
 from tidegraph.net.auth.users import add_user, revoke_user
 from tidegraph.protocol.jobs import Attach, Close
 from tidegraph.protocol.wire import DATASET_BLOB

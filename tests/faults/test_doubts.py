@@ -26,12 +26,12 @@ from tests.faults.test_two_writers import SIZE, filled, frame, paused, wake
 from tests.support.s3 import Bucket, Front
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TargetInDoubt
-from tidegraph.graph.writes import uploads
-from tidegraph.graph.writes.conditions import Sender
-from tidegraph.graph.writes.s3_objects import S3Object
+from tidegraph.integrations.writers.remote import uploads
+from tidegraph.integrations.writers.remote.conditions import Sender
+from tidegraph.integrations.writers.remote.s3_objects import S3Object
 from tidegraph.protocol.turns import Caution, Writer
 from tidegraph.protocol.wire import AskRelease
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:Consolidated")]
 cloudpickle.register_pickle_by_value(sys.modules[__name__])

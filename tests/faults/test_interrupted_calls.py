@@ -24,7 +24,7 @@ from tests.faults.test_turns import elsewhere
 from tests.support.stores import Bucket
 from tests.support.waiting import eventually
 from tidegraph import GraphLost, TargetInDoubt
-from tidegraph.graph.writes import claims, skeletons
+from tidegraph.writes import claims, skeletons
 
 pytestmark = pytest.mark.slow
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
@@ -121,7 +121,14 @@ def interrupt_at(step):
     """Raise where Ctrl-C can: as a function begins, or as one of C's has returned."""
     steps, sources = (
         itertools.count(),
-        ("graph/writes/", "client/holding", "client/file_savers", "client/writing", "client/turns"),
+        (
+            "tidegraph/writes/",
+            "integrations/writers/",
+            "client/holding",
+            "client/file_savers",
+            "client/writing",
+            "client/turns",
+        ),
     )
 
     def profile(frame, event, _):

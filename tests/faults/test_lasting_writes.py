@@ -25,9 +25,10 @@ from tests.support import folders
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import TaskError
-from tidegraph.graph.recipes import fencing
-from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, pieces, staging
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.filesystem import fencing
+from tidegraph.integrations.writers import diverting, own_writes
+from tidegraph.runtime.executor.files.recording import unrecorded
+from tidegraph.writes import cleanup, fences, pieces, staging
 
 
 @pytest.fixture

@@ -22,8 +22,8 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import at_most_once, keep_files
 from tidegraph.protocol.control import Unseen
-from tidegraph.runtime.executor import mounts
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
+from tidegraph.runtime.executor.paths import mounts
 
 
 def from_zarr(data):

@@ -13,8 +13,8 @@ from tests.faults.test_doubts import CALM, SILENT, silent_writers
 from tests.support.clouds import Cloud
 from tests.support.waiting import eventually
 from tidegraph import TargetInDoubt
-from tidegraph.graph.writes import uploads, versioned_objects
-from tidegraph.graph.writes.conditions import Sender
+from tidegraph.integrations.writers.remote import uploads, versioned_objects
+from tidegraph.integrations.writers.remote.conditions import Sender
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:Consolidated")]
 

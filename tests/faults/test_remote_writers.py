@@ -30,7 +30,7 @@ from tests.faults.test_writers import PARTS, ROWS, SCHEMA, Sources, _count_down,
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 

@@ -21,7 +21,7 @@ from tidegraph.client.connection import Patience
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Attach, Retry
 from tidegraph.protocol.wire import AskRecipe
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 pytestmark = pytest.mark.slow
 

@@ -12,7 +12,7 @@ from tests.faults.test_compared_mounts import DAYS, count, fill, in_its_namespac
 from tests.support.waiting import eventually
 from tidegraph import TaskError, UnmetResourcesWarning, at_most_once
 from tidegraph.protocol.wire import AskWhy
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 from tidegraph.runtime.worker import shared_folders
 
 pytestmark = pytest.mark.slow

@@ -8,7 +8,7 @@ import pytest
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
 from tests.support.waiting import eventually, is_running
 from tidegraph import TaskError, at_most_once, current_task
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 slow = pytest.mark.slow
 

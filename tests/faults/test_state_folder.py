@@ -244,7 +244,7 @@ def test_a_full_disk_costs_durability_and_not_the_night(rig, state, then):
 
 def test_ended_graphs_leave_nothing_in_the_folder(rig, state, monkeypatch):
     """Of a script with no modules of its own, whose stored blobs would stay for a while."""
-    monkeypatch.setattr("tidegraph.client.module_images.capture", lambda *_: None)
+    monkeypatch.setattr("tidegraph.client.own_modules.module_images.capture", lambda *_: None)
     rig.start(1)
     secret = os.urandom(100_000)
     job = rig.client.submit({"x": (len, secret), "y": (time.sleep, 1000)}, ["x", "y"])

@@ -28,7 +28,7 @@ def blob(monkeypatch):
 
 def name_in_every_graph(monkeypatch, data):
     """And no other, such as one of the image of the tests' own modules."""
-    monkeypatch.setattr("tidegraph.client.module_images.capture", lambda *_: None)
+    monkeypatch.setattr("tidegraph.client.own_modules.module_images.capture", lambda *_: None)
     rest_on = Upload.rest_on
 
     def with_it(upload, stored):

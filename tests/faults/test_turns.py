@@ -25,8 +25,8 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
 from tidegraph.client.holding import holding
-from tidegraph.graph.writes import rivals, staging
-from tidegraph.graph.writes.claims import Claims, _held
+from tidegraph.writes import rivals, staging
+from tidegraph.writes.claims import Claims, _held
 
 APPEND = {"append": True, "ignore_divisions": True}
 SCRIPT = """

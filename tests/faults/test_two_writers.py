@@ -24,7 +24,7 @@ from tests.support import folders
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually, is_stopped
 from tidegraph import Client, StillRunning, TaskError
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 SIZE = 8
 

@@ -31,7 +31,7 @@ from tests.faults.half_writers import is_named, text, tree, unless_there, values
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError, at_most_once, keep_files
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 crash, in_place = half_writers.crash, half_writers.in_place
 

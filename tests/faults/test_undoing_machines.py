@@ -17,8 +17,8 @@ from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import check
-from tidegraph.runtime.executor import system_calls
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files import system_calls
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 crash = half_writers.crash
 

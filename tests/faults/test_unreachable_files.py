@@ -22,7 +22,7 @@ from tests.faults.test_undoing_machines import WITHOUT_PTRACE
 from tests.support.tasks import waits_for
 from tidegraph import at_most_once
 from tidegraph.client import own_disks
-from tidegraph.graph import views
+from tidegraph.filesystem import views
 
 pytestmark = pytest.mark.slow
 

@@ -17,7 +17,7 @@ from tests.faults.half_writers import is_named, slow, tree
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, keep_files
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 @pytest.fixture(scope="module")

@@ -30,7 +30,7 @@ from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
 from tests.support import folders
 from tests.support.waiting import eventually, is_stopped
 from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 ROWS, PARTS = 2000, 4
 SCHEMA = {"name": "n", "doc": "", "type": "record", "fields": [{"name": "n", "type": "int"}]}

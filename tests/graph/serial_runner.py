@@ -6,7 +6,7 @@ from array import array
 
 import numpy as np
 
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.protocol.names import CHUNK_ITEMS, OUTPUT
 from tidegraph.values import decode, encode, makers, randomness

@@ -1,7 +1,7 @@
 import fsspec
 import pytest
 
-from tidegraph.graph.recipes import cached_copies
+from tidegraph.integrations.fsspec import cached_copies
 from tidegraph.protocol.wire import CacheWrites
 
 

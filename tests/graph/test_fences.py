@@ -11,9 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from tidegraph.graph.recipes import anchors, fencing
-from tidegraph.graph.writes import staging
-from tidegraph.graph.writes.fences import Replacement
+from tidegraph.filesystem import anchors, fencing
+from tidegraph.writes import staging
+from tidegraph.writes.fences import Replacement
 
 
 @pytest.mark.parametrize("old", [None, b"old", b"new"])

@@ -8,11 +8,11 @@ import pytest
 import xarray as xr
 
 from tests.graph.serial_runner import Run, columns
-from tidegraph.graph.compile import chain_writer, recipe_writer
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.layers import pieces, selection
+from tidegraph.client.compile import chain_writer, recipe_writer
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.order.delaying import peak_bytes
+from tidegraph.integrations.dask.collections import Arguments
+from tidegraph.integrations.dask.layers import pieces, selection
 
 
 @pytest.fixture(autouse=True)

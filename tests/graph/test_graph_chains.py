@@ -8,7 +8,7 @@ import pytest
 
 from tests.graph.serial_runner import Run, columns, get
 from tests.rewrites.comparing import exchanging
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.recipes.interpreter import is_private
 
 TABLE = pd.DataFrame({"a": np.arange(60) % 11, "b": np.arange(60.0)})

@@ -16,10 +16,10 @@ from dask._expr import FinalizeCompute
 from dask.base import collections_to_expr
 
 from tests.graph.serial_runner import Run, columns, get
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.errors import GraphError
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.once import at_most_once
+from tidegraph.integrations.dask.persisted import Persisted
 from tidegraph.protocol.names import AT_MOST_ONCE
 
 

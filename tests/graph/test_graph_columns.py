@@ -11,11 +11,11 @@ from dask._task_spec import DataNode, Dict, List, Task, TaskRef
 from dask.layers import ArrayOverlapLayer
 
 from tests.graph.serial_runner import Run, get
-from tidegraph.graph.compile import chain_writer, recipe_writer
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.layers import overlaps
-from tidegraph.graph.dask.translate import Translator
+from tidegraph.client.compile import chain_writer, recipe_writer
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
+from tidegraph.integrations.dask.layers import overlaps
+from tidegraph.integrations.dask.translate import Translator
 
 COUNT = 700  # more than the first chunk of recipes, which fills the pool
 Pair = namedtuple("Pair", "a b")

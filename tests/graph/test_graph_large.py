@@ -11,12 +11,12 @@ from dask.bag.core import collect
 from dask.utils import apply
 
 from tidegraph import GraphError
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask import calls, scan
-from tidegraph.graph.dask.key_table import KeyTable, objects
-from tidegraph.graph.dask.persisted import Persisted
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.edges import Edges
-from tidegraph.graph.order import numbering, streaming, unfolding
+from tidegraph.graph.order import streaming, unfolding
+from tidegraph.integrations.dask import calls, numbering, scan
+from tidegraph.integrations.dask.key_table import KeyTable, objects
+from tidegraph.integrations.dask.persisted import Persisted
 
 LITERALS = [1, 2.5, None, True, b"x", "word", "", (), (1, ("a", 2)), []]
 RARITIES = [[1, 2], {"a": 1}, (abs, -1), ([],), np.int64(3), slice(2), ("n", [0])]

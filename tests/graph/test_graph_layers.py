@@ -15,14 +15,14 @@ from dask.highlevelgraph import HighLevelGraph
 from tests.fuzz.observing import first_difference, observe
 from tests.graph.serial_runner import Run
 from tidegraph import Client, GraphError, LocalCluster, at_most_once
-from tidegraph.client import building
+from tidegraph.client.compile import layered, recipe_writer
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph import once
-from tidegraph.graph.compile import layered, recipe_writer
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask import releases
-from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.layers import selection, tables, tabulating
 from tidegraph.graph.exchange import pieces
+from tidegraph.integrations.dask import releases
+from tidegraph.integrations.dask.collections import Arguments
+from tidegraph.integrations.dask.layers import selection, tables, tabulating
+from tidegraph.integrations.in_client import building
 from tidegraph.protocol.names import WRITES
 
 DATA = np.random.default_rng(0).random((12, 12))
@@ -155,7 +155,9 @@ LABELS = {
 )
 def test_cohorts_are_floxs_to_dask_and_give_its_answers(tabulated, labels, func, width, axes):
     flox = pytest.importorskip("flox")
-    assert flox.__version__.startswith(releases.KNOWN_FLOX), "compare it with layers/cohorts.py"
+    assert flox.__version__.startswith(releases.KNOWN_FLOX), (
+        "compare it with integrations/dask/layers/cohorts.py"
+    )
     x = da.from_array(np.random.default_rng(0).random((3, 2, 400)), (2, 1, 2))
     by = np.broadcast_to(LABELS[labels], x.shape[-axes:])
 

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from tests.graph.serial_runner import columns
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.edges import Edges
 from tidegraph.graph.order import repeating, streaming
 from tidegraph.graph.order.streaming import peak_held
+from tidegraph.integrations.dask.collections import Arguments
 
 
 def held(*arrays):

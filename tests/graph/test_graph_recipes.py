@@ -8,7 +8,7 @@ import pytest
 from dask._task_spec import Task
 
 from tests.graph.serial_runner import Run
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.recipes import blobs
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError
 

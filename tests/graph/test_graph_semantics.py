@@ -14,8 +14,8 @@ import pytest
 from dask._task_spec import Alias, DataNode, Dict, GraphNode, List, Set, Task, TaskRef, Tuple
 
 from tests.graph.serial_runner import Run, columns, get
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.errors import GraphError
-from tidegraph.graph.compile.compiler import compile_graph
 
 Point = collections.namedtuple("Point", "x y")
 
@@ -165,7 +165,7 @@ def test_plain_graphs_import_no_dask_and_executors_no_numpy():
 import sys
 import tidegraph.graph.recipes.interpreter, tidegraph.values
 assert not {"numpy", "dask"} & set(sys.modules)
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 list(compile_graph({"a": 1, "b": (sum, ["a", "a"], 3)}, "b").recipes())
 assert "dask" not in sys.modules
 """

@@ -3,7 +3,7 @@
 import contextvars
 import weakref
 
-from tidegraph.graph.writes import interrupts
+from tidegraph.writes import interrupts
 
 
 def test_a_copy_of_its_context_keeps_nothing_that_a_finished_call_noted():

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from tidegraph.graph import homes
-from tidegraph.graph.writes import cleanup, rivals, staging
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.filesystem import homes
+from tidegraph.writes import cleanup, rivals, staging
+from tidegraph.writes.claims import Claims
 
 pytestmark = pytest.mark.skipif(bool(os.geteuid()), reason="only root can be several users")
 

@@ -13,8 +13,8 @@ import pandas as pd
 import pytest
 import xarray as xr
 
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
 
 
 def is_harmless(collection):

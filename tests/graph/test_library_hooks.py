@@ -9,7 +9,7 @@ import types
 import pytest
 
 from tests.bugs.marks import BugShows, expect
-from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.library_hooks import Hooks
 
 
 @pytest.fixture

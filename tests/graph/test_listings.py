@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fsspec.asyn import AsyncFileSystem
 from zarr.core.sync import sync
 
-from tidegraph.graph.recipes import listings
+from tidegraph.integrations.fsspec import listings
 
 
 class Remote(AsyncFileSystem):

@@ -4,9 +4,9 @@ import dask
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.persisted import Persisted
-from tidegraph.graph.dask.renaming import after_its_data
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.persisted import Persisted
+from tidegraph.integrations.dask.renaming import after_its_data
 
 
 def saved(night):

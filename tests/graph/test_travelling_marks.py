@@ -15,9 +15,9 @@ from dask.graph_manipulation import bind, checkpoint, clone, wait_on
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 
 from tests.client.test_kept_marks import no_marks_for_other_tests  # noqa: F401
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.writes.referents import held_by
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.integrations.dask.collections import Arguments
+from tidegraph.writes.referents import held_by
 
 pytestmark = pytest.mark.filterwarnings("ignore:Computing mixed", "ignore:Dask annotations")
 

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from tidegraph.graph.writes.zarr_cells import Place, join_fringes, write_covered
+from tidegraph.integrations.writers.zarr.zarr_cells import Place, join_fringes, write_covered
 
 
 def every_range(size):

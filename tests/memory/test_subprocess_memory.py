@@ -10,7 +10,7 @@ import pytest
 
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 HOG = "import os, time; print(os.getpid(), flush=True); x = b'x' * 350_000_000; time.sleep(100)"
 

@@ -5,7 +5,8 @@ from contextlib import contextmanager
 import dask
 from dask.core import flatten
 
-from tidegraph.client import dask_defaults, exchanges
+from tidegraph.client import dask_defaults
+from tidegraph.integrations.in_client import exchanges
 
 
 @contextmanager

@@ -11,10 +11,10 @@ from dask.tokenize import tokenize
 
 from tests.rewrites.comparing import exchanging
 from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.graph.dask.chains import fuse_chains
-from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.rewrites import large_merges
+from tidegraph.integrations.dask.chains import fuse_chains
+from tidegraph.integrations.dask.collections import Arguments
+from tidegraph.integrations.dask.scan import Scan
+from tidegraph.integrations.in_executor import large_merges
 from tidegraph.values import hot_keys
 
 KEYS = {

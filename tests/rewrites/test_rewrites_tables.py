@@ -12,7 +12,7 @@ import pytest
 
 from tests.fuzz.observing import first_difference, observe
 from tests.rewrites.comparing import barriers, both_ways, chunks_of, exchanging
-from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.rewrites import columns, frames
 
 STAGED_SEEDS = 9

@@ -7,7 +7,7 @@ import xarray as xr
 import zarr
 
 from tidegraph import Client, LocalCluster
-from tidegraph.graph.writes import zarr_shards
+from tidegraph.integrations.writers.zarr import zarr_shards
 
 DATA = np.arange(12 * 10 * 9, dtype="i4").reshape(12, 10, 9) + 1
 MAPS = da.from_array(DATA, chunks=(1, -1, -1))

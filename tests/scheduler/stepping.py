@@ -1,8 +1,8 @@
 """The scheduler's core alone, with workers that answer everything by its next step."""
 
 from benchmarks.parts.scheduler_core import answers
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import graph_id

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from tests.support.loops import on_loop
-from tidegraph.graph.mounts import Mount
+from tidegraph.filesystem.mounts import Mount
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import Credential
 from tidegraph.runtime.scheduler.config import SchedulerConfig

@@ -11,10 +11,10 @@ from types import SimpleNamespace
 import pytest
 
 from tests.scheduler.stepping import joined
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.core.scheduler.safety.imports import release_unrepeatable
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.persisted import Persisted
+from tidegraph.integrations.dask.persisted import Persisted
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, graph_id

@@ -11,9 +11,9 @@ import pytest
 from benchmarks.parts.scheduler_core import answers
 from tests.scheduler.stepping import joined
 from tidegraph import at_most_once
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.persisted import Persisted
+from tidegraph.integrations.dask.persisted import Persisted
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import AT_MOST_ONCE, graph_id

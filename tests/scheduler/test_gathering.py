@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.scheduler.stepping import Stepper
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.policy import windows
+from tidegraph.core.scheduler.policy.placement import windows
 from tidegraph.core.scheduler.safety import membership
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io

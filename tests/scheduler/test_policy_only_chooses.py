@@ -12,7 +12,7 @@ import pytest
 from tidegraph.core.scheduler import policy
 from tidegraph.core.scheduler.model import cluster, graph, parties, plan
 
-FILES = sorted(Path(policy.__file__).parent.glob("*.py"))
+FILES = sorted(Path(policy.__file__).parent.rglob("*.py"))
 MUTATORS = {"add", "append", "extend", "insert", "update", "setdefault", "fromlist", "frombytes"}
 MUTATORS |= {"clear", "discard", "difference_update", "pop", "popitem", "remove"}
 MUTATORS |= {"fill", "move_all", "reverse", "sort"}
@@ -85,7 +85,7 @@ def trespasses(source):
     return found
 
 
-@pytest.mark.parametrize("path", FILES, ids=lambda path: path.name)
+@pytest.mark.parametrize("path", FILES, ids=lambda path: "/".join(path.parts[-2:]))
 def test_policy_writes_nothing_of_safetys(path):
     assert trespasses(path.read_text()) == []
 

@@ -11,9 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.scheduler.stepping import joined
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.core.scheduler.tuning import PINNED_TASKS
-from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.jobs import Ending

@@ -2,8 +2,8 @@
 
 import pytest
 
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import graph_id

@@ -5,9 +5,9 @@ import pytest
 
 from tidegraph.core.doubts import STRAY_SECONDS
 from tidegraph.core.turns import TurnQueue
-from tidegraph.graph.writes.addresses import as_targets
 from tidegraph.protocol.turns import Exposure, Risk, TurnEntry, Writer
 from tidegraph.runtime.scheduler.state.ledger import Ledger
+from tidegraph.writes.addresses import as_targets
 
 LEASE = 10
 WORKER = Writer("worker-1", "a", "a:1", 1)

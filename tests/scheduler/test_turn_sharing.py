@@ -4,7 +4,7 @@ from itertools import count
 
 import pytest
 
-from tidegraph.runtime.scheduler.turn_sharing import TurnSharing
+from tidegraph.runtime.scheduler.loop_sharing import TurnSharing
 
 
 def wait_after(seconds, pieces):

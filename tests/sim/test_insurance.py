@@ -3,8 +3,8 @@
 import pytest
 
 from tests.bugs.marks import expect
-from tidegraph.core.scheduler.policy import cuts
-from tidegraph.core.scheduler.policy.replication import _buddy
+from tidegraph.core.scheduler.policy.copies import cuts
+from tidegraph.core.scheduler.policy.copies.replication import _buddy
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.jobs import Ending
 from tidegraph.sim.cluster.world import World

@@ -8,7 +8,7 @@ import pytest
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import ABSENT
-from tidegraph.core.scheduler.policy import limits
+from tidegraph.core.scheduler.policy.capacity import limits
 from tidegraph.core.scheduler.safety import lifecycle, stopping
 from tidegraph.protocol.control import Assign, Manner
 from tidegraph.protocol.jobs import Ending, GraphFailed

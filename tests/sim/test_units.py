@@ -2,7 +2,7 @@
 
 import pytest
 
-from tidegraph.core.scheduler.policy import balance
+from tidegraph.core.scheduler.policy.assigning import balance
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine

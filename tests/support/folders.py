@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tidegraph.graph import homes
+from tidegraph.filesystem import homes
 
 
 def kept_for(top: Path) -> list[Path]:

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.support.waiting import eventually
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 class Gate:

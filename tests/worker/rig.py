@@ -8,8 +8,7 @@ from array import array
 
 from tests.support.dialing import new_cluster
 from tests.support.loops import until
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, pack_preamble
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
 from tidegraph.net.sockets import listen
@@ -27,6 +26,7 @@ from tidegraph.runtime.worker.executors import ExecutorPool
 from tidegraph.runtime.worker.graphs import Blobs
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
+from tidegraph.usercode.environment import MODULES_BLOB, Environment, pack_preamble
 from tidegraph.values import decode, decode_failure
 from tidegraph.values.segments import machine_id, view_of
 

@@ -10,7 +10,7 @@ import pytest
 from tests.support import s3
 from tests.worker.test_packs import EPOCH, GRAPH, PACK, until
 from tidegraph.runtime.checkpoints import buckets, sweeper
-from tidegraph.runtime.checkpoints.bequests import Bequests
+from tidegraph.runtime.checkpoints.drain_packs import Bequests
 from tidegraph.runtime.checkpoints.packs import PackName
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.worker.store import Store

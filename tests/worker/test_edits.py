@@ -6,7 +6,7 @@ import types
 
 import pytest
 
-from tidegraph.runtime.executor.edits import Edits
+from tidegraph.runtime.executor.own_modules.edits import Edits
 
 
 @pytest.mark.parametrize("change", ["link", "link and unlink", "mode"])

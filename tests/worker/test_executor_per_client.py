@@ -13,9 +13,9 @@ from tests.support.tasks import Gate
 from tests.support.waiting import eventually, is_running
 from tests.worker.rig import Bench
 from tidegraph import Client, LocalCluster
-from tidegraph.graph.recipes.environment import Environment
 from tidegraph.protocol.names import graph_id
 from tidegraph.runtime.worker import executors
+from tidegraph.usercode.environment import Environment
 
 
 def call(client, function, *arguments):

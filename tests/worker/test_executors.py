@@ -19,11 +19,11 @@ from tests.support.loops import on_loop, until
 from tests.support.waiting import is_running
 from tests.worker.rig import EPOCH, Bench
 from tidegraph.errors import TaskError
-from tidegraph.graph.recipes.environment import Environment
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
 from tidegraph.protocol.worker_io import WantsLeave
 from tidegraph.runtime.executor.current import current_task
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.usercode.environment import Environment
 from tidegraph.values.segments import Segment
 
 

@@ -14,8 +14,8 @@ from tests.support.loops import on_loop, until
 from tests.worker.rig import Bench
 from tidegraph import Client, LocalCluster, TaskError, keep_files
 from tidegraph.protocol.worker_io import Execute
+from tidegraph.runtime.executor.files.recording import unrecorded
 from tidegraph.runtime.executor.passing import exclusive_bytes
-from tidegraph.runtime.executor.recording import unrecorded
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.values import decode, encode
 from tidegraph.values.segments import LARGE

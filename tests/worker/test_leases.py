@@ -17,9 +17,9 @@ import pytest
 
 from tests.support.loops import on_loop, until
 from tests.worker.rig import Bench
-from tidegraph.graph.recipes.environment import Environment
+from tidegraph.runtime.executor.files.recording import unrecorded
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.usercode.environment import Environment
 
 _LARGE = 300_000  # travels as a blob, or in a segment
 _GRACE = 0.15  # in which a task that was going to start does

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tidegraph.graph import mounts
+from tidegraph.filesystem import mounts
 from tidegraph.runtime.confinement import paths
 
 NFS = """\

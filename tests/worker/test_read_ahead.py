@@ -11,8 +11,8 @@ import pytest
 from dask.array.core import getter
 
 from tidegraph import Client, LocalCluster
-from tidegraph.runtime.executor import read_ahead
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.integrations.in_executor import read_ahead
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 zarr = pytest.importorskip("zarr")
 DATA = np.arange(24.0 * 4).reshape(24, 4) + 1

@@ -13,13 +13,14 @@ import pytest
 
 from tests.faults.half_writers import tree
 from tidegraph.protocol.begun import ASIDE_FILES, ChangeLog, How, Run, Stage
-from tidegraph.runtime.executor import run_log, system_calls, tracing
-from tidegraph.runtime.executor.debts import Payments
-from tidegraph.runtime.executor.run_log import Call, RunLog
-from tidegraph.runtime.executor.system_calls import Kind
-from tidegraph.runtime.executor.undoing import SetAside, Undoing
-from tidegraph.runtime.executor.veils import Veil
-from tidegraph.runtime.executor.weaving import Unveilable
+from tidegraph.runtime.executor.files import system_calls
+from tidegraph.runtime.executor.files.owed_files import Payments
+from tidegraph.runtime.executor.files.system_calls import Kind
+from tidegraph.runtime.executor.files.undoing import SetAside, Undoing
+from tidegraph.runtime.executor.files.veils import Veil
+from tidegraph.runtime.executor.files.weaving import Unveilable
+from tidegraph.runtime.executor.recorder import run_log, tracing
+from tidegraph.runtime.executor.recorder.run_log import Call, RunLog
 
 FILES = ["a", "b", "c", "d/x", "d/y", "e/x", "d/f/x", "e/f/y"]
 FOLDERS = ["d", "e", "d/f", "e/f"]

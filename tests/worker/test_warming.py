@@ -9,10 +9,10 @@ import pytest
 
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
-from tidegraph.graph.recipes.environment import Environment, pack_preamble
 from tidegraph.protocol.wire import Preamble
 from tidegraph.runtime.executor.messages import Compiled, Imported, WarmUp
 from tidegraph.runtime.worker.warming import Script
+from tidegraph.usercode.environment import Environment, pack_preamble
 
 LIBRARY = """
 import os, pathlib, numba

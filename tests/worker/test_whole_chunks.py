@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from tidegraph import Client, LocalCluster
-from tidegraph.runtime.executor.whole_chunks import WholeChunks
+from tidegraph.integrations.in_executor.whole_chunks import WholeChunks
 
 zarr = pytest.importorskip("zarr")
 numcodecs = pytest.importorskip("numcodecs")

@@ -22,7 +22,7 @@ from tidegraph.net.auth.users import add_user
 from tidegraph.net.transfer.fetcher import Fetcher, PrivateMemory
 from tidegraph.protocol.control import Peer, Slice
 from tidegraph.protocol.names import FIRST_BUNDLE
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 CHUNK = 500_000  # elements: 4 MB
 

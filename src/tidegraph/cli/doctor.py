@@ -17,7 +17,7 @@ def doctor() -> None:
     The status is 1 if anything is refused.
     """
     from tidegraph.client.client import Client
-    from tidegraph.graph.safeguards import findings
+    from tidegraph.integrations.safeguards import findings
 
     os.environ.setdefault("ICECHUNK_NO_LOGS", "1")  # it would warn of the drill's local repository
     click.echo(f"Tidegraph {VERSION}, on {PYTHON}")
@@ -33,8 +33,8 @@ def doctor() -> None:
 
 
 def _in_task() -> list[Any]:
-    from tidegraph.graph.safeguards import findings
-    from tidegraph.runtime.executor.early_reads import EarlyReads
+    from tidegraph.integrations.in_executor.early_reads import EarlyReads
+    from tidegraph.integrations.safeguards import findings
 
     EarlyReads().install()
     return findings.in_task()

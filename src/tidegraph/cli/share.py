@@ -14,7 +14,7 @@ def share(folder: Path) -> None:
 
     It gets a hidden .tidegraph folder, in which all who can reach it keep their unfinished writes.
     """
-    from tidegraph.graph import homes
+    from tidegraph.filesystem import homes
 
     try:
         homes.share(str(folder.resolve()))

@@ -5,9 +5,9 @@ the sockets, and never runs user code.
 
 * ``client`` and ``job``: the public interface. ``local``: a cluster on this machine.
 * ``dask_defaults``: Dask's settings while a client is open.
-* ``exchanges``: has Dask build rechunks and shuffles as exchanges while a client is open.
+* ``compile``: from Dask's graph to what the scheduler is sent.
 * ``connection``: the background thread, and the session with the scheduler.
 * ``remote_graph``: one graph in a session. ``upload`` sends it, and ``gather`` fetches its outputs.
 * ``endings``, ``notices`` and ``progress``: what the user is told.
-* ``environment``: how the analyst's own modules reach the tasks.
+* ``environment`` and ``own_modules``: how the analyst's own modules reach the tasks.
 """

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from tidegraph.client.connection import Connection
-from tidegraph.graph import homes
+from tidegraph.filesystem import homes
 from tidegraph.protocol.begun import ASIDE_FILES, Aside
 from tidegraph.protocol.wire import AsideList, AskAside
 

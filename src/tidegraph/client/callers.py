@@ -26,11 +26,11 @@ _WRITERS: Final = {  # likewise, which write nothing after their graph
 _IN_WRITERS: Final = {"compute", "persist", "compute_as_if_collection", "sync"}
 _CARRIERS: Final = {  # modules that only hand on a value or an error
     *(f"tidegraph.client.{name}" for name in ("client", "current", "retrying", "file_savers")),
-    *("tidegraph.client.writing", "tidegraph.client.partition_ends"),
-    *("tidegraph.graph.writes.interrupts", "tidegraph.graph.recipes.library_hooks"),
+    *("tidegraph.client.writing", "tidegraph.integrations.in_client.partition_ends"),
+    *("tidegraph.writes.interrupts", "tidegraph.library_hooks"),
     *(
-        "tidegraph.graph.safeguards.checks",
-        "tidegraph.graph.writes.zarr_shards",
+        "tidegraph.integrations.safeguards.checks",
+        "tidegraph.integrations.writers.zarr.zarr_shards",
         "concurrent.futures.thread",
         "concurrent.futures._base",
     ),

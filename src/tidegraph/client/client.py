@@ -30,6 +30,14 @@ from tidegraph.client import (
 from tidegraph.client.aside import SettingAside
 from tidegraph.client.call_state import Held
 from tidegraph.client.cluster import Cluster
+from tidegraph.client.compile.compiler import (
+    CompiledGraph,
+    Timeout,
+    compile_graph,
+    retries_allowed,
+    seconds_allowed,
+    whole_priority,
+)
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
 from tidegraph.client.environment import Module, archive_modules
@@ -44,27 +52,21 @@ from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.turns import SessionTurns
 from tidegraph.client.writing import WritingJob
 from tidegraph.errors import ClusterError, GraphError
-from tidegraph.graph.compile.compiler import (
-    CompiledGraph,
-    Timeout,
-    compile_graph,
-    retries_allowed,
-    seconds_allowed,
-    whole_priority,
-)
-from tidegraph.graph.dask.adapter import HONOURED
-from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
-from tidegraph.graph.recipes.environment import Own, survey
 from tidegraph.graph.recipes.known_code import libraries_named
-from tidegraph.graph.recipes.sources import Editions
-from tidegraph.graph.writes import interrupts, reads, zarr_appends
-from tidegraph.graph.writes.file_writes import FileWrites
+from tidegraph.integrations.dask.adapter import HONOURED
+from tidegraph.integrations.dask.collections import Arguments
+from tidegraph.integrations.dask.scan import Unfinished
+from tidegraph.integrations.writers import reads
+from tidegraph.integrations.writers.file_writes import FileWrites
+from tidegraph.integrations.writers.zarr import zarr_appends
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
 from tidegraph.protocol.wire import AskProgress, StatusReport
+from tidegraph.usercode.environment import Own, survey
+from tidegraph.usercode.sources import Editions
 from tidegraph.values import classes
 from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
+from tidegraph.writes import interrupts
 
 _DAY: Final = 24 * 3600.0
 _LONGEST_NAME: Final = 1000

@@ -19,7 +19,6 @@ import uvloop
 
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, SchedulerUnavailable
-from tidegraph.graph.recipes.sources import Editions
 from tidegraph.net import processes
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import http_token
@@ -37,6 +36,7 @@ from tidegraph.protocol.wire import (
     Welcome,
     WorkerVersions,
 )
+from tidegraph.usercode.sources import Editions
 from tidegraph.version import library_versions
 
 logger = logging.getLogger(__name__)

@@ -13,7 +13,7 @@ from tidegraph.client import notices
 from tidegraph.client.connection import Connection
 from tidegraph.client.report import write_block
 from tidegraph.errors import ClusterError, SchedulerUnavailable
-from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.library_hooks import Hooks
 from tidegraph.protocol.reports import JobReport
 
 _open: Final[dict[object, weakref.ref[Any]]] = {}  # by claimant, oldest first

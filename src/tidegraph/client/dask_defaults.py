@@ -9,13 +9,13 @@ from typing import Any, Final
 
 import dask.config
 
-from tidegraph.client import mark_hooks
-from tidegraph.client.building import build_quickly
-from tidegraph.client.exchanges import use_exchanges
 from tidegraph.client.file_savers import protect_files
-from tidegraph.client.kept_marks import keep_marks
-from tidegraph.graph.dask.collections import keep_argument_order
-from tidegraph.graph.safeguards import checks
+from tidegraph.integrations.dask.collections import keep_argument_order
+from tidegraph.integrations.in_client import mark_hooks
+from tidegraph.integrations.in_client.building import build_quickly
+from tidegraph.integrations.in_client.exchanges import use_exchanges
+from tidegraph.integrations.in_client.kept_marks import keep_marks
+from tidegraph.integrations.safeguards import checks
 
 TASK_BASED: Final = {"array.rechunk.method": "tasks"}
 """Dask's other method needs its own cluster's plugins. ``exchanges`` sees to shuffles."""

@@ -22,21 +22,21 @@ from dask.delayed import Delayed
 from dask.utils import key_split
 
 from tidegraph.client import earlier_sentinels, submission
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures.future import Future
 from tidegraph.client.job import Job, PersistedOutputs, Plan
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, GraphError, GraphLost
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import is_frame
-from tidegraph.graph.dask.persisted import FutureKey, Persisted, PersistedKey
-from tidegraph.graph.dask.renaming import after_its_data
-from tidegraph.graph.recipes.environment import checked_for_this_python, for_this_python
+from tidegraph.integrations.dask.collections import is_frame
+from tidegraph.integrations.dask.persisted import FutureKey, Persisted, PersistedKey
+from tidegraph.integrations.dask.renaming import after_its_data
 from tidegraph.protocol.jobs import Attach, Close, GraphFailed, Publication
 from tidegraph.protocol.names import LONGEST_DATASET_NAME, LONGEST_TIMEOUT, MOST_READERS
 from tidegraph.protocol.views import DatasetView
 from tidegraph.protocol.wire import DATASET_BLOB, AskDatasets, AskSaved, Datasets
+from tidegraph.usercode.environment import checked_for_this_python, for_this_python
 from tidegraph.values.classes import OfScript
 from tidegraph.values.codec import SuppliedPickler, decode, encode
 from tidegraph.values.roll_calls import Names

@@ -1,7 +1,7 @@
 """Learn the names of the sentinels in a dataset or a job of 0.2.0, which kept only their tokens.
 
 A function or a class that was sent with one has it under its name. So what was sent is read, with
-nothing in it being run. One that stays without a name raises when it is met: see ``namesakes``.
+nothing in it being run. One that stays without a name raises when it is met: see ``earlier_runs``.
 """
 
 import contextlib
@@ -15,17 +15,17 @@ from typing import Any, Final
 
 from tidegraph.client.connection import Connection
 from tidegraph.client.sent import sent_pickles
-from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, AskRecipe, Recipe
-from tidegraph.values import namesakes, sentinels
+from tidegraph.usercode.environment import unpack_preamble
+from tidegraph.values import earlier_runs, sentinels
 
 _PICKLE: Final = re.compile(b"\x80\x05\x95")  # which may be within another, or a recipe
 
 
 def learn(connection: Connection, graph: int, opening: bytes) -> None:
     """Before ``opening``, the pickle of this dataset or of this job's plan, is loaded."""
-    if not any(type(x) is object for x in namesakes.all_in_script().values()):
+    if not any(type(x) is object for x in earlier_runs.all_in_script().values()):
         return  # so nothing here could be taken for one
     recipe = connection.ask(AskRecipe, graph, 0).result
     if isinstance(recipe, Recipe) and unpack_preamble(recipe.preamble)[1].steady:
@@ -43,8 +43,8 @@ def learn(connection: Connection, graph: int, opening: bytes) -> None:
         for name, value in named.items():
             match value:
                 case _Call(name="revive", arguments=("", token)):
-                    namesakes.names.setdefault(token, prefix + name)
-    namesakes.has_unnamed = True
+                    earlier_runs.names.setdefault(token, prefix + name)
+    earlier_runs.has_unnamed = True
 
 
 def _names_in(call: "_Call", classes: dict[str, str]) -> tuple[str, dict[str, Any]] | None:

@@ -15,7 +15,7 @@ from tidegraph.errors import (
     TaskError,
     task_error,
 )
-from tidegraph.graph.dask.fusion import Fusion
+from tidegraph.integrations.dask.fusion import Fusion
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import MOST_INPUTS
 from tidegraph.values import decode_failure

@@ -1,7 +1,7 @@
 """Keep the functions that save lazy arrays from destroying a file before its successor exists.
 
 Each of them empties its file, and only then builds a graph. So while a client is open they are
-wrapped, and run under one of the protections of ``graph.writes.skeletons``. The graph is right
+wrapped, and run under one of the protections of ``writes.skeletons``. The graph is right
 without this. It is the previous file, and what a failure leaves behind, that depend on it.
 """
 
@@ -26,26 +26,12 @@ from tidegraph.client import retrying
 from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.client.overwriting import Remote
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import cache_downloads, listings
-from tidegraph.graph.recipes.library_hooks import Hook, Hooks
-from tidegraph.graph.writes import (
-    abandoned,
-    addresses,
-    appends,
-    caches,
-    claims,
-    durability,
-    file_targets,
+from tidegraph.integrations.fsspec import cache_downloads, listings
+from tidegraph.integrations.writers import appends, file_targets, own_writes, reads, sources
+from tidegraph.integrations.writers.remote import caches
+from tidegraph.integrations.writers.zarr import (
     icechunk_files,
-    interrupts,
-    locks,
     older_zarr,
-    own_writes,
-    reads,
-    sidecars,
-    skeletons,
-    sources,
-    staging,
     unfilled,
     zarr_appends,
     zarr_identity,
@@ -53,7 +39,19 @@ from tidegraph.graph.writes import (
     zarr_sessions,
     zarr_shards,
 )
+from tidegraph.library_hooks import Hook, Hooks
 from tidegraph.values import authors, foreign
+from tidegraph.writes import (
+    abandoned,
+    addresses,
+    claims,
+    durability,
+    interrupts,
+    locks,
+    sidecars,
+    skeletons,
+    staging,
+)
 
 _TABULAR: Final = ("csv", "table", "fwf", "json", "parquet", "orc", "hdf")
 _SELECTIONS: Final = ("basic", "orthogonal", "mask", "coordinate", "block")
@@ -312,7 +310,7 @@ def _refuse_before_emptying(
     path: Any, own: Any, options: dict[str, Any] | None, compute: bool
 ) -> None:
     """A lazy write may yet be given to another scheduler, so it goes on if nothing is at stake."""
-    from tidegraph.graph.writes import files  # which imports more of Dask
+    from tidegraph.integrations.writers import files  # which imports more of Dask
 
     if own is None or (isinstance(own, str) and own == "fsspec"):
         with contextlib.suppress(Exception):  # Dask will say what is wrong with it
@@ -376,7 +374,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         result = original(*args, **kwargs)
         is_unfilled = not given["compute"] and any(x.chunks is not None for x in arrays.values())
         if is_unfilled and (record := zarr_appends.defer()) is not None:
-            from tidegraph.graph.dask import late_writes  # which imports dask.array
+            from tidegraph.integrations.dask import late_writes  # which imports dask.array
 
             result = late_writes.after(zarr_appends.finish, result, record)
     if is_lazy and addresses.is_local(root):
@@ -525,7 +523,7 @@ def _opening(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _delayed_close(original: Any, writes: Any, store: Any) -> Any:
     if type(store).__name__ != "ZarrStore":
         return original(writes, store)
-    from tidegraph.graph.dask import late_writes  # which imports dask.array
+    from tidegraph.integrations.dask import late_writes  # which imports dask.array
 
     close = original.__globals__["_finalize_store"]
     delayed = late_writes.after_arrays(close, writes, store)

@@ -19,8 +19,8 @@ from pathlib import Path
 from typing import Any, Final
 
 from tidegraph.client.connection import PATIENCE, TICK, Connection
-from tidegraph.client.forerunners import Work
 from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.client.replaced_data import Work
 from tidegraph.client.session import Session
 from tidegraph.errors import StillRunning
 from tidegraph.protocol.views import Stops, StopView, describe_stops

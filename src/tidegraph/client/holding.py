@@ -12,10 +12,11 @@ from tidegraph.client import current, overwriting
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.turns import SessionTurns
 from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable, TargetInDoubt
-from tidegraph.graph.recipes import listings
-from tidegraph.graph.writes import addresses, interrupts, own_writes
-from tidegraph.graph.writes.claims import LOST, Claims
+from tidegraph.integrations.fsspec import listings
+from tidegraph.integrations.writers import own_writes
 from tidegraph.protocol.turns import Caution
+from tidegraph.writes import addresses, interrupts
+from tidegraph.writes.claims import LOST, Claims
 
 
 @interrupts.contextmanager

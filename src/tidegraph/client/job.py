@@ -14,6 +14,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import display, finishing, notices
 from tidegraph.client.call_state import Held, error_behind
+from tidegraph.client.compile.compiler import Answer, CompiledGraph
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.endings import explain, together, with_files, with_hot_key
 from tidegraph.client.progress import Bar, Progress, open_bar
@@ -30,18 +31,17 @@ from tidegraph.errors import (
     SchedulerUnavailable,
     task_error,
 )
-from tidegraph.graph.compile.compiler import Answer, CompiledGraph
-from tidegraph.graph.dask.fusion import Fusion
-from tidegraph.graph.dask.persisted import Persisted, PersistedKey
 from tidegraph.graph.recipes import blobs
-from tidegraph.graph.recipes.environment import pack_amendment
-from tidegraph.graph.writes import reads
-from tidegraph.graph.writes.claims import Claims, await_end, under_way
+from tidegraph.integrations.dask.fusion import Fusion
+from tidegraph.integrations.dask.persisted import Persisted, PersistedKey
+from tidegraph.integrations.writers import reads
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import SMALL_GRAPH
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, AskSaved, Preamble
+from tidegraph.usercode.environment import pack_amendment
 from tidegraph.values import computed_text, decode
+from tidegraph.writes.claims import Claims, await_end, under_way
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 _QUIET_TICKS: Final = 2  # of the scheduler, for which a failure is held back without a word

@@ -3,7 +3,7 @@
 A notebook's class travels by value, with the globals that its methods name. Serially, an object
 that was made earlier sees what they have since become. So a graph that reads kept data is given
 each class that has changed since such data was made, and likewise each global of the script that a
-function names (``values.scripts``), and what stands for an earlier run's (``values.namesakes``).
+function names (``values.scripts``), and what stands for an earlier run's (``values.earlier_runs``).
 """
 
 import contextlib
@@ -16,9 +16,9 @@ from xxhash import xxh3_128
 
 from tidegraph.client import notices
 from tidegraph.client.job import PersistedOutputs
-from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.recipes import frozen
-from tidegraph.values import authors, classes, definitions, namesakes, scripts
+from tidegraph.integrations.dask.persisted import Persisted
+from tidegraph.values import authors, classes, definitions, earlier_runs, scripts
 from tidegraph.values.codec import CommonPickler, Parts, decode, encode
 
 _MOST_BYTES: Final = 2 << 20  # of them all, since they travel in the preamble
@@ -105,11 +105,13 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
 
 def _namesakes_within(room: int) -> list[bytes]:
     """Each follows its bare name, so that data which holds one that does not arrive is refused."""
-    found = [bytes(encode(namesakes.Namesake([namesakes.UNNAMED], "")))] * namesakes.has_unnamed
+    found = [
+        bytes(encode(earlier_runs.Namesake([earlier_runs.UNNAMED], "")))
+    ] * earlier_runs.has_unnamed
     for path, ids in classes.standing_in().items():
-        found.append(bytes(encode(namesakes.Namesake(ids, path))))
+        found.append(bytes(encode(earlier_runs.Namesake(ids, path))))
         named: set[type] = set()
-        encoded = copy_of(namesakes.Namesake(ids, namesakes.in_script(path)), named)
+        encoded = copy_of(earlier_runs.Namesake(ids, earlier_runs.in_script(path)), named)
         if 0 < len(encoded) <= room:
             classes.note_sent(named)
             found.append(bytes(encoded))

@@ -12,9 +12,9 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import Any, Final, TypeVar
 
-from tidegraph.graph.recipes.environment import Logs
 from tidegraph.protocol.resources import SLOTS, cores_in, format_resources
 from tidegraph.protocol.wire import Printed
+from tidegraph.usercode.environment import Logs
 from tidegraph.version import library_versions
 
 _T = TypeVar("_T")

@@ -19,8 +19,9 @@ from fsspec.core import url_to_fs
 
 from tidegraph.client.connection import TICK
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import addresses, caches, cleanup, skeletons
+from tidegraph.integrations.writers.remote import caches
 from tidegraph.protocol.wire import AskWriters, WritersView
+from tidegraph.writes import addresses, cleanup, skeletons
 
 _REFUSALS: Final = errno.EACCES, errno.EPERM, errno.EROFS, errno.ENOENT
 _KEY: Final = "try-writing"

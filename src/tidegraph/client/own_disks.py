@@ -10,9 +10,9 @@ import re
 from pathlib import Path
 from typing import Final
 
-from tidegraph.graph import views
-from tidegraph.graph.recipes.environment import AND_MORE, Disk
-from tidegraph.graph.recipes.sources import Version, version_of
+from tidegraph.filesystem import views
+from tidegraph.usercode.environment import AND_MORE, Disk
+from tidegraph.usercode.sources import Version, version_of
 
 _EXPORTS: Final = "/var/lib/nfs/etab"  # what an NFS server is serving
 _SOFTWARE: Final = re.compile(r"/(opt|var|nix)(/|$)")  # where libraries try for optional parts

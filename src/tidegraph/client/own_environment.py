@@ -12,9 +12,9 @@ from collections.abc import Callable
 
 from tidegraph.client import notices
 from tidegraph.errors import TaskError, UnusableEnvironment
-from tidegraph.graph.recipes.environment import Own
-from tidegraph.graph.recipes.sources import Version, version_of
 from tidegraph.protocol.wire import LONGEST_PREFIX
+from tidegraph.usercode.environment import Own
+from tidegraph.usercode.sources import Version, version_of
 
 
 class OwnEnvironment:

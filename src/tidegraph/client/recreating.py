@@ -21,16 +21,16 @@ from tidegraph.client.gather import Blob
 from tidegraph.client.job import Job
 from tidegraph.client.session import Session
 from tidegraph.errors import GraphError, GraphLost
-from tidegraph.graph.dask.calls import name_of
 from tidegraph.graph.recipes import frozen
-from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter
-from tidegraph.graph.writes import is_writer
+from tidegraph.integrations.dask.calls import name_of
+from tidegraph.integrations.writers import is_writer
 from tidegraph.net.transfer.frames import TransferError
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import AT_MOST_ONCE, BARRIER, FIRST_BUNDLE, WRITES
 from tidegraph.protocol.views import InputView
 from tidegraph.protocol.wire import AskRecipe, Recipe
+from tidegraph.usercode.environment import unpack_preamble
 from tidegraph.values import decode, encode
 
 _MOST_REMADE: Final = 2000  # tasks whose values are held together, or that are made more than once
@@ -89,7 +89,8 @@ class _Unwriting(Interpreter):
     def _decode(self, encoded: Blob) -> Any:
         value = super()._decode(encoded)
         name = name_of(value) if callable(value) else ("", "")
-        return _refuse if is_writer(name) or name[0].startswith("tidegraph.graph.writes") else value
+        is_ours = name[0].startswith(("tidegraph.writes", "tidegraph.integrations.writers"))
+        return _refuse if is_writer(name) or is_ours else value
 
 
 def _refuse(*_: Any, **__: Any) -> NoReturn:

@@ -10,13 +10,13 @@ from collections import deque
 from collections.abc import Callable
 from typing import Final, Self
 
-from tidegraph.client import forerunners
+from tidegraph.client import replaced_data
 from tidegraph.client.gather import Announcement, Blob
 from tidegraph.client.notices import lacking_folder, unmet_need, unsaved
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
-from tidegraph.graph.recipes import listings
+from tidegraph.integrations.fsspec import listings
 from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.jobs import (
     Admitted,
@@ -88,7 +88,7 @@ class RemoteGraph:
         self.view: GraphView | None = None
         self.name = ""  # if this process submitted it
         self.tentative = False  # the scheduler runs nothing until it hears ``Start``
-        self.work = forerunners.Work()
+        self.work = replaced_data.Work()
         self.is_dropped = False  # unfinished, so its runs may go on
         self._is_held = False  # back from starting, for its forerunners
         self._once_started: Callable[[], object] = bool
@@ -152,7 +152,7 @@ class RemoteGraph:
         except ValueError as error:
             self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
         self.upload.begin(self.graph)
-        if earlier := forerunners.of(self):
+        if earlier := replaced_data.of(self):
             self._is_held = True
             session.spawn(self._start_after(earlier))
         if self.work.persists and self.failure is None:
@@ -168,8 +168,8 @@ class RemoteGraph:
             self._withdrawn = not self.accepted.is_set()
         return self._withdrawn
 
-    async def _start_after(self, earlier: list[forerunners.Graph]) -> None:
-        await forerunners.outlast(self, earlier)
+    async def _start_after(self, earlier: list[replaced_data.Graph]) -> None:
+        await replaced_data.outlast(self, earlier)
         while not self.accepted.is_set():
             await asyncio.sleep(_FIRST_PAUSE)
         self._is_held = False
@@ -334,7 +334,7 @@ class RemoteGraph:
     def let_go(self) -> None:
         """Free a persisted graph."""
         self.retire()
-        if self._is_held and forerunners.is_needed(self):  # closing it now would fail its readers
+        if self._is_held and replaced_data.is_needed(self):  # closing it now would fail its readers
             self._once_started = self.cancel
         else:
             self.cancel()

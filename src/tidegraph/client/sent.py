@@ -13,11 +13,11 @@ from typing import Any, Final
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.session import Session
 from tidegraph.graph.recipes import blobs
-from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.graph.recipes.texts import Texts
 from tidegraph.protocol.names import WRITES
 from tidegraph.protocol.wire import AskRecipe, AskWhy, Query
+from tidegraph.usercode.environment import unpack_preamble
 
 _FINISHED: Final = ("done", "absent", "restoring")
 _AT_ONCE: Final = 32

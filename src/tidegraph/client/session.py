@@ -17,7 +17,7 @@ from typing import Any, Final, Protocol
 
 from tidegraph.client.gather import Gatherer
 from tidegraph.errors import ClusterError, SchedulerUnavailable
-from tidegraph.graph.recipes import cached_copies
+from tidegraph.integrations.fsspec import cached_copies
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol.begun import FilesLeft
@@ -60,7 +60,7 @@ class Session:
         self.unconfirmed: dict[int, Any] = {}
         self.silent_since = math.inf  # when a wait for those asked, if nothing is answered since
         self.excuses = 0  # how often the scheduler has said that it waits for its disk
-        self.persisting: dict[int, Any] = {}  # unfinished graphs: see ``forerunners``
+        self.persisting: dict[int, Any] = {}  # unfinished graphs: see ``replaced_data``
         self._files_left: deque[FilesLeft] = deque(maxlen=_MOST_FILES_LEFT)
         self.jobs = itertools.count(1)
         self.storing = asyncio.Lock()  # so that graphs do not send one blob side by side

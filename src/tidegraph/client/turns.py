@@ -1,4 +1,4 @@
-"""Ask the scheduler for turns at writing. See ``graph.writes.claims``."""
+"""Ask the scheduler for turns at writing. See ``writes.claims``."""
 
 import asyncio
 import contextlib
@@ -13,9 +13,7 @@ from typing import Any, Final
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
-from tidegraph.graph.recipes.fencing import refuse_if_silent
-from tidegraph.graph.writes import addresses
-from tidegraph.graph.writes.claims import LOST
+from tidegraph.filesystem.fencing import refuse_if_silent
 from tidegraph.net import processes
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
@@ -30,6 +28,8 @@ from tidegraph.protocol.wire import (
     Tops,
     TurnView,
 )
+from tidegraph.writes import addresses
+from tidegraph.writes.claims import LOST
 
 logger = logging.getLogger(__name__)
 

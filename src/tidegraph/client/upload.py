@@ -13,13 +13,13 @@ from collections.abc import Iterator, Mapping
 from typing import Final, NamedTuple
 
 from tidegraph.client import storing
+from tidegraph.client.compile.compiler import CompiledGraph, RecipeChunk
 from tidegraph.client.session import Session
 from tidegraph.errors import GraphError
-from tidegraph.graph.compile.compiler import CompiledGraph, RecipeChunk
 from tidegraph.graph.recipes import blobs
-from tidegraph.graph.recipes.environment import Environment, pack_preamble
 from tidegraph.protocol import wire
 from tidegraph.protocol.names import Record
+from tidegraph.usercode.environment import Environment, pack_preamble
 
 _FRAME_BYTES: Final = 256 << 10
 _MOST_QUEUED: Final = 256 << 20  # past this, pickling waits for the network or for admission

@@ -13,10 +13,10 @@ from tidegraph.client.job import Job
 from tidegraph.client.sent import yet_to_write
 from tidegraph.client.turns import SessionTurns
 from tidegraph.errors import CannotRetry, ClusterError, GraphLost, JobCancelled
-from tidegraph.graph.recipes import witnesses
-from tidegraph.graph.writes import interrupts, marks
-from tidegraph.graph.writes.file_writes import FileWrites
+from tidegraph.filesystem import witnesses
+from tidegraph.integrations.writers.file_writes import FileWrites
 from tidegraph.protocol.jobs import Attach, Ending, GraphFailed, Marks
+from tidegraph.writes import interrupts, marks
 
 
 class WritingJob(Job):

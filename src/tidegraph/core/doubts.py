@@ -5,7 +5,7 @@ writer may only be frozen, so it stays in the doubt until it returns, is known d
 A doubt with no such writer lasts while a request that has been sent can still be obeyed.
 
 A later turn at the same targets is refused if nothing that it could do would stop a silent writer.
-Otherwise it is told to be wary: see ``graph.writes.uploads``.
+Otherwise it is told to be wary: see ``integrations.writers.remote.uploads``.
 """
 
 from collections.abc import Iterator

@@ -1,6 +1,7 @@
-"""Compile Dask graphs into columns and recipes, and run those recipes.
+"""Graphs in Tidegraph's own form, which the client makes and executors run.
 
-``compile`` is the client's way in, and ``recipes`` the executor's. Each of ``compile``, ``writes``,
-``order``, ``dask`` and ``recipes`` imports only those after it. This file imports nothing, so that
-executors and the scheduler pay only for what they use.
+``edges`` and ``order`` are their structure, and ``recipes`` their tasks. ``exchange`` and
+``rewrites`` are all-to-all operations. Lazy collections that users have pickled name those two and
+``once``, which therefore keep their places. This file imports nothing, so that executors and the
+scheduler pay only for what they use.
 """

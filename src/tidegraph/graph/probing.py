@@ -9,3 +9,7 @@ def peek(item: Any, name: str, default: Any) -> Any:
         return object.__getattribute__(item, name)
     except AttributeError:
         return default
+
+
+def class_names(*things: Any) -> set[str]:
+    return {kind.__name__ for thing in things for kind in type(thing).__mro__}

@@ -106,7 +106,7 @@ class Change(Record):
     adds: bool = False  # it has been opened in a way that would have kept an earlier run's work
     holds: bool = False  # no other run may empty or remove it meanwhile
     wants_turn: bool = False  # it is about to do that
-    name: int = 0  # which of the run's new names it is: see ``executor.debts``
+    name: int = 0  # which of the run's new names it is: see ``executor.files.owed_files``
     is_cache: bool = False  # it is in the folder that programs are given for their caches
     is_scratch: bool = False  # a module drew its name, so even an update waits for a holder to end
     reads_back: bool = False  # what the run has added to that, which must have no other's lines
@@ -122,7 +122,7 @@ class Debt(NamedTuple):
     is_private: bool  # it was made as ``mkstemp`` and ``mkdtemp`` make theirs
     left_as: Sight | None = None  # unless it has been set aside
     is_afresh: bool = False
-    built: tuple[int, int] | None = None  # see ``executor.debts.as_built``
+    built: tuple[int, int] | None = None  # see ``executor.files.owed_files.as_built``
     since: float = 0.0  # if no trace of its run is left, when that began
     until: float = 0.0  # and when it ended
     is_put_back: bool = False  # an older file is there, which is no payment

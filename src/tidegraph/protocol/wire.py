@@ -102,7 +102,7 @@ class Welcome(Record):
     former_storage: list[str] = []  # others that have jobs' results, and copies of the state
     client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
     shared: list[str] = []  # folders without which a worker takes no task
-    compares_mounts: bool = False  # nobody has said which those are: see ``graph.views``
+    compares_mounts: bool = False  # nobody has said which those are: see ``filesystem.views``
     checkpoint_bucket: str = ""  # a URL, in place of ``checkpoint_dir``
 
 
@@ -150,7 +150,7 @@ class Writable(Record):
 class Mounts(Record):
     """A worker's have changed."""
 
-    table: dict[str, str]  # as in ``graph.views``
+    table: dict[str, str]  # as in ``filesystem.views``
     lacking: dict[str, str] = {}  # shared folders, each with why
 
 
@@ -279,7 +279,7 @@ class Draw(Record):
 
 
 class Look(Record):
-    """A task has not found this path. Can another worker? See ``runtime.executor.mounts``."""
+    """A task has not found this path. Can another worker? See ``runtime.executor.paths.mounts``."""
 
     path: bytes
     request: int = 0  # the asking worker fills it in

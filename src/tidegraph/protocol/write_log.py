@@ -1,4 +1,4 @@
-"""The files written or fetched through fsspec's caches. See ``recipes.cached_copies``."""
+"""The files written or fetched through fsspec's caches. See ``fsspec.cached_copies``."""
 
 from bisect import bisect_right
 from operator import itemgetter

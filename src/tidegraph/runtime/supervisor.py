@@ -27,8 +27,8 @@ from tidegraph.eventlog import LogSettings
 from tidegraph.net.auth.clusterfile import private_folder
 from tidegraph.protocol.begun import SetAside, Start
 from tidegraph.protocol.scheduler_io import SchedulerSettings
-from tidegraph.runtime import half_files
-from tidegraph.runtime.executor import holding, libraries
+from tidegraph.runtime.executor import libraries
+from tidegraph.runtime.executor.files import half_files, holding
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 from tidegraph.runtime.scheduler.driver import Driver
 from tidegraph.runtime.worker import launcher

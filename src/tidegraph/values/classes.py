@@ -19,7 +19,7 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import authors, heirs, lineage, makers, namesakes, sentinels
+from tidegraph.values import authors, earlier_runs, lineage, makers, sentinels, subclass_lists
 from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
@@ -46,7 +46,7 @@ class Namespace:
 
     def enter(self) -> None:
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID = self._by_id
-        Namespace.current, namesakes.of_graph = self, self._namesakes
+        Namespace.current, earlier_runs.of_graph = self, self._namesakes
 
 
 Namespace.current = Namespace()
@@ -116,7 +116,13 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     made: tuple[Any, ...] = cloudpickle._get_or_create_tracker_id(kind), make, arguments
     if make is cloudpickle._make_skeleton_class and lineage.has_hooks(kind):
         made += (lineage.plain_names(kind),)
-    definition = set_state, state, redefine, heirs.names_of(kind), lineage.registered_with(kind)
+    definition = (
+        set_state,
+        state,
+        redefine,
+        subclass_lists.names_of(kind),
+        lineage.registered_with(kind),
+    )
     return _find_or_make, made, definition, None, None, _define
 
 
@@ -280,11 +286,11 @@ def name_by_maker(kind: type) -> None:
 
 
 class OfScript:
-    """Tells another process the names of this script's classes and sentinels: see ``namesakes``."""
+    """Gives others the names of this script's classes and sentinels: see ``earlier_runs``."""
 
     def __reduce__(self) -> Any:
-        ids = dict(namesakes.names)  # since data of earlier runs may be passed on
-        for path, x in namesakes.all_in_script().items():
+        ids = dict(earlier_runs.names)  # since data of earlier runs may be passed on
+        for path, x in earlier_runs.all_in_script().items():
             is_class = type(x) is not object
             ids[cloudpickle._get_or_create_tracker_id(x) if is_class else sentinels.token(x)] = path
         ids.pop("", None)
@@ -292,15 +298,15 @@ class OfScript:
 
 
 def _note_namesakes(names: dict[str, str]) -> None:
-    namesakes.names.update(names)
+    earlier_runs.names.update(names)
 
 
 def standing_in() -> dict[str, list[str]]:
     """By a name in the script, the ids for which this client would decode what has that name."""
     found = collections.defaultdict(list)
-    for identity, path in namesakes.names.copy().items():
+    for identity, path in earlier_runs.names.copy().items():
         is_own = identity in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID or sentinels.has(identity)
-        if not is_own and namesakes.in_script(path) is not None:
+        if not is_own and earlier_runs.in_script(path) is not None:
             found[path].append(identity)
     return found
 
@@ -311,7 +317,7 @@ def _find_or_make(
     """Cloudpickle makes a class even if it has one, which its bases might register instead."""
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
-    if isinstance(found := namesakes.find(tracker), type):
+    if isinstance(found := earlier_runs.find(tracker), type):
         _defined.add(found)
         return found
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)
@@ -334,7 +340,7 @@ def _define(kind: type, definition: tuple[Any, ...]) -> None:
         set_state(kind, state)
         _defined.add(kind)
         if kind in lineage.copies:
-            heirs.of_copies[kind] = subclasses
+            subclass_lists.of_copies[kind] = subclasses
             lineage.register(kind, registers)
 
 

@@ -42,6 +42,7 @@ from tidegraph.values import (
     definitions,
     frames,
     makers,
+    moved,
     nans,
     origins,
     randomness,
@@ -262,7 +263,7 @@ def _with_stand_ins(pickler: Any) -> Any:
     return type(pickler.__name__, (sets.StandingIn, pickler), {})
 
 
-class _Unpickler(pickle.Unpickler):
+class _Unpickler(moved.Unpickler):
     def persistent_load(self, pid: Any) -> Any:
         return pid
 
@@ -383,7 +384,7 @@ def decode(blob: bytes | bytearray | memoryview) -> Any:
     """
     layout = blob[0]
     if layout == PICKLE:
-        return _Unpickler(io.BytesIO(blob)).load() if before_lookup else pickle.loads(blob)
+        return _Unpickler(blob).load() if before_lookup else moved.loads(blob)
     if layout == BYTES:
         return bytes(memoryview(blob)[1:])
     if layout == NUMBER:
@@ -415,8 +416,8 @@ def decode(blob: bytes | bytearray | memoryview) -> Any:
         end = start + size
         buffers.append(bytearray(view[start:end]) if view.readonly else view[start:end])
     if layout == WITH_SETS or before_lookup:
-        return _Unpickler(io.BytesIO(pickled), buffers=buffers).load()
-    return pickle.loads(pickled, buffers=buffers)
+        return _Unpickler(pickled, buffers).load()
+    return moved.loads(pickled, buffers)
 
 
 def recode(value: object, origin_of: origins.OriginOf) -> Any:

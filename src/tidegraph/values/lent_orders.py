@@ -2,7 +2,7 @@
 
 Serially a copy of a set, or one that is built alike, has its order, and so pairs with a list that
 was made from it. Here the list has the script's order, and a new set would go by this process's
-hashes. ``client.set_orders`` finds the orders, and has the analyst's code call ``follow``.
+hashes. ``own_modules.set_orders`` finds the orders, and has the analyst's code call ``follow``.
 """
 
 import functools

@@ -1,4 +1,4 @@
-"""A call that says what it did with its copies of random generators. See ``futures.relay``."""
+"""A call that says what it did with its copies of random generators. See ``random_states``."""
 
 from collections.abc import Callable
 from typing import Any, NamedTuple

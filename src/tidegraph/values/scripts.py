@@ -30,7 +30,7 @@ vet_module: Callable[[str], None] = lambda _: None  # noqa: E731
 """Set by an executor. Raises if no task may use the own module of this name."""
 
 code_for_tasks: Callable[[types.CodeType], types.CodeType] = lambda code: code  # noqa: E731
-"""Set by a client: see ``client.set_orders``."""
+"""Set by a client: see ``client.own_modules.set_orders``."""
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 _Maker = Callable[[], Any] | None

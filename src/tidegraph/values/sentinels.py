@@ -14,7 +14,7 @@ import threading
 import types
 from typing import Any, Final
 
-from tidegraph.values import makers, namesakes
+from tidegraph.values import earlier_runs, makers
 
 Name = tuple[str, str]  # a module and a global, or else nothing and a token
 
@@ -52,14 +52,16 @@ def has(name: str) -> bool:
 
 def revive(module: str, name: str) -> object:
     with _lock:
-        if (module, name) in _by_name and name not in namesakes.of_graph:
+        if (module, name) in _by_name and name not in earlier_runs.of_graph:
             return _by_name[module, name]
     try:
-        found = _look_up(importlib.import_module(module), name) if module else namesakes.find(name)
+        found = (
+            _look_up(importlib.import_module(module), name) if module else earlier_runs.find(name)
+        )
     except ImportError:
         found = None
     if found is None and not module and _EARLIER_TOKEN.fullmatch(name):
-        namesakes.refuse_unnamed(name)
+        earlier_runs.refuse_unnamed(name)
     return found if type(found) is object else _register((module, name), object())
 
 

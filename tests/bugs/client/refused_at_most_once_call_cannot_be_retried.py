@@ -12,7 +12,7 @@ from kit import CONTROL, HarnessError, main, send
 from kit.core import Cluster
 
 from tidegraph import CannotRetry, Client, SchedulerUnavailable, at_most_once
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 def post(folder):

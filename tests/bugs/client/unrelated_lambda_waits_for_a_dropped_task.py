@@ -11,7 +11,7 @@ from kit import CONTROL, main, until, within
 from kit.core import Cluster
 
 from tidegraph import Client
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 def note(path):

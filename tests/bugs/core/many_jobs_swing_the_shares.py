@@ -15,7 +15,7 @@ from kit import CONTROL, main
 from kit.core import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 def work(seconds, path):

@@ -14,7 +14,7 @@ from kit import CONTROL, kill, main
 from kit.core import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 def download(path):

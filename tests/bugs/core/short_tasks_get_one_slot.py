@@ -17,7 +17,7 @@ from kit import CONTROL, main
 from kit.core import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 SECONDS = 3 if "--longer" in sys.argv else 0.3
 

@@ -13,7 +13,7 @@ import time
 import dask.array as da
 from kit import CONTROL, Background, main, say, until
 from kit.liveness import Cluster
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 STEPS, KILL_AT = 60, 30
 

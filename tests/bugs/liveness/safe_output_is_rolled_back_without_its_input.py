@@ -19,7 +19,7 @@ from kit import CONTROL, main, say, until
 from kit.liveness import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 ROWS, N, SIZE = 8, 4, 10_000
 

@@ -18,7 +18,7 @@ if "--inside" not in sys.argv:
 import dask.array as da
 from kit import CONTROL, main, say
 from kit.liveness import Cluster
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 STEPS = 60
 

@@ -15,7 +15,7 @@ from kit import CONTROL, PROMISE, HarnessError, main, say, within
 from kit.operating import Cluster
 
 from tidegraph import Client, GraphLost
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 def measure(ledger):

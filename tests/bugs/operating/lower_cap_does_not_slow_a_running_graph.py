@@ -11,7 +11,7 @@ from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
 from kit.operating import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 SECONDS = float(next((x[10:] for x in sys.argv if x.startswith("--seconds=")), 0.05))
 

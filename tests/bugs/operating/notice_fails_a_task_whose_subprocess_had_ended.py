@@ -18,7 +18,7 @@ from kit import CONTROL, main, say, until
 from kit.operating import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 def publish(log, control=CONTROL):

@@ -11,7 +11,7 @@ from kit import CONTROL, main, wait_until
 from kit.operating import Cluster
 
 from tidegraph import Client, at_most_once
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 def pay(ledger):

@@ -20,7 +20,7 @@ from kit import CONTROL, kill, main, say, wait_until, within
 from kit.operating import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 @tidegraph.at_most_once

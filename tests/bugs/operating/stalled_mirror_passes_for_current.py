@@ -22,7 +22,7 @@ from kit import CONTROL, kill, main, say, send, wait_until, within
 from kit.operating import Cluster
 
 import tidegraph
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 
 @tidegraph.at_most_once

@@ -16,8 +16,8 @@ from tidegraph.client.futures.cancelling import Series
 from tidegraph.client.gather import Blob
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.errors import FutureCancelled, GraphLost, JobCancelled
-from tidegraph.graph.dask.fusion import Fusion
-from tidegraph.graph.recipes import listings
+from tidegraph.integrations.dask.fusion import Fusion
+from tidegraph.integrations.fsspec import listings
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.jobs import (
     KEPT,

@@ -29,6 +29,7 @@ from msgspec.structs import replace
 
 from tidegraph.client import environment, kept_classes, notices, submission
 from tidegraph.client.call_state import Call, Held
+from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures import repeats
 from tidegraph.client.futures.batch import Batch
@@ -46,13 +47,13 @@ from tidegraph.errors import (
 )
 from tidegraph.graph import once
 from tidegraph.graph.collector import collector_paused
-from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.persisted import CHOSEN_KEYS, Persisted
 from tidegraph.graph.recipes import frozen
-from tidegraph.graph.recipes.environment import Environment
-from tidegraph.graph.writes import claims, reads
+from tidegraph.integrations.dask.persisted import CHOSEN_KEYS, Persisted
+from tidegraph.integrations.writers import reads
 from tidegraph.protocol.wire import Printed
+from tidegraph.usercode.environment import Environment
 from tidegraph.values import classes
+from tidegraph.writes import claims
 
 logger = logging.getLogger(__name__)
 

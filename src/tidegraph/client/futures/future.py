@@ -18,9 +18,9 @@ from tidegraph.client.futures import cancelling, repeats
 from tidegraph.client.futures.chores import Chores
 from tidegraph.errors import FutureCancelled, task_error
 from tidegraph.graph.collector import collector_paused
-from tidegraph.graph.dask.persisted import FutureKey, PersistedKey
-from tidegraph.graph.dask.task_spec import TaskRef
 from tidegraph.graph.recipes.frozen import Encoded
+from tidegraph.integrations.dask.persisted import FutureKey, PersistedKey
+from tidegraph.integrations.dask.task_spec import TaskRef
 from tidegraph.values import decode
 
 logger = logging.getLogger(__name__)

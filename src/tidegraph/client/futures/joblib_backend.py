@@ -15,8 +15,9 @@ from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
 from tidegraph.client import kept_classes, notices
 from tidegraph.client.futures import cancelling, dispatcher, freezing
-from tidegraph.client.futures.relay import Relay
-from tidegraph.graph.recipes import entangled, settings
+from tidegraph.client.futures.random_states import Relay
+from tidegraph.graph.recipes import entangled
+from tidegraph.usercode import settings
 from tidegraph.values import encode
 
 _WORTH_SCATTERING: Final = 1 << 20  # bytes

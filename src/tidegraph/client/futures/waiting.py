@@ -35,9 +35,9 @@ from tidegraph.client.futures.future import (
 from tidegraph.client.job import Job, PersistedOutputs
 from tidegraph.client.progress import Progress, open_bar
 from tidegraph.errors import FutureCancelled
-from tidegraph.graph.dask.persisted import OutsideKey, Persisted, PersistedKey
-from tidegraph.graph.dask.task_spec import DataNode, GraphNode, TaskRef
-from tidegraph.graph.dask.unknowns import unjudged
+from tidegraph.integrations.dask.frames.unknowns import unjudged
+from tidegraph.integrations.dask.persisted import OutsideKey, Persisted, PersistedKey
+from tidegraph.integrations.dask.task_spec import DataNode, GraphNode, TaskRef
 from tidegraph.values import authors
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList

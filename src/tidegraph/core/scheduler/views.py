@@ -14,7 +14,9 @@ from tidegraph.core.scheduler.model.columns import Mask, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
-from tidegraph.core.scheduler.policy import cuts, resources, stretches
+from tidegraph.core.scheduler.policy.copies import cuts
+from tidegraph.core.scheduler.policy.placement import stretches
+from tidegraph.core.scheduler.policy.sharing import resources
 from tidegraph.core.scheduler.safety import keeping, membership, publishing, stopping
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
 from tidegraph.protocol.jobs import Ending

@@ -1,1 +1,1 @@
-"""Choose the order of a graph's tasks. ``numbering`` is the way in."""
+"""Choose the order of a graph's tasks. ``integrations.dask.numbering`` is the way in."""

@@ -28,7 +28,7 @@ def reduce(holder: Any, copier: Copier = lambda owner, tasks: owner.values_of(ta
     """``NotImplemented`` unless it holds persisted chunks."""
     if (kind := type(holder)).__name__ not in _HOLDERS or not kind.__module__.startswith("dask."):
         return NotImplemented
-    if (persisted := sys.modules.get("tidegraph.graph.dask.persisted")) is None:
+    if (persisted := sys.modules.get("tidegraph.integrations.dask.persisted")) is None:
         return NotImplemented
     if kind.__name__ == "FromGraph":
         graph = holder.operand("layer")

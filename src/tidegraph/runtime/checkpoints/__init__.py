@@ -5,7 +5,7 @@
 * ``folders`` is the scheduler's part: it makes and removes folders. For a bucket, ``sweeper`` is.
 * ``transfers`` is a worker's part: it writes packs, and reads values back.
 * ``refuge`` stands in for that where there is no storage.
-* ``bequests`` tells a scheduler of packs that were written in its absence.
+* ``drain_packs`` tells a scheduler of packs that were written in its absence.
 
 Storage may be full, slow or hung, so it is only ever touched from ``threads``.
 """

@@ -2,7 +2,7 @@
 
 Workers make no folders, and a folder is renamed before it is emptied. So a worker that writes
 late, or was frozen in the middle of a write, fails and leaves nothing behind. Only for
-``bequests`` do they make one, and their note then leads to it.
+``drain_packs`` do they make one, and their note then leads to it.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Where packs are kept, and the notes of ``bequests``. A call can block, or raise ``OSError``."""
+"""Where packs are kept, and ``drain_packs``' notes. A call can block, or raise ``OSError``."""
 
 import contextlib
 import os

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 from tidegraph import kernel
-from tidegraph.graph.mounts import mount_table
+from tidegraph.filesystem.mounts import mount_table
 from tidegraph.kernel import call
 from tidegraph.runtime.confinement import mounts
 from tidegraph.runtime.confinement.paths import is_within, seeming_names

@@ -14,7 +14,7 @@ import psutil
 from msgspec.structs import replace
 
 from tidegraph import kernel
-from tidegraph.graph.mounts import mount_table
+from tidegraph.filesystem.mounts import mount_table
 from tidegraph.runtime.confinement import Policy, mounts, privileges
 from tidegraph.runtime.confinement.paths import Identity, identity
 

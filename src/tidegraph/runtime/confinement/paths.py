@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Final
 
-from tidegraph.graph.mounts import Mount, mount_table
+from tidegraph.filesystem.mounts import Mount, mount_table
 from tidegraph.kernel import call
 
 _MOST_LINKS: Final = 40  # as many as the kernel follows

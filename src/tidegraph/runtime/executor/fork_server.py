@@ -19,13 +19,13 @@ from typing import Final, NoReturn
 
 import msgspec
 
-from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.library_hooks import Hooks
 from tidegraph.runtime import confinement
 from tidegraph.runtime.confinement.shelter import Shelter
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor import main as executor
-from tidegraph.runtime.executor.edits import edits
 from tidegraph.runtime.executor.messages import Descriptors, Start
+from tidegraph.runtime.executor.own_modules.edits import edits
 
 SET_PARENT_DEATH_SIGNAL: Final = 1
 _COLLAPSE: Final = 25  # for ``madvise``, from Linux 6.1

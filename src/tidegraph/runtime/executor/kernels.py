@@ -30,9 +30,9 @@ from typing import Any, BinaryIO, Final
 
 import msgspec
 
-from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.library_hooks import Hooks
 from tidegraph.runtime.confinement import NOWHERE, Policy, confine
-from tidegraph.runtime.executor.recording import unrecorded
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 _CONFINE_SECONDS: Final = 20
 _SET_PARENT_DEATH_SIGNAL: Final = 1

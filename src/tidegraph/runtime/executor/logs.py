@@ -5,8 +5,8 @@ import logging
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.graph.recipes.environment import Logs
-from tidegraph.values import image_logs
+from tidegraph.usercode.environment import Logs
+from tidegraph.values.imaging import image_logs
 
 _FIELDS: Final = "name levelno levelname pathname filename module lineno funcName created msecs"
 

@@ -12,8 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final
 
-from tidegraph.graph.recipes.library_hooks import Hooks
-from tidegraph.runtime.executor import recording
+from tidegraph.library_hooks import Hooks
+from tidegraph.runtime.executor.files import recording
 from tidegraph.values import hot_keys, segments
 
 _SHORT_ABOVE: Final = 0.6  # of the worker's limit, which leaves it its own, and a piece's
@@ -52,7 +52,7 @@ class Oversized:
         return None
 
     def _merge(self, original: Any, *arguments: Any, **keywords: Any) -> Any:
-        from tidegraph.graph.rewrites import large_merges
+        from tidegraph.integrations.in_executor import large_merges
 
         rows = sum(map(len, arguments[:2]))
         width = 8 * sum(math.prod(x.shape[1:]) for x in arguments[:2])

@@ -12,7 +12,6 @@ import contextlib
 import ctypes
 import functools
 import importlib
-import pickle
 import sys
 import threading
 import warnings
@@ -21,9 +20,9 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, Final
 
-from tidegraph.graph.recipes import settings
 from tidegraph.graph.recipes.known_code import is_self_contained
-from tidegraph.values import codec
+from tidegraph.usercode import settings
+from tidegraph.values import codec, moved
 
 _callbacks: Final[list[Any]] = []  # which C code holds no reference to
 
@@ -52,7 +51,7 @@ class Settings:
         self._undo_filters.close()
         with warnings.catch_warnings(action="ignore"):
             self._undo.close()
-        for key, values in (pickle.loads(captured) if captured else {}).items():
+        for key, values in (moved.loads(captured) if captured else {}).items():
             name, library = settings.module_of(key), settings.LIBRARIES.get(key)
             if key == "pint" and name in sys.modules and is_plain_so_far:
                 codec.before_lookup = functools.partial(self._before_lookup, values)

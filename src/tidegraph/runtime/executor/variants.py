@@ -21,12 +21,12 @@ import msgspec
 
 from tidegraph import kernel
 from tidegraph.errors import UnusableEnvironment
-from tidegraph.graph.recipes.environment import Own, installed_versions
-from tidegraph.graph.recipes.imports import found_after
 from tidegraph.net.spawn import python_command
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.executor.libraries import THREAD_LIMITS
 from tidegraph.runtime.executor.messages import MARK, Descriptors, Ready, Start, pack
+from tidegraph.usercode.environment import Own, installed_versions
+from tidegraph.usercode.imports import found_after
 
 _MAIN: Final = "tidegraph.runtime.executor.main"
 _WORKERS_OWN: Final = "PYTHONPATH", "PYTHONHOME", "VIRTUAL_ENV", "CONDA_PREFIX"

@@ -15,12 +15,12 @@ from collections.abc import Iterator
 from types import ModuleType
 from typing import Any
 
-from tidegraph.graph.recipes import inherited, surroundings
-from tidegraph.graph.recipes.environment import unpack_preamble
-from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.library_hooks import Hook, Hooks
 from tidegraph.runtime.executor import kernels, libraries
-from tidegraph.runtime.executor.edits import SITES, edits
 from tidegraph.runtime.executor.messages import Compiled, Imported, WarmUp
+from tidegraph.runtime.executor.own_modules.edits import SITES, edits
+from tidegraph.usercode import inherited, surroundings
+from tidegraph.usercode.environment import unpack_preamble
 
 
 class Warmth:

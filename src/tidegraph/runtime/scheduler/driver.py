@@ -48,8 +48,8 @@ from tidegraph.protocol.scheduler_io import (
     WakeAt,
 )
 from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, Uploaded
-from tidegraph.runtime.checkpoints.bequests import Bequests
 from tidegraph.runtime.checkpoints.buckets import Bucket, root_in
+from tidegraph.runtime.checkpoints.drain_packs import Bequests
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.packs import PackName
 from tidegraph.runtime.checkpoints.places import Place, SharedFolder
@@ -58,6 +58,7 @@ from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.record import shown_name
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
+from tidegraph.runtime.scheduler.loop_sharing import TurnSharing
 from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
 from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
 from tidegraph.runtime.scheduler.sessions.context import Context
@@ -81,7 +82,6 @@ from tidegraph.runtime.scheduler.state.room import kept_free
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
 from tidegraph.runtime.scheduler.storage.graphs import GraphData, Graphs
-from tidegraph.runtime.scheduler.turn_sharing import TurnSharing
 
 logger = logging.getLogger(__name__)
 

@@ -15,7 +15,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from tidegraph.graph.mounts import mount_table
+from tidegraph.filesystem.mounts import mount_table
 from tidegraph.net.spawn import working_folder
 from tidegraph.runtime.confinement import TEMPORARY, Policy
 from tidegraph.runtime.confinement.paths import (

@@ -20,13 +20,11 @@ from typing import Any, Final, Protocol
 import msgspec
 
 from tidegraph.errors import PythonMismatch
-from tidegraph.graph import views
-from tidegraph.graph.recipes.environment import unpack_preamble
+from tidegraph.filesystem import views
 from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.wire import CacheWrites, Draw, Look, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
-from tidegraph.runtime.executor import shipped
 from tidegraph.runtime.executor.journal import LEAVE, Journal, clock
 from tidegraph.runtime.executor.messages import (
     USUAL,
@@ -50,6 +48,7 @@ from tidegraph.runtime.executor.messages import (
     WantSegment,
     pack,
 )
+from tidegraph.runtime.executor.own_modules import shipped
 from tidegraph.runtime.executor.printing import Allowance
 from tidegraph.runtime.worker import descriptors
 from tidegraph.runtime.worker.begun import NewsSource, Waiter
@@ -64,6 +63,7 @@ from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.recorders import RecorderLink
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
 from tidegraph.runtime.worker.warming import Script
+from tidegraph.usercode.environment import unpack_preamble
 from tidegraph.values import hot_keys
 from tidegraph.values.segments import HUGE, Segment, SegmentPool, Stored
 

@@ -13,8 +13,6 @@ from typing import Final
 import msgspec
 
 from tidegraph.errors import PythonMismatch
-from tidegraph.graph.recipes import surroundings
-from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import FileNews, Unwatched
 from tidegraph.protocol.names import FIRST_STORED
 from tidegraph.protocol.wire import (
@@ -34,6 +32,8 @@ from tidegraph.runtime.worker.begun import FileReports
 from tidegraph.runtime.worker.cache_writes import CacheNews
 from tidegraph.runtime.worker.draws import Draws
 from tidegraph.runtime.worker.looks import Looks
+from tidegraph.usercode import surroundings
+from tidegraph.usercode.environment import unpack_preamble
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them

@@ -11,7 +11,7 @@ from typing import Final
 import msgspec
 import psutil
 
-from tidegraph.graph.mounts import mount_table
+from tidegraph.filesystem.mounts import mount_table
 from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement import Policy, paths, privileges

@@ -40,8 +40,8 @@ from tidegraph.protocol.names import (
     client_of,
 )
 from tidegraph.protocol.scheduler_io import WakeAt
-from tidegraph.runtime.checkpoints.bequests import first_pack_of
 from tidegraph.runtime.checkpoints.buckets import Bucket
+from tidegraph.runtime.checkpoints.drain_packs import first_pack_of
 from tidegraph.runtime.checkpoints.places import Place, SharedFolder
 from tidegraph.runtime.checkpoints.refuge import RefugeRequests
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
@@ -50,16 +50,16 @@ from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import Variant
 from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
-from tidegraph.runtime.worker.bequeathing import Bequeather
 from tidegraph.runtime.worker.child import reap_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
+from tidegraph.runtime.worker.drain_saves import Bequeather
 from tidegraph.runtime.worker.executors import ExecutorPool
+from tidegraph.runtime.worker.former_values import Remains
 from tidegraph.runtime.worker.graphs import Blobs, Graph
-from tidegraph.runtime.worker.lookout import Lookout
 from tidegraph.runtime.worker.memory import differs, private_bytes
 from tidegraph.runtime.worker.own_mounts import Comparison
+from tidegraph.runtime.worker.path_checks import Lookout
 from tidegraph.runtime.worker.profiler import profile
-from tidegraph.runtime.worker.remains import Remains
 from tidegraph.runtime.worker.shared_folders import SharedFolders
 from tidegraph.runtime.worker.slicing import Slicer, size_claimed
 from tidegraph.runtime.worker.slot import Slot

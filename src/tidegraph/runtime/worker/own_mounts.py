@@ -1,4 +1,4 @@
-"""Watch this worker's mounts, and compare them with the others'. See ``graph.views``."""
+"""Watch this worker's mounts, and compare them with the others'. See ``filesystem.views``."""
 
 import asyncio
 import contextlib
@@ -9,9 +9,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
-from tidegraph.graph import views
-from tidegraph.graph.mounts import mount_table
-from tidegraph.graph.views import View
+from tidegraph.filesystem import views
+from tidegraph.filesystem.mounts import mount_table
+from tidegraph.filesystem.views import View
 from tidegraph.runtime.confinement.paths import folders_above
 
 logger = logging.getLogger(__name__)

@@ -42,14 +42,14 @@ from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.worker import allowance, descriptors, guarding, own_mounts
-from tidegraph.runtime.worker.bequeathing import Bequeather
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
+from tidegraph.runtime.worker.drain_saves import Bequeather
+from tidegraph.runtime.worker.former_values import Remains
 from tidegraph.runtime.worker.incarnation import LAST_SAVE_SECONDS, Incarnation
 from tidegraph.runtime.worker.log_folder import log_folder
 from tidegraph.runtime.worker.memory import machine_memory
 from tidegraph.runtime.worker.protection import Protection
-from tidegraph.runtime.worker.remains import Remains
 from tidegraph.version import library_versions
 
 logger = logging.getLogger(__name__)

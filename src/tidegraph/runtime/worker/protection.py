@@ -17,7 +17,7 @@ from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_fo
 from tidegraph.protocol.wire import NOT_CONFINED, Welcome
 from tidegraph.runtime.confinement import Policy, failure_of, probe
 from tidegraph.runtime.confinement.paths import is_within, outermost, real_path
-from tidegraph.runtime.executor.tracing import try_tracing
+from tidegraph.runtime.executor.recorder.tracing import try_tracing
 from tidegraph.runtime.worker.allowance import allow, busiest, links_among, named
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.library_cache import LibraryCache

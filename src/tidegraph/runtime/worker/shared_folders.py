@@ -13,9 +13,9 @@ import select
 from collections.abc import Callable, Iterable
 from typing import Final
 
-from tidegraph.graph import homes
-from tidegraph.graph.mounts import mount_table
-from tidegraph.graph.recipes.anchors import HOME
+from tidegraph.filesystem import homes
+from tidegraph.filesystem.anchors import HOME
+from tidegraph.filesystem.mounts import mount_table
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import is_within
 from tidegraph.runtime.worker import own_mounts

@@ -10,9 +10,9 @@ from typing import Final
 import msgspec
 
 from tidegraph.errors import PythonMismatch
-from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.wire import Preamble
 from tidegraph.runtime.executor.messages import Compiled, Imported, WarmUp
+from tidegraph.usercode.environment import unpack_preamble
 
 _WORTHWHILE_MODULES: Final = 100  # which take a few tenths of a second
 _MOST_CHARACTERS: Final = 1 << 20

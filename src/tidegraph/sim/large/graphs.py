@@ -10,10 +10,10 @@ from typing import Any, Final, cast
 
 import numpy as np
 
-from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes, as_array
-from tidegraph.graph.order.numbering import order_tasks
 from tidegraph.graph.order.plan import make_plan
+from tidegraph.integrations.dask.numbering import order_tasks
+from tidegraph.integrations.dask.scan import Scan
 from tidegraph.protocol.jobs import Exchange, Structure, Submit
 from tidegraph.protocol.names import CHUNK_ITEMS, OUTPUT
 from tidegraph.sim.large.world import Scenario

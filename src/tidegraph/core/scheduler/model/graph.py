@@ -193,7 +193,7 @@ class Lending:
     sealed: set[int] = field(default_factory=set)  # outputs that were read, or reported done
     # Those that were then rolled back: its fingerprint, and the changed value that it came from.
     doubted: dict[int, tuple[int, int]] = field(default_factory=dict)
-    withheld: bool = False  # no further output is lent for now; see ``policy.guards``
+    withheld: bool = False  # no further output is lent for now; see ``policy.copies.early_copies``
     retired: bool = False  # no further graph will import from it
     pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
@@ -318,7 +318,7 @@ class Graph:
         self.outputs = array("i")
         self.wide: set[int] = set()  # tasks with too many inputs or readers for a plain loop
         self.needs: dict[int, int] = {}  # of the tasks that have any: an index in ``submit.needs``
-        self.pin: dict[str, float] = {}  # or else what all of them need: see ``policy.pinning``
+        self.pin: dict[str, float] = {}  # or else what all of them need: see ``placement.pinning``
         self.any_flags = 0  # of all tasks together
         self.built = 0  # how far deriving the readers has come
 

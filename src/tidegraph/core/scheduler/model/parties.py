@@ -37,11 +37,11 @@ class Worker:
     resources: dict[str, float] = field(default_factory=dict)
     status: Status = Status.ACTIVE
     grace: float = 0.0  # of a drain that was ordered
-    needed: bool = False  # for its libraries, so a drain may wait: see ``policy.environments``
+    needed: bool = False  # for its libraries, so a drain may wait: see ``placement.environments``
     noticed: bool = False  # a drain is waiting
     drain_ticket: int = 0  # packs up to this were written before its drain
     linked: bool = True
-    isolated: bool = False  # it is given nothing; see ``policy.isolating``
+    isolated: bool = False  # it is given nothing; see ``policy.health.isolating``
     blind_ticks: int = 0  # for so many more it is given nothing; see ``safety.blindness``
     blamed_at: float = NEVER  # when it was last found blind
     blind_to: int = 0  # the graph whose data it could not see
@@ -88,7 +88,7 @@ class Share:
     waiting: bool = False  # that was so long ago that a slot is being freed for it
     over_cap_ticks: int = 0
     newcomers: int = 0  # their young graphs that had work at the last tick
-    collector: int = 0  # the graph that has the next slots under its cap; see ``policy.cores``
+    collector: int = 0  # the graph that has the next slots under its cap; see ``sharing.cores``
     overrun: float = (
         0.0  # the part of its clock that is for runs that have outlasted their estimates
     )

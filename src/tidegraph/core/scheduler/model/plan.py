@@ -9,7 +9,7 @@ from tidegraph.protocol.control import Directory, Flow
 
 @dataclass(eq=False)
 class Profile:
-    """What a graph's tasks have been like. See ``policy.profile``."""
+    """What a graph's tasks have been like. See ``policy.placement.profile``."""
 
     # By group.
     estimates: list[int]  # 0 until measured
@@ -27,19 +27,19 @@ class Profile:
 class Queues:
     """A graph's tasks that could be assigned. One that no longer could is skipped in its turn."""
 
-    # Ready tasks, in heaps. See ``policy.affinity``.
+    # Ready tasks, in heaps. See ``policy.placement.affinity``.
     homes: dict[int, list[int]] = field(default_factory=dict)  # by the worker with first refusal
     shared: list[int] = field(default_factory=list)
     oversized: list[int] = field(default_factory=list)  # too big for some workers
-    needy: dict[int, list[int]] = field(default_factory=dict)  # by need; see ``policy.resources``
+    needy: dict[int, list[int]] = field(default_factory=dict)  # by need; see ``sharing.resources``
     count: int = 0  # in all of those
-    prompt_at: float = 0.0  # when to try again; see ``policy.prompting``
+    prompt_at: float = 0.0  # when to try again; see ``policy.assigning.prompting``
     needy_since: float = NEVER  # when it last had no needy task waiting, or one was assigned
     full_ticks: int = 0  # in which every worker that suits some task was full
     equipped: dict[int, set[int]] = field(default_factory=dict)  # needy tasks given to each worker
     following: dict[int, list[int]] = field(default_factory=dict)  # wait only for that worker
     joins: dict[int, list[int]] = field(default_factory=dict)  # in its home too, and to go first
-    unstoppable: dict[int, int] = field(default_factory=dict)  # assignments; see ``policy.limits``
+    unstoppable: dict[int, int] = field(default_factory=dict)  # assignments; see ``limits``
     served: set[int] = field(default_factory=set)  # workers that have been given some
     deserted: set[int] = field(default_factory=set)  # silent workers whose runs were taken back
     emptied: set[int] = field(default_factory=set)  # isolated workers whose values were given up
@@ -49,15 +49,15 @@ class Queues:
     resumed: int = 0  # the latest of its suspensions after which it has been seen to run
     split_ticks: int = 0  # in which a task could run only in another
     versions: dict[str, str] | None = None  # of every library that those have
-    # The same for each need of resources, by its index. See ``policy.environments``.
+    # The same for each need of resources, by its index. See ``policy.placement.environments``.
     versions_for: dict[int, dict[str, str]] = field(default_factory=dict)
     apart: dict[int, tuple[int, ...]] = field(default_factory=dict)  # only where they differ
 
-    # By barrier: see ``policy.merges``.
+    # By barrier: see ``policy.placement.merges``.
     spreads: dict[int, tuple[Directory, list[int], float]] = field(default_factory=dict)
-    retained: dict[int, None] = field(default_factory=dict)  # barriers; see ``policy.retention``
+    retained: dict[int, None] = field(default_factory=dict)  # barriers; see ``placement.retention``
 
-    # Roots, by their positions in ``Graph.roots``. See ``policy.stretches``.
+    # Roots, by their positions in ``Graph.roots``. See ``policy.placement.stretches``.
     stretches: dict[int, range] = field(default_factory=dict)  # by worker
     dealt: int = 0  # none from here on is in a stretch, or has been assigned
     roots_taken: int = 0
@@ -89,12 +89,12 @@ class Queues:
 
 @dataclass(eq=False)
 class Crew:
-    """The workers that have a part of a graph. See ``policy.crews``."""
+    """The workers that have a part of a graph. See ``policy.assigning.crews``."""
 
     members: set[int] = field(default_factory=set)
     share: float = -1.0  # of the cluster; negative until that has been worked out
     seconds_left: float = 0.0  # of slot time
-    # See ``policy.splits``.
+    # See ``policy.placement.splits``.
     slack: int = 1  # a worker's part of its splits is this many times as large as usual
     refused_at: float = NEVER  # when an idle one was first refused more
     is_uneven: bool = False  # that is over
@@ -102,7 +102,7 @@ class Crew:
 
 @dataclass(eq=False)
 class Seat:
-    """A graph's place on a worker. See ``policy.seats``."""
+    """A graph's place on a worker. See ``policy.assigning.seats``."""
 
     slots: int
     taken_at: float
@@ -113,7 +113,7 @@ class Seat:
 
 @dataclass(eq=False)
 class Room:
-    """What a graph needs of the workers' memory and disks. See ``policy.room``."""
+    """What a graph needs of the workers' memory and disks. See ``policy.capacity.room``."""
 
     peak: int = 0  # bytes, as last forecast
     forecast_at: float = -NEVER
@@ -141,7 +141,7 @@ class Cut:
 
 @dataclass(eq=False)
 class Cuts:
-    """See ``policy.cuts``, and from ``history`` on ``policy.generations``."""
+    """See ``policy.copies.cuts``, and from ``history`` on ``policy.copies.generations``."""
 
     held: list[Cut] = field(default_factory=list)  # oldest first
     taken: int = 0
@@ -155,7 +155,7 @@ class Cuts:
     mended: int = 0  # and when their backups were last replaced
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
-    summaries: dict[int, int] = field(default_factory=dict)  # sizes; see ``policy.summaries``
+    summaries: dict[int, int] = field(default_factory=dict)  # sizes; see ``copies.summaries``
     summary_bytes: int = 0
     tripled: set[int] = field(default_factory=set)  # copied again while a worker was silent
     spread: tuple[int, ...] = ()  # how things stood when its copies were last seen to be apart
@@ -169,7 +169,7 @@ class Cuts:
     publish_at: float = 0.0  # when what storage lacks of its datasets may next be saved
     stored: bool = False  # its outputs were sent to storage, and no later round has replaced them
     looping: bool = False
-    guarding: bool = False  # see ``policy.guards``
+    guarding: bool = False  # see ``policy.copies.early_copies``
     guarded: dict[int, int] = field(default_factory=dict)  # the bytes of each, once it is made
     guarded_bytes: int = 0
     uncopied: set[int] = field(default_factory=set)  # those of them that may have one copy
@@ -179,7 +179,7 @@ class Cuts:
 
 @dataclass(eq=False)
 class Reach:
-    """How a worker's links to its peers have been doing. See ``policy.links``."""
+    """How a worker's links to its peers have been doing. See ``policy.health.links``."""
 
     outward: float = 0.0  # the share of its recent tries that failed
     inward: float = 0.0  # and of the tries to reach it
@@ -195,7 +195,7 @@ class Reach:
 
 @dataclass(eq=False)
 class Slowness:
-    """Of a machine's link. See ``policy.speeds``."""
+    """Of a machine's link. See ``policy.health.speeds``."""
 
     rate: float  # bytes a second
     since: float
@@ -204,7 +204,7 @@ class Slowness:
 
 @dataclass(eq=False)
 class Pool:
-    """The workers as policy sees them. See ``policy.balance``."""
+    """The workers as policy sees them. See ``policy.assigning.balance``."""
 
     idle: dict[int, Worker] = field(default_factory=dict)
     roomy: dict[int, Worker] = field(default_factory=dict)
@@ -212,10 +212,10 @@ class Pool:
     unserved: dict[int, Worker] = field(default_factory=dict)  # touched, and yet to have a turn
     vacating: dict[int, float] = field(default_factory=dict)  # a slot is being freed, until then
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
-    # By worker and user: the runs beside which they have extra slots. See ``policy.guests``.
+    # By worker and user: the runs beside which they have extra slots. See ``sharing.extra_slots``.
     guests: dict[tuple[int, str], list[int]] = field(default_factory=dict)
     seats: dict[int, dict[int, Seat]] = field(default_factory=dict)  # by worker and graph
-    has_seats: bool = True  # not while a log from before ``policy.seats`` is replayed
+    has_seats: bool = True  # not while a log from before ``policy.assigning.seats`` is replayed
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
     overload: int | None = None  # bytes beyond half of all memory, when second copies were given up
@@ -240,42 +240,42 @@ class Pool:
     is_busy: bool = False  # reports come so fast that they are worth holding back
     is_behind: bool = False  # workers idle for want of their turns, so sharing work out is in vain
     pace: float = 0.0  # seconds between steps, if it has been decided that they can wait
-    sized_at: float = 0.0  # when those were set; see ``policy.windows``
+    sized_at: float = 0.0  # when those were set; see ``policy.placement.windows``
     finished: int = 0  # ``Cluster.finished`` then
-    prompted: int = 0  # how many workers have been tried in turn; see ``policy.prompting``
+    prompted: int = 0  # how many workers have been tried in turn; see ``assigning.prompting``
     bearable_lag: float = 0.0  # a worker that answers later than this is given no tasks
     reach: dict[int, Reach] = field(default_factory=dict)  # by worker
     rounds: int = 0  # of trying links
     flows: dict[int, tuple[float, Flow]] = field(default_factory=dict)  # by worker, until stale
-    flows_at: float = 0.0  # when to weigh those again; see ``policy.speeds``
+    flows_at: float = 0.0  # when to weigh those again; see ``policy.health.speeds``
     # By machine: when to judge it, and when it last seemed slow.
     accused: dict[str, tuple[float, float]] = field(default_factory=dict)
     slow: dict[str, Slowness] = field(default_factory=dict)
     ballast_at: dict[str, float] = field(default_factory=dict)
-    pausing: set[int] = field(default_factory=set)  # workers; see ``policy.lateness``
+    pausing: set[int] = field(default_factory=set)  # workers; see ``policy.health.lateness``
     paused: dict[int, int] = field(default_factory=dict)  # ticks for which that is remembered
-    jammed_until: float = 0.0  # fetches have been trickling all over; see ``policy.speeds``
+    jammed_until: float = 0.0  # fetches have been trickling all over; see ``policy.health.speeds``
     unsteady: set[int] = field(default_factory=set)
     unreported: dict[int, int] = field(default_factory=dict)  # by worker; see ``windows.observe``
     slow_disks: dict[int, float] = field(default_factory=dict)  # by worker: until when
     # Workers isolated as slow or unsteady, and the runs that they had finished at the last look.
     emptying: dict[int, int] = field(default_factory=dict)
-    fetched_bytes: float = 0.0  # lately, between machines; see ``policy.moving``
+    fetched_bytes: float = 0.0  # lately, between machines; see ``policy.placement.moving``
     fetched_micros: float = 0.0
     booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
-    shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
+    shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.assigning.crews``
     lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
     largest: list[int] = field(default_factory=list)  # a few of them, by the work that is left
     lumpy_until: float = 0.0  # for so long, the slots that users hold count before their clocks
     idle_since: float = 0.0  # every step since then has left some worker idle
     balance_at: float = NEVER
-    room_at: float = 0.0  # when to look at that again; see ``policy.room``
+    room_at: float = 0.0  # when to look at that again; see ``policy.capacity.room``
     speculate_at: float = 0.0
     # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
     hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))
-    merging: dict[int, int] = field(default_factory=dict)  # see ``policy.merges``
-    queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
+    merging: dict[int, int] = field(default_factory=dict)  # see ``policy.placement.merges``
+    queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``capacity.load_control``
     # By the graph that began it: those of a round, and those that it replaces. See ``generations``.
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)
     suspects: set[int] = field(default_factory=set)  # silent for so long that we do without them

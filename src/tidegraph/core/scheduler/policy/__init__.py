@@ -1,25 +1,22 @@
 """The half of the scheduler that chooses. It reads the model, and acts through ``safety.commands``.
 
-There is one mechanism for each question:
+``step`` is the way in. Each package has one subject:
 
-* ``stretches`` and ``affinity``: which worker has first refusal of a root, and of any other task.
-* ``blocks``: how much connected work it is given at a time.
-* ``balance``: who is served, and evening out queues. ``moving`` says what that costs.
-* ``newcomers``: which workers may be slow over their first tasks.
-* ``isolating``: which workers are better left unused, by ``links``, ``speeds`` and ``lateness``.
-* ``crews``: whose graph a worker serves, by the clocks of ``fairness``. ``seats`` keeps slots
-  between a graph's blocks, and ``interrupting`` takes them back.
-* ``cuts``: what is copied against failures, which ``replication`` then places. ``summaries``
-  keeps what needs no copying.
+* ``sharing``: whose turn it is, and which slots and resources a task may use.
+* ``placement``: which worker has first refusal of a task, and how much work it should have.
+* ``assigning``: handing out blocks of tasks by those two, and taking slots back.
+* ``capacity``: caps on users, and which graphs wait for room.
+* ``copies``: what is copied against failures, and where to.
+* ``health``: which workers are better left unused.
 """
 
+from tidegraph.core.scheduler.policy.assigning.interrupting import remake_outputs
+from tidegraph.core.scheduler.policy.copies.replication import tend_drains
+from tidegraph.core.scheduler.policy.copies.summaries import keep_inputs
 from tidegraph.core.scheduler.policy.gathering import left_for_later
-from tidegraph.core.scheduler.policy.interrupting import remake_outputs
-from tidegraph.core.scheduler.policy.lateness import forget_pauses
-from tidegraph.core.scheduler.policy.replication import tend_drains
-from tidegraph.core.scheduler.policy.speeds import observe as observe_flow
-from tidegraph.core.scheduler.policy.summaries import keep_inputs
-from tidegraph.core.scheduler.policy.turn import choose, observe, observe_worker
+from tidegraph.core.scheduler.policy.health.lateness import forget_pauses
+from tidegraph.core.scheduler.policy.health.speeds import observe as observe_flow
+from tidegraph.core.scheduler.policy.step import choose, observe, observe_worker
 
 __all__ = [
     "choose",

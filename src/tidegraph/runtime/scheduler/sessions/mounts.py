@@ -1,11 +1,11 @@
-"""Keep workers' ``Mounts``, so that each can be told what the others have. See ``graph.views``."""
+"""Keep workers' ``Mounts``, so that each can be told what the others have. See ``views``."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from typing import TypeVar
 
-from tidegraph.graph import views
-from tidegraph.graph.views import View
+from tidegraph.filesystem import views
+from tidegraph.filesystem.views import View
 
 _T = TypeVar("_T")
 

@@ -16,7 +16,7 @@ from typing import Final
 
 import msgspec
 
-from tidegraph.graph.mounts import mount_table
+from tidegraph.filesystem.mounts import mount_table
 from tidegraph.runtime.checkpoints.folders import MARKER
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.state.files import ABOUT

@@ -1,0 +1,226 @@
+"""One pickle of an image, and how to tell that it must be made again.
+
+The collector lists what containers, functions and classes hold, which is quick. Only the other
+objects are pickled to tell.
+"""
+
+import abc
+import array
+import enum
+import functools
+import gc
+import io
+import itertools
+import operator
+import pickle
+import sys
+import types
+from collections.abc import Callable, Collection
+from typing import Any, Final, NamedTuple
+
+from xxhash import xxh3_128, xxh3_128_digest
+
+from tidegraph.client.own_modules import set_orders
+from tidegraph.values import classes, sets, sharing, unsent
+from tidegraph.values.imaging import image_loading as loading
+from tidegraph.values.imaging import images
+from tidegraph.values.imaging.image_loading import Reference
+from tidegraph.values.imaging.images import Call, ImagePickler, Outliner
+
+LARGE: Final = 1 << 16  # bytes of a piece that goes by its digest
+LONGEST_ATOM: Final = 1024  # of a text that goes with the numbers
+
+_KEEPERS: Final = "re", "numpy", "typing", "types", "zoneinfo"
+_IMMUTABLE: Final = frozenset(  # or else never changed, and so not pickled to tell
+    {"datetime", "pathlib", "typing", "_thread.lock", "_thread.RLock", "re.Pattern"}
+    | {"types.GenericAlias", "types.UnionType", "builtins.range", "builtins.method"}
+    | {"collections._tuplegetter", "_collections._tuplegetter", "builtins.mappingproxy"}
+)
+_CONTAINERS: Final = frozenset(map(id, (list, dict, set)))
+_MOST_SEARCHED: Final = 1000  # items of a container, for a number
+_TRIES: Final = 3  # since another thread may change what is being pickled
+
+Step = tuple[Any, ...]
+"""A function that an executor calls, and its arguments."""
+
+
+class Setting(NamedTuple):
+    """What the parts of one image are pickled in."""
+
+    own: frozenset[str]
+    known: dict[int, Reference]  # by id: what the earlier ones hold
+    held: dict[int, str]  # the places of all globals, by id
+    packages: tuple[str, ...]  # their folders
+    copies: dict[bytes, bytes]  # large pieces, by digest
+
+
+class Part:
+    def __init__(self, name: str, steps: list[Step], setting: Setting) -> None:
+        self.name, self.steps, self._own = name, steps, setting.own
+        pickler, pieces = _pickled(steps, setting)
+        self.pieces = [_copy(piece, setting.copies) for piece in pieces]
+        self.references = pickler.references
+        self.has_scripts_classes = pickler.has_scripts_classes
+        self.definitions = pickler.plain
+        self.classes = [x for x in pickler.plain if issubclass(type(x), type)]
+        self.memo = memo = {
+            id(x := obj.original if issubclass(type(obj), sets.StandIn) else obj): (index, x)
+            for index, obj in pickler.memo.copy().values()
+        }
+        self.met = [x for _, x in memo.values()]
+        self._sized = [x for x in self.met if id(type(x)) in _CONTAINERS]
+        self._dicts = [x for x in (*self._sized, *pickler.plain) if type(x) is dict]
+        self._opaque = [x for x in pickler.opaque if id(x) not in pickler.named]
+        self._named = [x for x in pickler.opaque if id(x) in pickler.named]
+        self._opaque += (x for x in self.met if type(x) is bytearray)
+        # Other objects may be copied twice, so that no module needs another for an equal value.
+        shared = {*map(id, self._sized), *map(id, pickler.plain)}
+        shared.update(id(x) for x in self._opaque if _has_identity(x))
+        shared.update(
+            x for x in memo.keys() & setting.held.keys() if _is_shared_as_a_global(memo[x][1])
+        )
+        self.exports: dict[int, Reference] = {
+            x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
+        }
+        self._opaque = [x for x in self._opaque if not _is_immutable(type(x))]
+        self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
+        self._digest, self._contents = self._digest_now(), self._contents_now()
+
+    @functools.cached_property
+    def orders(self) -> list[tuple[set_orders.Order, bool]]:
+        """The pickle's own lists and tuples are left out, which nothing else holds."""
+        held, found = [step[-1] for step in self.steps], dict[int, Any]()
+        seen = {id(x) for x in self.met}
+        for x in held:  # which grows
+            if id(x) in seen and id(x) not in found and type(x) is not str:
+                found[id(x)] = x
+                held += gc.get_referents(x) if type(x) is not types.FunctionType else ()
+        return list(set_orders.candidates(found.values()))
+
+    @functools.cached_property
+    def numbers(self) -> dict[int, tuple[int, int]]:
+        """By id, which a pickle forgets: the index of a container that has each, and its place."""
+        found = {}
+        for index, holder in self.memo.values():
+            if type(holder) in (tuple, list, dict) and len(holder) <= _MOST_SEARCHED:
+                for at, x in enumerate(holder.values() if type(holder) is dict else holder):
+                    if type(x) is float or type(x) is int:
+                        found[id(x)] = index, at
+        return found
+
+    def times_held(self, number: object) -> int:
+        """This very object, of which a pickle makes one for each place."""
+        return self._held.count(id(number).to_bytes(8, sys.byteorder))
+
+    @functools.cached_property
+    def _held(self) -> bytes:
+        """Ids, in less room than a set would take."""
+        holders = [x for x in self.met if type(x) in (tuple, list, dict, set, frozenset)]
+        codes = (x.__code__ for x in self.definitions if type(x) is types.FunctionType)
+        holders += (x.co_consts for code in codes for x in unsent.codes_in(code))
+        named = gc.get_referents(*self._named)  # a library's objects, which go by their names
+        holders += named, *(x for x in named if type(x) is dict)
+        return array.array("Q", map(id, gc.get_referents(*holders))).tobytes()
+
+    def fits(self, known: dict[int, Reference]) -> bool:
+        """Whether it may still follow the parts that hold these."""
+        is_same = all(known.get(x) == reference for x, reference in self.references.items())
+        return is_same and known.keys().isdisjoint(self.exports.keys())
+
+    def is_current(self) -> bool:
+        (sizes, contents), (before, earlier) = self._contents_now(), self._contents
+        return sizes == before and are_same(contents, earlier) and self._is_outline_current()
+
+    def _is_outline_current(self) -> bool:
+        return not self._opaque or self._digest_now() == self._digest
+
+    def _contents_now(self) -> tuple[list[object], list[Any]]:
+        contents = gc.get_referents(*self._sized, *self.definitions)
+        contents += itertools.chain.from_iterable(self._dicts)  # the collector omits text keys
+        return [self._is_abstract and abc.get_cache_token(), *map(len, self._sized)], contents
+
+    def _digest_now(self) -> bytes:
+        digest, file, buffers = xxh3_128(), io.BytesIO(), list[pickle.PickleBuffer]()
+        try:
+            Outliner(self._own, file, buffers.append).dump(self._opaque)
+        except Exception as error:  # which the next pickle will report
+            return repr(error).encode()
+        for piece in (file.getbuffer(), *(x.raw() for x in buffers)):
+            digest.update(piece)
+        return digest.digest()
+
+
+def are_same(first: Collection[Any], second: Collection[Any]) -> bool:
+    return len(first) == len(second) and all(map(operator.is_, first, second))
+
+
+def _is_immutable(kind: type) -> bool:
+    module = str(kind.__module__)
+    return module.partition(".")[0] in _IMMUTABLE or f"{module}.{kind.__name__}" in _IMMUTABLE
+
+
+def _has_identity(obj: Any) -> bool:
+    kind: Any = type(obj)
+    if issubclass(kind, type):
+        return classes.may_need_definition(obj)
+    return kind.__hash__ in (None, object.__hash__)
+
+
+def _is_shared_as_a_global(obj: Any) -> bool:
+    """Not one that modules have in common only because a library keeps just one."""
+    if callable(obj) or issubclass(type(obj), types.ModuleType | enum.Enum):
+        return False
+    is_short = type(obj) in (str, bytes) and len(obj) <= LONGEST_ATOM
+    return not is_short and type(obj).__module__.partition(".")[0] not in _KEEPERS
+
+
+def _copy(piece: Any, copies: dict[bytes, bytes]) -> tuple[bytes, bytes]:
+    """With its digest, if it is large."""
+    if len(piece) < LARGE:
+        return b"", bytes(piece)
+    if (digest := xxh3_128_digest(piece)) not in copies:
+        copies[digest] = bytes(piece)
+    return digest, copies[digest]
+
+
+def _pickled(steps: list[Step], setting: Setting) -> tuple[ImagePickler, list[Any]]:
+    """A global that cannot be pickled at all, as when it is too deep, is refused by itself."""
+    try:
+        return _with_shared_memory(steps, setting)
+    except Exception:
+        return _with_shared_memory([_checked(step, setting) for step in steps], setting)
+
+
+def _checked(step: Step, setting: Setting) -> Step:
+    for tries_left in reversed(range(_TRIES)):
+        try:
+            _dump([step], setting)
+            break
+        except Exception as error:
+            if step[0] is not loading.bind:
+                raise
+            if not tries_left:
+                _, named, name, value = step
+                reason = images.refusal(f"{named.get('__name__')}.{name}", type(value), error)
+                return *step[:3], Call(loading.Unsendable, reason)
+    return step
+
+
+def _with_shared_memory(steps: list[Step], setting: Setting) -> tuple[ImagePickler, list[Any]]:
+    pickler, pieces = _dump(steps, setting)
+    if shared := sharing.find_shared(pickler, functools.partial(_outside_pandas, steps, setting)):
+        return _dump(steps, setting, lambda x: setattr(x, "shared", shared))
+    return pickler, pieces
+
+
+def _outside_pandas(steps: list[Step], setting: Setting) -> list[Any]:
+    return sharing.with_arrow(_dump(steps, setting, lambda x: setattr(x, "skips_pandas", True))[0])
+
+
+def _dump(
+    steps: list[Step], setting: Setting, prepare: Callable[[ImagePickler], object] = id
+) -> tuple[ImagePickler, list[Any]]:
+    file, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
+    prepare(pickler := ImagePickler(*setting[:4], file, buffers.append))
+    pickler.dump([Call(*step) for step in steps])
+    return pickler, [file.getvalue(), *(x.raw() for x in buffers)]

@@ -1,0 +1,410 @@
+"""Take an image of the analyst's own modules as they are now: see ``values.imaging.images``.
+
+Each module has three parts: its numbers and short texts, its definitions, and its other values. All
+modules' first parts come first, and so on, since unpickling a value may run any of their code.
+A part is pickled again only once it has changed.
+"""
+
+import itertools
+import marshal
+import pickle
+import re
+import sys
+import threading
+import types
+import zlib
+from collections.abc import Iterable
+from typing import Any, Final
+
+from msgspec.structs import replace
+from xxhash import xxh3_128_digest
+
+from tidegraph.client.own_modules import (
+    class_registrations,
+    drawn_names,
+    hooked_classes,
+    image_parts,
+    set_orders,
+    set_ups,
+)
+from tidegraph.client.own_modules.image_parts import Part, Setting, Step, are_same
+from tidegraph.usercode import image_plan, imports
+from tidegraph.usercode.environment import Environment, Image
+from tidegraph.usercode.image_plan import SHARED_PART, Piece, Plan
+from tidegraph.values import (
+    codec,
+    definitions,
+    lent_orders,
+    nans,
+    roll_calls,
+    scripts,
+    streams,
+    unsent,
+)
+from tidegraph.values.imaging import image_attributes, image_logs, image_numba
+from tidegraph.values.imaging import image_loading as loading
+from tidegraph.values.imaging.image_loading import Reference
+from tidegraph.values.subclass_lists import Imported, in_script
+
+_OF_IMPORTS: Final = frozenset(
+    {"__builtins__", "__spec__", "__loader__", "__path__", "__warningregistry__"}
+)
+_ATOMS, _DEFINITIONS, _VALUES = _PHASES = range(3)
+_ORDERS: Final = 3  # a fourth part, that few modules have: see ``set_orders``
+_BUNDLE_BYTES: Final = 4 * image_parts.LARGE  # of small pieces, that go together
+_MOST_BLOBS: Final = 4000
+
+
+def _phase_of(value: Any) -> int:
+    if (kind := type(value)) is str or kind is bytes:
+        return _ATOMS if len(value) <= image_parts.LONGEST_ATOM else _VALUES
+    if issubclass(kind, types.FunctionType | type) or kind is definitions.CACHED:
+        return _DEFINITIONS
+    return _ATOMS if issubclass(kind, types.ModuleType) or _is_number(value) else _VALUES
+
+
+def _is_number(value: Any) -> bool:
+    return any(type(value) is kind for kind in codec.SCALARS)
+
+
+class _Module:
+    """One import of one module."""
+
+    def __init__(self, name: str, module: types.ModuleType, earlier: "_Module | None") -> None:
+        self.name, self.module = name, module
+        self.named: dict[str, Any] = types.ModuleType.__getattribute__(module, "__dict__")
+        self.spec = self.named.get("__spec__")
+        self.is_whole = not getattr(self.spec, "_initializing", False)  # its import may compute
+        self.generation: int = earlier.generation + 1 if earlier else 0
+        self.imported = imports.imported_by(module)
+        ran = imports.may_have_run(module)
+        self.ran = [code for code, _ in ran]
+        self.seeded = [(streams.seed, *x) for x in streams.shared_states(imports.may_seed(ran))]
+        has_numba = self.imported is None or any(x.startswith("numba") for x in self.imported)
+        self.overloads = list(image_numba.overloads_by(name)) if has_numba else []
+        self.makes_sets = any(map(set_orders.makes_a_set, self.ran))
+        self.globals: dict[str, Any] = {}
+        self.children: list[str] = []
+        self._seen: list[Any] = []
+
+    def has_changed(self) -> bool:
+        """Whether a global has been bound or deleted since this was last asked."""
+        named = self.named.copy()
+        if are_same(seen := [type(self.module), *named, *named.values()], self._seen):
+            return False
+        self._seen = seen
+        self.children = [x for x in named if self._is_others_import(x, named[x])]
+        left_out = _OF_IMPORTS.union(self.children)
+        self.globals = {key: x for key, x in named.items() if key not in left_out}
+        return True
+
+    def _is_others_import(self, key: str, value: Any) -> bool:
+        """Importing a submodule binds it in its package."""
+        if (
+            self.imported is None
+            or sys.modules.get(name := f"{self.name}.{key}", self) is not value
+        ):
+            return False
+        return not any(x == name or x.startswith(f"{name}.") for x in self.imported)
+
+    def steps(self, phase: int) -> list[Step]:
+        held = [(key, x) for key, x in self.globals.items() if _phase_of(x) == phase]
+        steps: list[Step] = [(loading.bind, self.named, *pair) for pair in held]
+        if phase == _VALUES and type(self.module) is not types.ModuleType:
+            steps.append((setattr, self.module, "__class__", type(self.module)))
+        return [*self.overloads, *steps, *self.seeded] if phase == _VALUES else steps
+
+
+class _Images:
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._imported: object = None
+        self._own: dict[str, types.ModuleType] = {}
+        self._aliases: dict[str, str] = {}  # their other names in ``sys.modules``
+        self._modules: dict[str, _Module] = {}
+        self._parts: dict[tuple[str, int], Part] = {}
+        self._atoms: dict[int, tuple[Any, Reference]] = {}  # by id
+        self._holders: dict[int, Part] = {}  # of every object, by its id
+        self._places: dict[int, str] = {}  # of the globals, by id
+        self._refusals: dict[str, str] = {}
+        self._enrolled: dict[str, list[class_registrations.Step]] = {}
+        self._hooked: dict[str, str] = {}  # further refusals
+        self._logs: list[Any] = []
+        self._image: Image | None = None
+        self._sets: frozenset[str] | None = None  # the globals that are, if any order is lent
+        self._is_capturing = False
+
+    def capture(self, needs_code: bool = True, settings: bytes = b"") -> Image | None:
+        """A graph of only libraries' code gets only the names, unless something may lead there."""
+        with self._lock:
+            self._find_modules()
+            tops = {name.partition(".")[0] for name in self._own}
+            is_named = any(x in imports.plugins() or _is_named_in(x, settings) for x in tops)
+            if not self._own:
+                self._modules, self._parts, self._holders, self._image = {}, {}, {}, None
+                self._places, self._sets = {}, None
+            elif not (needs_code or is_named):
+                return Image(b"", " ".join(self._own))
+            elif not self._is_capturing:  # or else an object's own pickling has used the cluster
+                self._is_capturing = True
+                try:
+                    self._bring_up_to_date()
+                finally:
+                    self._is_capturing = False
+            return self._image
+
+    def _find_modules(self) -> None:
+        modules = list(sys.modules.values())
+        is_same = (imported := (len(modules), id(modules[-1]))) == self._imported
+        if not (is_same and all(sys.modules.get(k) is x for k, x in self._own.items())):
+            self._imported, self._own = imported, imports.own_modules()
+            names = {id(x): name for name, x in self._own.items()}
+            every = sys.modules.copy().items()
+            aliases = {k: names[id(x)] for k, x in every if id(x) in names and k not in self._own}
+            if aliases != self._aliases:
+                self._aliases, self._image = aliases, None
+
+    def _bring_up_to_date(self) -> None:
+        before, image, self._image = self._modules, self._image, None  # in case this is interrupted
+        self._modules = {name: self._module(name, x) for name, x in self._own.items()}
+        if before != self._modules:
+            image_attributes.note_imports([x for m in self._modules.values() for x in m.ran])
+        rebound = {name for name, x in self._modules.items() if x.has_changed() or not image}
+        stale = {key for key, part in self._parts.items() if not part.is_current()}
+        logs, self._logs = self._logs, image_logs.read(self._own)
+        refusals, self._refusals = self._refusals, set_ups.refusals(self._own)
+        is_same = (before, refusals, logs) == (self._modules, self._refusals, self._logs)
+        if is_same and not (rebound or stale):
+            self._image = image
+            return
+        if before.keys() - self._modules.keys():  # whose objects no longer go by value
+            self._parts = {}
+        self._pickle(rebound, stale | {(SHARED_PART, _VALUES)} if logs != self._logs else stale)
+        self._image = self._packed()
+
+    def _module(self, name: str, module: types.ModuleType) -> _Module:
+        known = self._modules.get(name)
+        is_same = known and known.module is module and known.spec is known.named.get("__spec__")
+        return known if known and is_same and known.is_whole else _Module(name, module, known)
+
+    def _pickle(self, rebound: set[str], stale: set[tuple[str, int]]) -> None:
+        earlier, self._parts = self._parts, {}
+        self._places = {
+            id(value): f"{x.name}:{key}"
+            for x in reversed(self._modules.values())
+            for key, value in x.globals.items()
+        }
+        known = self._references()
+        copies = {k: x for part in earlier.values() for k, x in part.pieces if k}
+        packages = tuple(x for name, m in self._own.items() if "." not in name for x in _path(m))
+        setting = Setting(frozenset(self._own), known, self._places, packages, copies)
+        keys = [(name, phase) for phase in _PHASES for name in self._modules]
+        for name, phase in [*keys, (SHARED_PART, _VALUES)]:
+            part = None if (name, phase) in stale else earlier.get((name, phase))
+            if name == SHARED_PART:
+                steps: list[Step] = [(image_logs.note, self._logs)]
+            elif part is None or name in rebound:
+                steps = self._modules[name].steps(phase)
+                part = part if part and are_same(_flat(steps), _flat(part.steps)) else None
+            else:
+                steps = part.steps
+            if steps:
+                part = (
+                    part if part and part.fits(known) else Part(f"{name}/{phase}", steps, setting)
+                )
+                self._parts[name, phase] = part
+                known.update(part.exports)
+        self._holders = {}
+        for part in reversed(self._parts.values()):
+            self._holders |= dict.fromkeys(part.memo, part)
+        classes = [x for part in self._parts.values() for x in part.classes]
+        self._hooked = hooked_classes.refusals(classes, setting.own)
+        self._enrolled, orders = class_registrations.steps(classes, setting.own), self._ordering()
+        for name in orders | self._enrolled:
+            steps = [*orders.get(name, ()), *self._enrolled.get(name, ())]
+            self._parts[name, _ORDERS] = Part(f"{name}/{_ORDERS}", steps, setting)
+
+    def _ordering(self) -> dict[str, list[Step]]:
+        """By module: the orders that it has from sets, and the code that follows them."""
+        found: dict[str, list[Step]] = {}
+        self._sets = None
+        lenders = {x.name for x in self._modules.values() if x.makes_sets}
+        if set_orders.hashes_as_tasks_do() or not lenders:
+            return found
+        lenders.update(y for x in list(lenders) for y in self._imports_of(self._modules[x]))
+        parts = [(name, part) for (name, _), part in self._parts.items() if name in lenders]
+        orders = ((name, *x) for name, part in parts for x in part.orders)
+        for name, order in set_orders.lent(orders):
+            found.setdefault(name, []).append((lent_orders.note, order))
+        if not found:
+            return found
+        held = (pair for x in self._modules.values() for pair in x.globals.items())
+        self._sets = frozenset(k for k, x in held if issubclass(type(x), set | frozenset))
+        for (name, _), part in self._parts.items():
+            for x in part.definitions:
+                is_own = (
+                    type(x) is types.FunctionType and x.__globals__.get("__name__") in self._own
+                )
+                if is_own and (code := set_orders.following(x.__code__, self._sets)) != x.__code__:
+                    found.setdefault(name, []).append((loading.assign_code, x, code))
+        return found
+
+    def code_for_tasks(self, code: types.CodeType) -> types.CodeType:
+        """Of one of the script's functions, which follows those orders too."""
+        if set_orders.hashes_as_tasks_do():
+            return code
+        with self._lock:
+            if any(map(set_orders.makes_a_set, unsent.codes_in(code))) and not self._is_capturing:
+                self._find_modules()
+                if self._own.keys() != self._modules.keys():  # its graph has yet to take an image
+                    self.capture()
+            return code if self._sets is None else set_orders.following(code, self._sets)
+
+    def _references(self) -> dict[int, Reference]:
+        """Pickles forget which numbers are one object, as a default and the global that it was."""
+        earlier, self._atoms = self._atoms, {}
+        for module in self._modules.values():
+            for key, x in module.globals.items():
+                is_atom = _phase_of(x) == _ATOMS and not issubclass(type(x), types.ModuleType)
+                if is_atom and id(x) not in self._atoms and not _is_unique(key, x):
+                    reference = loading.ATOM, f"{module.name}.{key}", marshal.dumps(x, 2)
+                    self._atoms[id(x)] = earlier.get(id(x), (x, reference))
+        known = {identity: reference for identity, (_, reference) in self._atoms.items()}
+        for name, module in self._modules.items():
+            known[id(module.module)] = loading.MODULE, name.encode(), None
+            known[id(module.named)] = loading.GLOBALS, name.encode(), None
+        return known
+
+    def _packed(self) -> Image:
+        needs = {name: self._imports_of(x) for name, x in self._modules.items()}
+        needs[SHARED_PART] = {}
+        wanted: dict[str, set[int]] = {part.name: set() for part in self._parts.values()}
+        for (name, _), part in self._parts.items():
+            for kind, target, index in part.references.values():
+                if kind == loading.SHARED:
+                    wanted[target].add(index)
+                    needs[name][target.partition("/")[0]] = None
+                elif kind != loading.ATOM:
+                    needs[name][target.decode()] = None
+        modules = {name: self._planned(x, list(needs[name])) for name, x in self._modules.items()}
+        shared = image_plan.Module("", None, 0, [], [], list(needs[SHARED_PART]), [], "", False)
+        pieces, blobs = _laid_out(self._parts)
+        parts = [
+            image_plan.Part(part.name, key[0], pieces[key], sorted(wanted[part.name]))
+            for key, part in self._parts.items()
+        ]
+        plan = Plan(modules | {SHARED_PART: shared}, self._aliases, parts, blobs.pop(b"", b""))
+        head = pickle.dumps(plan, 5)
+        set_up = [k for k, x in self._modules.items() if callable(x.globals.get(loading.SET_UP))]
+        is_per_graph = any(part.has_scripts_classes for part in self._parts.values())
+        about = " ".join([*modules, *self._aliases]), " ".join(set_up), is_per_graph
+        drawn = drawn_names.patterns(set_ups.sources())
+        return Image(xxh3_128_digest(head), *about, head, tuple(blobs.items()), drawn)
+
+    def _imports_of(self, module: _Module) -> dict[str, None]:
+        named = [module.name.rpartition(".")[0], *(module.imported or ())]
+        return dict.fromkeys(x for x in named if x in self._modules)
+
+    def _planned(self, module: _Module, needs: list[str]) -> image_plan.Module:
+        top, named = module.name.partition(".")[0], module.named
+        libraries = [x for x in module.imported or () if x.partition(".")[0] not in self._own]
+        enrolled = module.name in self._enrolled
+        return image_plan.Module(
+            file=str(named.get("__file__") or ""),
+            path=list(named["__path__"]) if "__path__" in named else None,
+            generation=module.generation,
+            names=list(module.globals),
+            children=module.children,
+            needs=[x for x in needs if x != module.name],
+            libraries=libraries,
+            refusal=self._refusals.get(module.name) or self._hooked.get(module.name, ""),
+            is_plugin=top in imports.plugins() or bool(module.overloads or enrolled),
+        )
+
+    def place_of(self, value: Any) -> str:
+        """In one of the modules, as of the last capture: see ``roll_calls.roll_call``."""
+        if (identity := id(value)) in self._places:
+            return self._places[identity]
+        if type(value) is float or type(value) is int:
+            if (times := sum(x.times_held(value) for x in self._parts.values())) != 1:
+                return roll_calls.UNPLACED if times else ""
+            parts = (x for x in self._parts.values() if identity in x.numbers)
+            held = ((x.name, *x.numbers[identity], hash(value)) for x in parts)
+            return next(("@{}:{}:{}:{}".format(*x) for x in held), roll_calls.UNPLACED)
+        holder = self._holders.get(identity)
+        return f"@{holder.name}:{holder.memo[identity][0]}" if holder else ""
+
+    def heirs(self) -> Imported:
+        return in_script([x for part in self._parts.values() for x in part.classes], self._own)
+
+
+def _is_named_in(top: str, pickled: bytes) -> bool:
+    """By a text that is a module's name, or that of something in it."""
+    return bool(re.search(rb"(?s)\x8c.%b[.:\x94]" % re.escape(top.encode()), pickled))
+
+
+def _is_unique(key: str, value: Any) -> bool:
+    """Every process has just one of it anyway, or nothing compares it by identity."""
+    is_small = type(value) is int and -5 <= value <= 256
+    is_dunder = str(key).startswith("__") and str(key).endswith("__")
+    return (
+        is_small or is_dunder or value is None or type(value) is bool or bool(nans.stand_in(value))
+    )
+
+
+def _path(module: types.ModuleType) -> list[str]:
+    return list(vars(module).get("__path__", ()))
+
+
+def _flat(steps: list[Step]) -> list[Any]:
+    return list(itertools.chain(*steps))
+
+
+def _laid_out(
+    parts: dict[tuple[str, int], Part],
+) -> tuple[dict[Any, list[Piece]], dict[bytes, bytes]]:
+    """Small pieces go in bundles, by their modules, so that a change sends only one again.
+
+    The blob that has no digest has the numbers and short texts, and any bundle that is too small.
+    """
+    large = dict(x for part in parts.values() for x in part.pieces if x[0])
+    blobs = dict(itertools.islice(large.items(), _MOST_BLOBS))
+    size = sum(len(x) for part in parts.values() for k, x in part.pieces if k not in blobs)
+    count = min(1 << (size // _BUNDLE_BYTES).bit_length(), 64)
+    bundles: dict[int, list[tuple[Any, int, bytes]]] = {}
+    placed: dict[tuple[Any, int], Piece] = {}
+    for key, part in parts.items():
+        number = -1 if key[1] == _ATOMS else zlib.crc32(key[0].encode()) % count
+        for at, (digest, data) in enumerate(part.pieces):
+            if digest in blobs:
+                placed[key, at] = Piece(digest, 0, len(data))
+            else:
+                bundles.setdefault(number, []).append((key, at, data))
+    for bundle in bundles.values():
+        joined = b"".join(data for _, _, data in bundle)
+        digest = xxh3_128_digest(joined) if len(joined) >= image_parts.LARGE else b""
+        start = 0 if digest else len(blobs.get(b"", b""))
+        blobs[digest] = joined if digest else blobs.get(b"", b"") + joined
+        for key, at, data in bundle:
+            placed[key, at] = Piece(digest, start, start := start + len(data))
+    return {k: [placed[k, at] for at in range(len(x.pieces))] for k, x in parts.items()}, blobs
+
+
+_images: Final = _Images()
+capture: Final = _images.capture
+heirs: Final = _images.heirs
+place_of: Final = _images.place_of
+scripts.code_for_tasks = _images.code_for_tasks
+
+
+def has_any(names: Iterable[str]) -> bool:
+    """Whether one of these top-level modules is the analyst's own."""
+    return any(imports.is_own(sys.modules.get(name)) for name in names)
+
+
+def set_apart(environment: Environment) -> tuple[Environment, bytes, dict[bytes, bytes]]:
+    """Gives it as a preamble has it, the ``VALUES_BLOB``, and the blobs that go by digest."""
+    if (image := environment.image) is None:
+        return environment, b"", {}
+    bare = replace(environment, image=image._replace(plan=b"", blobs=()))
+    return bare, image.plan, dict(image.blobs)

@@ -1,0 +1,1 @@
+"""Caps on users, and which graphs wait or give way when workers have too little room."""

@@ -1,0 +1,1 @@
+"""Which values are copied or saved against failures, and where to."""

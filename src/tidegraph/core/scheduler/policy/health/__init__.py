@@ -1,0 +1,1 @@
+"""Finding workers that are slow, late or badly linked, and doing without them."""

@@ -1,0 +1,1 @@
+"""Keep fsspec's caches and listings true across processes, and wait out storage's errors."""

@@ -1,0 +1,177 @@
+"""Wait out remote storage's passing errors, which are no fault of a task's.
+
+It is the request that is repeated, and not the task, so no work is lost and no effect doubled.
+A read or a conditional write is repeated after any passing error. Another write is repeated only
+if the storage has said that it was too busy to take it: one that went unanswered may yet arrive.
+
+Libraries' calls nest, and only the outermost waits. So a conditional write always begins again from
+its check.
+"""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Hashable, Iterator
+from contextvars import ContextVar
+from typing import Any, Final, TypeVar
+from urllib.parse import urlsplit
+
+from tidegraph.filesystem.fencing import await_lease
+from tidegraph.library_hooks import Hooks
+
+logger = logging.getLogger(__name__)
+
+SETTING: Final = "tidegraph.storage-wait"
+_WAIT_SECONDS: Final = 300.0
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.25, 8.0
+_TELL_SECONDS: Final = 30.0
+
+_BUSY: Final = frozenset({429, 503, "SlowDown", "Throttling", "ThrottlingException"})
+_PASSING: Final = _BUSY | {408, 500, 502, 504, "RequestTimeout", "InternalError"}
+# By name, since none of botocore, aiohttp and urllib3 need be installed.
+_BROKEN: Final = frozenset(
+    {"ConnectionResetError", "ConnectionAbortedError", "BrokenPipeError", "ConnectionClosedError"}
+    | {"ServerDisconnectedError", "ClientPayloadError", "ResponseStreamingError"}
+    | {"IncompleteRead", "IncompleteReadError", "ReadTimeoutError", "SocketTimeoutError"}
+)
+_UNREACHED: Final = frozenset(
+    {"ClientConnectorError", "ConnectionTimeoutError"}
+    | {"EndpointConnectionError", "ConnectTimeoutError"}
+)
+_S3_REPEATABLE: Final = ("get_", "head_", "list_", "upload_part")
+
+_T = TypeVar("_T")
+
+_is_inner: Final = ContextVar("is_inner", default=False)
+_answered: Final[set[Hashable]] = set()  # one that never has is more likely misspelt than away
+_told_at: Final[dict[str, float]] = {}
+
+
+def answer_in(error: BaseException) -> tuple[int, str]:
+    """The status and the code that the server gave."""
+    for cause in _causes(error):
+        if isinstance(answer := getattr(cause, "response", None), dict):
+            status = answer.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
+            return status, answer.get("Error", {}).get("Code", "")
+        if isinstance(status := getattr(cause, "status", None), int):
+            return status, ""
+    return 0, ""
+
+
+def is_busy(error: BaseException) -> bool:
+    return not _BUSY.isdisjoint(answer_in(error))
+
+
+def is_passing(error: BaseException) -> bool:
+    if any(answer := answer_in(error)):
+        return not _PASSING.isdisjoint(answer)
+    numbers = {getattr(cause, "errno", None) for cause in _causes(error)}
+    return _is_among(error, _BROKEN) or bool(numbers & {errno.ECONNRESET, errno.EPIPE})
+
+
+def _is_among(error: BaseException, names: frozenset[str]) -> bool:
+    return any(kind.__name__ in names for cause in _causes(error) for kind in type(cause).__mro__)
+
+
+def _causes(error: BaseException) -> list[BaseException]:
+    causes = [error]
+    while (cause := causes[-1].__cause__) is not None and cause not in causes:
+        causes.append(cause)
+    return causes
+
+
+@contextlib.contextmanager
+def impatiently() -> Iterator[None]:
+    """Requests that are begun inside this raise their errors at once."""
+    before = _is_inner.set(True)
+    try:
+        yield
+    finally:
+        _is_inner.reset(before)
+
+
+async def outlast(
+    request: Callable[[], Awaitable[_T]],
+    server: Hashable,
+    may_repeat: Callable[[BaseException], bool] = is_passing,
+) -> _T:
+    if _is_inner.get():
+        return await request()
+    began, pause = None, _FIRST_PAUSE
+    while True:
+        try:
+            with impatiently():
+                result = await request()
+        except Exception as error:
+            if not (may_repeat(error) or (server in _answered and _is_among(error, _UNREACHED))):
+                raise
+            _answered.add(server)
+            began, seconds = began or time.monotonic(), _seconds_to_wait()
+            if (left := began + seconds - time.monotonic()) <= 0:
+                error.add_note(f"The storage has failed for {seconds:g} s: see {SETTING}.")
+                raise
+            _tell(error, seconds)
+        else:
+            _answered.add(server)
+            return result
+        await asyncio.sleep(min(left, secrets.SystemRandom().uniform(pause / 2, pause)))
+        pause = min(2 * pause, _LONGEST_PAUSE)
+        await_lease()
+
+
+def server_of(file_system: Any, path: object = "") -> Hashable:
+    return getattr(file_system, "_fs_token", ""), urlsplit(str(path)).netloc
+
+
+def _seconds_to_wait() -> float:
+    import dask.config
+    from dask.utils import parse_timedelta
+
+    return float(parse_timedelta(dask.config.get(SETTING, _WAIT_SECONDS)) or 0)
+
+
+def _tell(error: Exception, seconds: float) -> None:
+    """What an executor logs goes to its client and its job's page. An address may hold a secret."""
+    why = " ".join(dict.fromkeys(map(str, filter(None, answer_in(error))))) or type(error).__name__
+    if (now := time.monotonic()) >= _told_at.get(why, -_TELL_SECONDS) + _TELL_SECONDS:
+        _told_at[why] = now
+        logger.warning("Waiting up to %g s for storage that is busy or away (%s).", seconds, why)
+
+
+def _read(original: Any, owner: Any, *args: Any, **named: Any) -> Any:
+    """For a method of a file system, or of one of its files."""
+    path = getattr(owner, "url", None) if hasattr(owner, "fs") else next(iter(args), "")
+    is_web = isinstance(path, str) and path.startswith(("http://", "https://"))
+    server = server_of(getattr(owner, "fs", owner), path if is_web else "")
+    return outlast(lambda: original(owner, *args, **named), server)
+
+
+def _read_web_range(_: Any, file: Any, *args: Any, **named: Any) -> Any:
+    """The original is bound to the coroutine as it was before that was wrapped."""
+    from fsspec.asyn import sync
+
+    return sync(file.loop, file.async_fetch_range, *args, **named)
+
+
+def _call_s3(original: Any, s3: Any, method: str, *args: Any, **named: Any) -> Any:
+    if hasattr(named.get("Body"), "read"):  # part of it may have been used up
+        return original(s3, method, *args, **named)
+    may_repeat = is_passing if method.startswith(_S3_REPEATABLE) else is_busy
+    return outlast(lambda: original(s3, method, *args, **named), server_of(s3), may_repeat)
+
+
+def install() -> None:
+    """In an executor."""
+    s3 = [f"S3FileSystem.{name}" for name in ("_cat_file", "_lsdir")] + ["_inner_fetch"]
+    web = ["HTTPFileSystem._cat_file", "HTTPFileSystem._info", "HTTPFile.async_fetch_range"]
+    hooks: dict[str, dict[str, Any]] = {
+        "s3fs.core": {**dict.fromkeys(s3, _read), "S3FileSystem._call_s3": _call_s3},
+        "fsspec.implementations.http": {
+            **dict.fromkeys(web, _read),
+            "HTTPFile._fetch_range": _read_web_range,
+        },
+    }
+    Hooks(hooks, everywhere=False).activate(True)

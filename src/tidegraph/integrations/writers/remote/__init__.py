@@ -1,0 +1,1 @@
+"""Fence a write to a bucket or a remote file system."""

@@ -1,0 +1,1 @@
+"""Zarr's and Icechunk's stores: their cells, fences and appends."""

@@ -1,0 +1,117 @@
+"""A task's next run must write again what its lost run wrote, or it fails and names those files.
+
+Otherwise it could skip them for a reason that undoing does not reach, such as a row in a database.
+If no trace of the lost run is left, that can be so only if this one has *heard* from outside: by a
+connection, or from a file that has changed since the lost one began. So only then does it owe them,
+and a file that it adds to must then have the lost run's bytes again.
+
+Names that are drawn at random never come again. So each new name is known by its place too: which
+folder it is in, and how many of its kind the run had made there. A debt is excused if the name in
+the same place of this run proves to be a temporary one.
+"""
+
+import contextlib
+import math
+import os
+import stat
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Final
+
+from xxhash import xxh3_64_intdigest
+
+from tidegraph.core.files.records import folder_of, upwards
+from tidegraph.protocol.begun import Debt
+from tidegraph.runtime.executor.files import half_files
+
+_COMPARED: Final = 1 << 16  # bytes
+
+
+class Payments:
+    """Of one run."""
+
+    def __init__(self, debts: Iterable[Debt] = (), at: Callable[[bytes], bytes] = bytes) -> None:
+        """``at`` gives the place where the run has a path: see ``veils``."""
+        self._at = at
+        self._debts = [debt for debt in debts if not _is_mended(debt)]
+        self._by_path = {debt.path: debt for debt in self._debts}
+        self.has_heard = False
+        self.since = min((x.since for x in self._debts if x.since), default=math.inf)
+        self._until = max((x.until for x in self._debts), default=0.0)
+        self._counts = Counter[bytes]()
+        self._named: dict[int, list[tuple[bytes, bool]]] = {}  # with whether each is private
+        self._written: dict[bytes, bool] = {}  # and whether afresh
+
+    def named(self, path: bytes, kind: bytes, is_private: bool) -> int:
+        """The run is about to make it. Gives its place."""
+        self._counts[among := folder_of(path) + b"\0" + kind] += 1
+        name = xxh3_64_intdigest(among, self._counts[among]) >> 1
+        if self._debts:
+            self._named.setdefault(name, []).append((path, is_private))
+        return name
+
+    def wrote(self, path: bytes, *, is_afresh: bool) -> None:
+        if self._debts:
+            self._written[path] = is_afresh or self._written.get(path, False)
+
+    def reads(self, path: bytes, *, may_list: bool) -> None:
+        paths = [path]
+        with contextlib.suppress(OSError):
+            paths += [path + b"/" + name for name in os.listdir(self._at(path))] if may_list else []
+        for own in paths:
+            with contextlib.suppress(OSError):
+                found = os.lstat(self._at(own))
+                is_marked = self.since <= found.st_ctime <= self._until  # by a mode, or a date
+                is_news = is_marked or found.st_mtime >= self.since
+                self.has_heard |= (
+                    is_news and stat.S_ISREG(found.st_mode) and own not in self._written
+                )
+
+    def begin_again(self) -> None:
+        """It has kept its files. A lost run that did so began to count again too."""
+        self._counts.clear()
+
+    def outstanding(self) -> tuple[list[Debt], list[Debt]]:
+        """As the run returns: the debts that it has not paid, and those that it is excused."""
+        filled = {folder for path in self._written for folder in upwards(folder_of(path))}
+        unpaid = [x for x in self._debts if x.path not in filled and not self._is_paid(x)]
+        temporary = {debt.path for debt in unpaid if self._is_temporary(debt)}
+        owed = [debt for debt in unpaid if temporary.isdisjoint(upwards(debt.path))]
+        return owed, [debt for debt in unpaid if debt.path in temporary]
+
+    def is_temporary(self, path: bytes) -> bool:
+        """Whether an earlier run's file is, or one of its folders."""
+        return any(map(self._is_temporary, filter(None, map(self._by_path.get, upwards(path)))))
+
+    def _is_paid(self, debt: Debt) -> bool:
+        place = self._at(debt.path)
+        found, is_afresh = half_files.sight_at(place), self._written.get(debt.path)
+        if debt.since and not self.has_heard:
+            return True
+        if debt.built and found:
+            return as_built(place, debt.built[0]) == debt.built
+        if debt.left_as is None:
+            return is_afresh is not None or (found is None) == debt.is_put_back
+        if found and not found.size and not debt.left_as.size and found != debt.left_as:
+            return True  # it is a mark, and has been touched again
+        return found is None or bool(is_afresh) or (is_afresh is False and not debt.is_afresh)
+
+    def _is_temporary(self, debt: Debt) -> bool:
+        return any(
+            path != debt.path
+            and ((is_private and debt.is_private) or not os.path.lexists(self._at(path)))
+            for path, is_private in self._named.get(debt.name, ())
+        )
+
+
+def as_built(path: bytes, size: int) -> tuple[int, int] | None:
+    """That size, and a digest of the file's last bytes before it."""
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        file.seek(start := max(size - _COMPARED, 0))
+        return size, xxh3_64_intdigest(file.read(size - start))
+    return None
+
+
+def _is_mended(debt: Debt) -> bool:
+    """By its user, or by a run that kept its files, before this one began."""
+    return debt.left_as is not None and half_files.sight_at(debt.path) != debt.left_as

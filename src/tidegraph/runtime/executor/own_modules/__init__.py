@@ -1,0 +1,1 @@
+"""Give tasks the analyst's own modules. ``client.own_modules`` sends them."""

@@ -1,0 +1,189 @@
+"""An executor's copy of one image. A module is loaded with those that it needs, and no others."""
+
+import functools
+import importlib
+import io
+import os
+import pickle
+import threading
+from collections.abc import Callable, Iterable
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from types import ModuleType
+from typing import Any
+from zipimport import zipimporter
+
+from tidegraph.errors import GraphError
+from tidegraph.runtime.executor.own_modules import module_generators, near_modules, shipped
+from tidegraph.usercode.environment import VALUES_BLOB
+from tidegraph.usercode.image_plan import SHARED_PART, Module, Part, Piece, Plan
+from tidegraph.values import randomness, streams
+from tidegraph.values.imaging import image_loading as loading
+from tidegraph.values.imaging import image_logs
+
+Pull = Callable[[Any], bytes | bytearray | memoryview]
+"""Gives a blob of the running graph, by its number or its digest."""
+
+
+class ImageCopy:
+    def __init__(self, pull: Pull) -> None:
+        self.plan: Plan = pickle.loads(pull(VALUES_BLOB))
+        self.loaded: dict[str, ModuleType] = {}
+        self.logs: list[Any] = []  # as ``image_logs.read`` gives them
+        self.lacking: list[str] = []  # see ``near_modules``
+        self.is_spoilt = False  # a load has failed half way
+        self._pull = pull
+        self._lock = threading.RLock()
+        self._modules: dict[str, ModuleType] = {}  # with those that are being filled
+        self._begun: set[str] = set()  # parts
+        self._memos: dict[str, dict[int, Any]] = {}  # by part
+        self._atoms: dict[tuple[str, bytes], Any] = {}
+
+    def needed_by(self, names: Iterable[str]) -> list[str]:
+        found = dict.fromkeys(names)
+        for name in (pending := list(found)):  # which grows
+            pending += (new := [x for x in self.plan.modules[name].needs if x not in found])
+            found |= dict.fromkeys(new)
+        return [name for name in self.plan.modules if name in found]
+
+    def refusal(self, name: str) -> str:
+        name = self.plan.aliases.get(name, name)
+        refusals = (self.plan.modules[x].refusal for x in (name, *self.needed_by([name])))
+        return next(filter(None, refusals), "")
+
+    def load(self, names: list[str]) -> None:
+        """Libraries come first, since one of them may import some of these as its plugins."""
+        names = [self.plan.aliases.get(x, x) for x in names]
+        wanted = [x for x in self.needed_by([*names, SHARED_PART]) if x not in self.loaded]
+        for name in wanted:
+            for library in self.plan.modules[name].libraries:
+                loading.library(library)
+        with self._lock:
+            if self.is_spoilt:
+                raise GraphError(f"another thread has failed to load {' or '.join(names)}")
+            try:
+                module_generators.watching(functools.partial(self._fill, wanted))
+            except BaseException:
+                self.is_spoilt = True
+                raise
+
+    def module(self, name: str) -> ModuleType:
+        """An import in the middle of a load gets one that is half filled, as in a circle."""
+        if (name := self.plan.aliases.get(name, name)) not in self._modules:
+            self._modules[name] = _empty(name, self.plan.modules[name], self.lacking)
+        return self._modules[name]
+
+    def held(self, part: str, index: int) -> Any:
+        """Nothing unless that part has been loaded."""
+        return self._memos.get(part, {}).get(index)
+
+    def _fill(self, wanted: list[str]) -> list[ModuleType]:
+        names = {x for x in wanted if x not in self.loaded}
+        fresh = names - {x.module for x in self.plan.parts if x.name in self._begun}
+        bundles = functools.cache(self._pull)
+        for part in self.plan.parts:
+            if part.module in names and part.name not in self._begun:
+                self._begun.add(part.name)
+                self._load_part(part, bundles)
+        for name in filter(fresh.__contains__, wanted):
+            self._finish(name)
+        return [self.loaded[x] for x in wanted if x in fresh and x != SHARED_PART]
+
+    def _load_part(self, part: Part, bundles: Pull) -> None:
+        pickled, *buffers = (self._read(piece, bundles) for piece in part.pieces)
+        unpickler = loading.ImageUnpickler(io.BytesIO(pickled), buffers, self._resolve)
+        unpickler.load()
+        wanted = set(part.wanted)
+        self._memos[part.name] = {
+            index: x for index, x in unpickler.memo.copy().items() if index in wanted or _is_kept(x)
+        }
+        if part.module == SHARED_PART:
+            self.logs, image_logs.noted = image_logs.noted, []
+
+    def _read(self, piece: Piece, bundles: Pull) -> Any:
+        """Each has memory of its own, though two arrays may have one digest."""
+        blob = memoryview(bundles(piece.blob) if piece.blob else self.plan.inline)
+        if not blob.readonly and piece.end - piece.start == len(blob):
+            return self._pull(piece.blob)
+        return bytearray(blob[piece.start : piece.end])
+
+    def _resolve(self, reference: loading.Reference) -> Any:
+        kind, target, detail = reference
+        if kind == loading.SHARED:
+            if target not in self._memos:
+                raise GraphError(f"{target.partition('/')[0]} is needed while it is being loaded")
+            return self._memos[target][detail]
+        if kind == loading.ATOM:
+            return self._atoms.setdefault((target, detail), loading.atom(detail))
+        if kind == loading.PATH:
+            return self._where(loading.atom(target))
+        module = self.module(target.decode())
+        return module if kind == loading.MODULE else ModuleType.__getattribute__(module, "__dict__")
+
+    def _where(self, path: str) -> str:
+        """A package's file, which is the shipped one if tasks cannot read the script's."""
+        for name, planned in self.plan.modules.items():
+            if "." not in name and planned.path:
+                pairs = zip(planned.path, vars(self.module(name))["__path__"], strict=False)
+                for there, here in pairs:
+                    if there != here and f"{path}/".startswith(f"{there}/"):
+                        return str(here) + path.removeprefix(there)
+        return path
+
+    def _finish(self, name: str) -> None:
+        planned, module = self.plan.modules[name], self.module(name)
+        named = ModuleType.__getattribute__(module, "__dict__")
+        named.update([(key, named.pop(key)) for key in planned.names if key in named])
+        if origin := named["__spec__"].origin:
+            named["__file__"] = origin
+        if planned.children:
+            named["__getattr__"] = _importing(name, planned.children, named.get("__getattr__"))
+        self.loaded[name] = module
+
+
+def _is_kept(obj: Any) -> bool:
+    """For ``held``. A generator that only its module holds can be guarded better."""
+    last = obj[-1] if type(obj) is tuple and obj else obj  # the arguments of a call end with it
+    return type(last) in (str, list, dict) or not (
+        randomness.is_generator(last) or streams.is_bare(last)
+    )
+
+
+def _importing(package: str, children: list[str], own: Any) -> Callable[[str], Any]:
+    """The script has these submodules as attributes, since it has imported them."""
+
+    def __getattr__(name: str) -> Any:
+        if name in children:
+            return importlib.import_module(f"{package}.{name}")
+        if own is not None:
+            return own(name)
+        raise AttributeError(f"module {package!r} has no attribute {name!r}")
+
+    return __getattr__
+
+
+def _empty(name: str, planned: Module, lacking: list[str]) -> ModuleType:
+    """Its files are the script's if tasks can read those, or else any that were shipped."""
+    file, path = planned.file, planned.path
+    original = file or next(iter(path or ()), "")
+    loader: Any = SourceFileLoader(name, file) if file else None
+    if original and not shipped.can_read(original):
+        depth = name.count(".") + 1 + bool(file and path is not None)
+        above, *steps = original.rsplit("/", depth)
+        if (lacked := near_modules.note_lacking(above)) and lacked not in lacking:
+            lacking.append(lacked)
+        if (root := shipped.root_on_path()) and shipped.has(root, "/".join(steps)):
+            copy = os.path.join(root, *steps)
+            file, path = file and copy, path and [os.path.dirname(copy) if file else copy]
+            loader = loader and SourceFileLoader(name, file)
+            if not shipped.holds(root):  # so only its loader can read its files
+                loader = zipimporter(os.path.join(root, *steps[: name.count(".")]))
+        if lacked or (file, path) != (planned.file, planned.path):
+            near_modules.lacking = lacking
+            near_modules.trace()
+    shipped.at_home.add(module := ModuleType(name))
+    module.__loader__ = loader
+    module.__spec__ = spec = ModuleSpec(name, loader, origin=file or None)
+    spec.has_location = bool(file)
+    if path is not None:
+        module.__path__ = spec.submodule_search_locations = list(path)
+    return module

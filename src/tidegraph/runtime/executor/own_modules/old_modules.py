@@ -1,0 +1,212 @@
+"""The analyst's own modules, for a job or a dataset that 0.3.0 saved. It sent no image.
+
+The module is imported again, and then given the values that the job describes. A task is refused if
+it calls a function that has been edited, or if the import would now remove or overwrite a file.
+"""
+
+import contextlib
+import functools
+import gc
+import inspect
+import io
+import os
+import pickle
+import sys
+import threading
+import types
+import zlib
+from collections.abc import Iterator
+from importlib.machinery import ModuleSpec
+from typing import Any, Final
+
+from xxhash import xxh3_64
+
+from tidegraph.errors import GraphError
+from tidegraph.runtime.executor.own_modules.image_copy import Pull
+from tidegraph.usercode.environment import VALUES_BLOB, ModuleState
+from tidegraph.values import decode, definitions, moved, unsent
+from tidegraph.values.codec import ATOMS
+
+# A value is described by itself, or by a tuple that starts with one of these and may end in its id.
+_COPY, _LARGE, _LOCAL, _HOLDER, _CODE, _ABOVE = range(6)
+_DESCRIBED, _APART = 3, 9  # among the fields of ``ModuleState.packed``
+_DESTROYING: Final = frozenset(
+    {"os.remove", "os.rename", "os.rmdir", "os.truncate", "os.system", "subprocess.Popen"}
+)
+_ADVICE: Final = "An earlier release saved this job: submit or publish it again"
+_ABSENT: Final = object()
+
+_thread: Final = threading.local()
+
+
+def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
+    loader: Any = spec.loader
+    execute = loader.exec_module
+
+    def execute_and_restore(module: types.ModuleType) -> None:
+        if module.__name__ != state.name:  # a zip file has one loader for all its modules
+            return execute(module)  # type: ignore[no-any-return]
+        with _refusing_to_destroy(state.name):
+            execute(module)
+        fields = moved.loads(zlib.decompress(state.packed))
+        made: dict[int, Any] = {}
+        for name, described in fields[_DESCRIBED].items():
+            restorer = _Restorer(state, name, fields[_APART].get(name, {}), pull, made)
+            vars(module)[name] = restorer.restored(described, vars(module).get(name, _ABSENT))
+        return None
+
+    loader.exec_module = execute_and_restore
+
+
+@contextlib.contextmanager
+def _refusing_to_destroy(name: str) -> Iterator[None]:
+    _watch()
+    outer, _thread.name = getattr(_thread, "name", ""), name
+    try:
+        yield
+    finally:
+        _thread.name = outer
+
+
+@functools.cache
+def _watch() -> None:
+    def judge(event: str, arguments: tuple[Any, ...]) -> None:
+        if not getattr(_thread, "name", "") or not (event in _DESTROYING or event == "open"):
+            return
+        if event == "open" and not (arguments[2] & os.O_TRUNC and os.path.isfile(arguments[0])):
+            return
+        frame: Any = sys._getframe(1)
+        while frame.f_code.co_name != "<module>":
+            frame = frame.f_back
+        if frame.f_globals.get("__name__") == _thread.name and ".pyc" not in str(arguments[0]):
+            raise GraphError(f"importing {_thread.name} again could destroy a file. {_ADVICE}")
+
+    sys.addaudithook(judge)
+
+
+class _Restorer:
+    """Of one global. What it changes in place stays shared with whatever else holds that."""
+
+    def __init__(self, state: ModuleState, name: str, apart: Any, pull: Pull, made: Any) -> None:
+        self._state, self._name, self._apart, self._pull, self._made = (
+            state,
+            name,
+            apart,
+            pull,
+            made,
+        )
+
+    def restored(self, described: Any, own: Any) -> Any:
+        try:
+            return self._restore(described, own)
+        except Exception:
+            place = f"{self._state.name}.{self._name}"
+            return unsent.Refusing(f"{place} cannot be made as the script had it. {_ADVICE}")
+
+    def _restore(self, described: Any, own: Any) -> Any:
+        if type(described) is not tuple:
+            return described
+        kind, identity = described[0], described[-1]
+        if kind == _COPY and len(described) == 2:
+            return _load(described[1])
+        if identity in self._made or kind == _ABOVE:
+            return self._made[identity]
+        if kind == _HOLDER:
+            return self._holder(_load(described[1][1]), described[2], described[3], identity, own)
+        if kind == _CODE:
+            return self._definition(described[1], described[2], described[3], identity, own)
+        self._made[identity] = self._whole(kind, described[1], identity, own)
+        return self._made[identity]
+
+    def _whole(self, kind: int, detail: Any, identity: int, own: Any) -> Any:
+        if identity in self._apart:
+            blob = memoryview(self._pull(VALUES_BLOB))[self._state.offset :]
+            return decode(bytearray(blob[self._apart[identity]]))
+        if kind == _COPY:
+            return own if _pickled(own) == detail else _load(detail)
+        if own is _ABSENT or (kind == _LOCAL and type(own).__qualname__ not in detail):
+            raise LookupError
+        is_array = kind == _LARGE and type(own).__name__ == "ndarray"
+        if is_array and xxh3_64(_pickled(own)).intdigest() != detail:
+            raise LookupError
+        return own
+
+    def _holder(self, kind: Any, items: Any, attributes: Any, identity: int, own: Any) -> Any:
+        if issubclass(kind, tuple | frozenset):
+            olds = dict(enumerate(own)) if type(own) is kind and issubclass(kind, tuple) else {}
+            contents = [self._restore(x, olds.get(at, _ABSENT)) for at, x in items]
+            own = (tuple if issubclass(kind, tuple) else frozenset).__new__(kind, contents)
+        elif type(own) is not kind or any(own is x for x in self._made.values()):
+            own = kind.__new__(kind)
+        self._made[identity] = own
+        if issubclass(kind, dict):
+            olds, keys = dict(own), [self._restore(key, _ABSENT) for key, _ in items]
+            own.clear()
+            for key, (_, x) in zip(keys, items, strict=True):
+                own[key] = self._restore(x, olds.get(key, _ABSENT))
+        elif issubclass(kind, list | set):
+            olds = dict(enumerate(own)) if issubclass(kind, list) else {}
+            contents = [self._restore(x, olds.get(at, _ABSENT)) for at, x in items]
+            (list if issubclass(kind, list) else set).__init__(own, contents)
+        for name, x in attributes.items():
+            object.__setattr__(own, name, self._restore(x, getattr(own, name, _ABSENT)))
+        return own
+
+    def _definition(self, label: str, whole: Any, attributes: Any, identity: int, own: Any) -> Any:
+        inner = (
+            own.__wrapped__ if type(own) in (staticmethod, classmethod, definitions.CACHED) else own
+        )
+        name = f"{getattr(inner, '__module__', '')}.{getattr(inner, '__qualname__', '')}"
+        if name != label.partition(":")[0]:
+            inner = own = self._restore(whole, _ABSENT)
+        self._made[identity] = own
+        cells = {}
+        if type(inner) is types.FunctionType:
+            if not label.endswith(f":{_checksum(inner.__code__)}"):
+                raise LookupError
+            cells = dict(zip(inner.__code__.co_freevars, inner.__closure__ or (), strict=True))
+        for key, described in attributes.items():
+            if key == "()":  # what a cached function keeps
+                self._restore(described, own())
+            elif key in cells:
+                old = next(iter(gc.get_referents(cells[key])), _ABSENT)
+                cells[key].cell_contents = self._restore(described, old)
+            elif key == "<cases>":  # of a generic function
+                self._restore(described, gc.get_referents(inner.registry)[0])
+            elif "." in key:  # a field's default
+                default = inspect.signature(inner).parameters[key.partition(".")[2]].default
+                if _pickled(self._restore(described, default)) != _pickled(default):
+                    raise LookupError
+            else:
+                self._attribute(inner, key, described)
+        return own
+
+    def _attribute(self, holder: Any, name: str, described: Any) -> None:
+        if name in getattr(holder, "__members__", ()):
+            if self._restore(described, holder[name].value) != holder[name].value:
+                raise LookupError
+            return
+        old = vars(holder).get(name, getattr(holder, name, _ABSENT))
+        if (new := self._restore(described, old)) is not old:
+            setattr(holder, name, new)
+
+
+def _checksum(code: types.CodeType) -> int:
+    words = ascii([code.co_names, [x for x in code.co_consts if type(x) in ATOMS]])
+    return zlib.crc32(code.co_code + words.encode())
+
+
+class _Unpickler(moved.Unpickler):
+    def persistent_load(self, call: Any) -> Any:
+        return call[0](call[1])
+
+
+def _load(pickled: bytes) -> Any:
+    return _Unpickler(pickled).load()
+
+
+def _pickled(value: Any) -> bytes:
+    (pickler := pickle.Pickler(file := io.BytesIO(), 5)).fast = True
+    with contextlib.suppress(Exception):
+        pickler.dump(value)
+    return file.getvalue()

@@ -1,0 +1,1 @@
+"""The process beside each executor that sees its system calls. ``recorder`` is the way in."""

@@ -1,0 +1,43 @@
+"""How an image of the analyst's own modules is laid out: see ``values.imaging.images``.
+
+Its ``Plan`` is pickled as ``VALUES_BLOB``. Large pieces are blobs of their own, which go by digest.
+"""
+
+from typing import Final, NamedTuple
+
+SHARED_PART: Final = ""
+"""The module of what belongs to all of them, such as logging's handlers."""
+
+
+class Piece(NamedTuple):
+    blob: bytes  # its digest, or nothing for ``Plan.inline``
+    start: int
+    end: int
+
+
+class Part(NamedTuple):
+    """One pickle. It refers only to earlier ones."""
+
+    name: str
+    module: str
+    pieces: list[Piece]  # the pickle, and its buffers
+    wanted: list[int]  # the indexes in its memo that later ones refer to
+
+
+class Module(NamedTuple):
+    file: str
+    path: list[str] | None  # of a package
+    generation: int  # rises with each reload, which empties the caches that tasks have filled
+    names: list[str]  # its globals, in order
+    children: list[str]  # submodules that only others have imported, and so are not loaded with it
+    needs: list[str]  # the own modules that are
+    libraries: list[str]  # that it imports
+    refusal: str  # why no task may use it, if so
+    is_plugin: bool  # a library may keep it, having found it by an entry point or been given it
+
+
+class Plan(NamedTuple):
+    modules: dict[str, Module]
+    aliases: dict[str, str]  # other names that the script has given them in ``sys.modules``
+    parts: list[Part]
+    inline: bytes

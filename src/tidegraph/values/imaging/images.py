@@ -1,0 +1,413 @@
+"""Pickle the analyst's own modules by value, so that none of them is run again.
+
+Their functions, classes and objects are copied as they are, and no hook of theirs runs. What
+belongs to a library goes by its name. What each process must own is in ``handles``. Anything else
+that cannot be pickled or loaded arrives as a value that raises when it is used.
+
+An image is many pickles. One refers to what an earlier one holds, so what is shared stays shared.
+"""
+
+import _abc  # type: ignore[import-not-found]
+import contextlib
+import copyreg
+import dataclasses
+import enum
+import functools
+import gc
+import io
+import logging
+import marshal
+import pickle
+import pkgutil
+import sys
+import types
+from collections.abc import Callable, Collection, Hashable
+from typing import Any, Final
+
+import msgspec
+from cloudpickle import cloudpickle
+
+from tidegraph.values import (
+    arrays,
+    authors,
+    definitions,
+    randomness,
+    sentinels,
+    set_tables,
+    sets,
+    sharing,
+    streams,
+    unsent,
+)
+from tidegraph.values.codec import ATOMS, CommonPickler
+from tidegraph.values.imaging import (
+    handles,
+    image_caches,
+    image_numba,
+    image_registries,
+    image_structs,
+)
+from tidegraph.values.imaging import image_loading as loading
+from tidegraph.values.imaging.image_attributes import HOOKS, left_out, state_of
+from tidegraph.values.imaging.image_loading import Reference, Unsendable, native_base
+
+_LAYOUT: Final = types.MemberDescriptorType, types.GetSetDescriptorType
+_DATA: Final = "builtins", "collections", "numpy", "pandas", "xarray", "datetime", "pathlib"
+_METHODS: Final = types.FunctionType, property, staticmethod, classmethod
+_OF_FUNCTIONS: Final = (
+    *("__name__", "__qualname__", "__module__", "__doc__"),
+    *("__defaults__", "__kwdefaults__", "__annotations__", "__dict__"),
+    *(x for x in ["__type_params__"] if hasattr(types.FunctionType, x)),
+)
+_OF_DATACLASSES: Final = dataclasses.Field, vars(dataclasses)["_DataclassParams"]
+_BY_IDENTITY: Final = None, object.__hash__  # what ``__hash__`` is, if no value decides it
+_FINDERS: Final = getattr, logging.getLogger
+_CACHES: Final = "_abc_impl", "__slotnames__", "__msgspec_cache__"  # in a class
+_HELPERS: Final = sets.StandIn, sharing.Memory, sharing.Apart, sharing.InBuffer
+_STOOD_IN_FOR: Final = frozenset(map(id, (float, *sets.KINDS)))
+
+
+class Call:
+    """Is replaced by its result as it is loaded."""
+
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self.reduced = function, arguments
+
+
+class Outliner(CommonPickler):
+    """Gives each definition only by its identity, to see quickly what values have become."""
+
+    def __init__(self, own: frozenset[str], file: io.BytesIO, keep: Callable[[Any], Any]) -> None:
+        super().__init__(file, 5, keep)
+        self.own = own
+        self.plain: list[Any] = []  # objects of which the collector sees all
+        self.opaque: list[Any] = []  # and those whose changes only a pickle shows
+        self.named: set[int] = set()  # those of the latter that go by a library's name
+        self.refused: list[str] = []
+        self.has_scripts_classes = False
+        self.place = "a value"  # the global that is being pickled
+        self._is_trial = False
+        self._namespaces: dict[int, dict[str, Any]] = {}
+
+    def reducer_override(self, obj: Any) -> Any:
+        if (kind := type(obj)) is Call:
+            if obj.reduced[0] is loading.bind:
+                self.place = f"{obj.reduced[1][0].get('__name__')}.{obj.reduced[1][1]}"
+            return obj.reduced
+        if issubclass(kind, _HELPERS):
+            return NotImplemented
+        try:
+            if (reduced := self._definition(obj, kind)) is None:
+                self.opaque.append(obj)
+                reduced = self._value(obj, kind)
+                if reduced is NotImplemented:
+                    return reduced
+                if any(reduced[0] is x for x in _FINDERS):
+                    self.named.add(id(obj))
+                is_librarys = id(obj) in self.named or reduced[0] is loading.named_if_equal
+                added = [] if is_librarys else left_out(obj, reduced, self._is_analysts)
+                return _tolerantly(self.place, reduced, added)
+        except RecursionError:
+            raise
+        except Exception as error:
+            self.refused.append(refusal(self.place, kind, error))
+            return Unsendable, (self.refused[-1],)
+        return reduced
+
+    def _is_own(self, obj: Any) -> bool:
+        return type(module := getattr(obj, "__module__", None)) is str and module in self.own
+
+    def _is_analysts(self, kind: type) -> bool:
+        return self._is_own(kind) or kind.__module__ in authors.SCRIPT
+
+    def _definition(self, obj: Any, kind: type) -> Any:
+        """A reduction of what the collector sees all of, or else ``None``."""
+        if kind is types.FunctionType or issubclass(kind, type):
+            return self._function_or_class(obj, kind is types.FunctionType)
+        if kind is types.CodeType:
+            with contextlib.suppress(ValueError):  # something has put objects among its constants
+                return marshal.loads, (_marshalled(id(obj), obj),)
+            return NotImplemented
+        if kind is types.BuiltinFunctionType and type(obj.__self__) is types.ModuleType:
+            return NotImplemented if obj is marshal.loads or obj is getattr else None
+        if kind is types.CellType:
+            self.plain.append(obj)
+            return loading.new_cell, (), gc.get_referents(obj), None, None, loading.fill_cell
+        if kind in (staticmethod, classmethod):
+            return kind, (obj.__func__,)
+        if kind is property:
+            return kind, (obj.fget, obj.fset, obj.fdel, obj.__doc__)
+        if issubclass(kind, types.ModuleType) and sys.modules.get(name := obj.__name__) is obj:
+            return loading.library, (name,)
+        if kind is object:
+            self._globals = self._globals or sentinels.Globals()
+            if (self._globals.name_of(obj) or ("",))[0] not in self.own:
+                return sentinels.reduce_sentinel(obj, self._globals, invent=True)
+            self.plain.append(obj)
+            return object, ()
+        if kind is definitions.CACHED and (self._is_own(obj) or not definitions.is_importable(obj)):
+            reduced, is_whole = image_caches.reduce(obj, self.is_whole)
+            self.plain += obj, *(x for x in gc.get_referents(obj) if issubclass(type(x), dict))
+            self.opaque += [obj] * (not is_whole)
+            return reduced
+        is_plain = self._is_own(kind) or any(kind is x for x in _OF_DATACLASSES)
+        if is_plain and (reduced := _reduce_object(obj, kind, self._can_ignore_hooks)):
+            self.plain.append(obj)
+            return reduced
+        return None
+
+    def _can_ignore_hooks(self, obj: Any) -> bool:
+        """An own class's pickle may leave out what the script has set, or look for a global.
+
+        It is still used to leave out what cannot be sent, or a hash that the object has kept.
+        """
+        kind: Any = type(obj)
+        if kind.__hash__ not in _BY_IDENTITY or handles.has_entry(kind):
+            return False
+        hooked = (x for x in kind.__mro__[:-1] if not HOOKS.isdisjoint(vars(x)))
+        return all(map(self._is_own, hooked)) and (self._is_trial or self.is_whole(state_of(obj)))
+
+    def _function_or_class(self, obj: Any, is_function: bool) -> Any:
+        is_own = self._is_own(obj) or (
+            not is_function and image_numba.is_jitclass(obj) and self._is_own(obj.__base__)
+        )
+        if not is_own and cloudpickle._should_pickle_by_reference(obj):
+            return NotImplemented
+        if is_function and obj.__globals__ is authors.script_globals():
+            return None
+        if not (is_function or is_own):
+            self.has_scripts_classes |= obj.__module__ in authors.SCRIPT
+            return None
+        return self._defined(obj, is_function)
+
+    def _defined(self, obj: Any, is_function: bool) -> Any:
+        return int, (id(obj),)
+
+    def _function(self, function: Any) -> Any:
+        named, used = function.__globals__, {}
+        home: Any = sys.modules.get(name := named.get("__name__"))
+        if getattr(home, "__dict__", None) is not named or named is authors.script_globals():
+            home = self._namespaces.setdefault(id(named), {})
+            names = {*unsent.names_in(function.__code__).used, "__name__"}
+            used = {name: x for name, x in named.copy().items() if name in names}
+            self.plain.append(named)
+        elif name in self.own:
+            home = named
+        state = {name: getattr(function, name) for name in _OF_FUNCTIONS}
+        made = function.__code__, home, function.__closure__
+        return loading.new_function, made, (state, used), None, None, loading.fill_function
+
+    def _value(self, obj: Any, kind: type) -> Any:
+        if kind is types.FunctionType and self._is_own(obj):  # the script's, with a module's name
+            return self._function(obj)
+        if not issubclass(kind, logging.Logger) and (place := self._in_library(obj, kind)):
+            if kind.__eq__ is not object.__eq__ and not isinstance(obj, Collection):
+                with contextlib.suppress(Exception):  # the script may have put it there
+                    return loading.named_if_equal, (place, pickle.dumps(obj, 5))
+            self.named.add(id(obj))
+            return pkgutil.resolve_name, (place,)
+        if kind.__name__ == "curry" and self._is_own(obj):  # toolz's, which would go by its name
+            return self._by_name(obj, kind)
+        if (reduced := handles.reduce(obj, self.own, self.is_whole)) is not NotImplemented:
+            return reduced
+        if issubclass(kind, msgspec.Struct) and self._is_own(kind):
+            return image_structs.new_object, (kind, msgspec.structs.asdict(obj))
+        if randomness.is_generator(obj) or streams.is_bare(obj):
+            return obj.__reduce_ex__(5)  # the executor watches it once it is in its module
+        if (reduced := super().reducer_override(obj)) is not NotImplemented:
+            return reduced
+        if issubclass(kind, type | types.FunctionType):
+            return NotImplemented
+        reduce = self.dispatch_table.get(kind) if isinstance(kind, Hashable) else None
+        reduced = reduce(obj) if reduce else obj.__reduce_ex__(5)
+        if type(reduced) is str or (reduced[0] is getattr and self._is_module(reduced[1][0])):
+            return self._by_name(obj, kind)
+        if reduced[0] is vars(copyreg)["__newobj__"] and not reduced[1][1:]:
+            return loading.new_or_bare, *reduced[1:]
+        return image_numba.amended(obj, reduced)
+
+    def _is_module(self, obj: Any) -> bool:
+        return issubclass(type(obj), types.ModuleType) and obj.__name__ in self.own
+
+    def _by_name(self, obj: Any, kind: type) -> Any:
+        """Its own pickle is only a name, which is no use if that is in the image."""
+        if not (self._is_own(obj) or self._is_own(kind)):
+            pickle.dumps(obj)
+            self.named.add(id(obj))
+            return NotImplemented
+        if native_base(kind) is not object:
+            raise TypeError("it pickles by its name")
+        made = kind, object, ()
+        return loading.new_object, made, state_of(obj), None, None, loading.fill_object
+
+    def _in_library(self, obj: Any, kind: type) -> str:
+        is_data = str(kind.__module__).partition(".")[0] in _DATA
+        if self._is_own(kind) or (is_data and kind is not types.MappingProxyType):
+            return ""
+        module, name = _held_by_libraries(len(sys.modules), self.own).get(id(obj), ("", ""))
+        is_there = module and vars(sys.modules.get(module, sys)).get(name) is obj
+        return f"{module}:{name}" if is_there else ""
+
+    def is_whole(self, value: Any) -> bool:
+        """Whether nothing in it would be refused."""
+        if type(value) in ATOMS or (type(value) is tuple and all(map(self.is_whole, value))):
+            return True
+        if id(value) in _on_trial:  # it holds itself
+            return True
+        _on_trial.add(id(value))
+        try:
+            (trial := Outliner(self.own, io.BytesIO(), lambda _: None))._is_trial = True
+            trial.dump(value)
+        finally:
+            _on_trial.discard(id(value))
+        return not trial.refused
+
+
+_on_trial: Final[set[int]] = set()
+
+
+class ImagePickler(sets.StandingIn, Outliner):
+    """Of one part. ``known`` has a reference for each object, by its id, that it must not copy."""
+
+    def __init__(
+        self,
+        own: frozenset[str],
+        known: dict[int, Reference],
+        held: Collection[int],
+        packages: tuple[str, ...],
+        file: io.BytesIO,
+        keep: Callable[[Any], Any],
+    ) -> None:
+        """``held`` are the ids of the modules' globals, and ``packages`` their folders."""
+        self._known, self._held, self._packages = known, held, packages
+        self.references: dict[int, Reference] = {}  # those that it has used
+        self._room = 8 * set_tables.MOST_ARRANGED**2
+        super().__init__(own, file, keep)
+
+    def persistent_id(self, obj: Any) -> Any:
+        if (identity := id(obj)) in self._known:
+            reference = self.references[identity] = self._known[identity]
+            return reference
+        if (kind := type(obj)) is str:
+            is_path = self._packages and obj.startswith(self._packages)
+            return (loading.PATH, marshal.dumps(obj, 2), None) if is_path else None
+        return super().persistent_id(obj) if id(kind) in _STOOD_IN_FOR else None
+
+    def stand_in_for(self, members: Any) -> sets.StandIn:
+        """A plain set that keeps its order takes much room, so only the first few are plain."""
+        self._room -= min(len(members), set_tables.MOST_ARRANGED) ** 2
+        return _PlainStandIn(members) if self._room > 0 else sets.StandIn(members)
+
+    def _defined(self, obj: Any, is_function: bool) -> Any:
+        self.plain.append(obj)
+        return self._function(obj) if is_function else self._class(obj)
+
+    def _class(self, kind: Any) -> Any:
+        if image_numba.is_jitclass(kind):
+            return image_numba.reduce_jitclass(kind)
+        if type(kind) is type(msgspec.Struct):
+            return self._struct(kind)
+        if native_base(type(kind)) is not type:
+            raise TypeError("C code lays its objects out")
+        (own,) = gc.get_referents(vars(kind))
+        self.plain.append(own)
+        layout = [k for k, x in own.items() if type(x) in _LAYOUT and x.__objclass__ is kind]
+        body = {"__module__": kind.__module__, "__qualname__": kind.__qualname__}
+        body |= {"__slots__": layout} if "__slots__" in own else {}
+        state = {k: x for k, x in own.items() if k not in (*layout, *_CACHES)}
+        virtual = None
+        if "_abc_impl" in own:
+            virtual = [x for held in _abc._get_dump(kind)[0] if (x := held()) is not None]
+        # Methods come first, since the objects among the other attributes may need them.
+        names = sorted(state, key=lambda name: type(state[name]) not in _METHODS)
+        steps = [Call(loading.assign, kind, name, state[name]) for name in names]
+        steps += (
+            Call(image_registries.enter, *x) for x in image_registries.entries(kind, self.own)
+        )
+        made = type(kind), kind.__name__, kind.__bases__, body, virtual is not None
+        rest = steps, list(state), virtual
+        return loading.new_class, made, rest, None, None, loading.finish_class
+
+    def _struct(self, kind: Any) -> Any:
+        (own,) = gc.get_referents(vars(kind))
+        self.plain.append(own)
+        state = {k: x for k, x in own.items() if type(x) not in _LAYOUT and k not in _CACHES}
+        rest = [Call(loading.assign, kind, *x) for x in state.items()], list(state), None
+        return *image_structs.reduce_class(kind), rest, None, None, loading.finish_class
+
+    def _reduce_array(self, array: Any) -> Any:
+        owner = sharing.owner(array)
+        is_elsewhere = owner is not array and id(owner) in self._known and id(owner) in self._held
+        if is_elsewhere and array.size and owner.flags.forc and not owner.dtype.hasobject:
+            return sharing.reduce_view_of(owner, array)
+        reduced = super()._reduce_array(array)
+        if reduced is NotImplemented or arrays.is_writeable(array) or not _is_fixed(array):
+            return reduced
+        return sharing.read_only, (Call(reduced[0], *reduced[1]),)
+
+
+class _PlainStandIn(sets.StandIn):
+    def __reduce__(self) -> Any:
+        make, arguments = super().__reduce__()
+        is_small = arguments and len(self.original) <= set_tables.MOST_ARRANGED
+        return loading.plain_set if is_small else make, arguments
+
+
+def refusal(place: str, kind: type, error: BaseException) -> str:
+    return f"{place} holds a {kind.__name__} that cannot be sent ({error})"
+
+
+def _is_fixed(array: Any) -> bool:
+    owner = sharing.owner(array)
+    is_own_memory = owner.base is None or type(owner.base) is bytes
+    return is_own_memory and not (arrays.is_writeable(array) or arrays.is_writeable(owner))
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def _marshalled(_identity: int, code: types.CodeType) -> bytes:
+    """The same each time, though ``marshal`` goes by reference counts."""
+    return marshal.dumps(code)
+
+
+@functools.lru_cache(maxsize=1)
+def _held_by_libraries(_count: int, own: frozenset[str]) -> dict[int, tuple[str, str]]:
+    """The module that was first to finish loading is the one that made it."""
+    skipped = {*authors.SCRIPT, "builtins", "tidegraph"}
+    return {
+        id(value): ("", "") if name in own else (name, key)
+        for name, module in reversed(sys.modules.copy().items())
+        if type(module) is types.ModuleType and name.partition(".")[0] not in skipped
+        for key, value in reversed(vars(module).copy().items())
+    }
+
+
+def _reduce_object(obj: Any, kind: type, can_ignore_hooks: Callable[[Any], bool]) -> Any:
+    """A copy of an object of the analyst's class, unless that has its own way to pickle."""
+    native, arguments = native_base(kind), ()
+    if isinstance(kind, enum.EnumType):
+        arguments = () if native is object else native.__getnewargs__(obj)
+    elif native not in (object, list, dict) or (
+        _has_own_pickle(kind) and not can_ignore_hooks(obj)
+    ):
+        return None
+    made, state = (kind, native, arguments), state_of(obj)
+    if native in (list, dict) and not arguments:
+        contents = list.copy(obj) if native is list else list(dict.items(obj))
+        rest = native, contents, state
+        return loading.new_object, made, rest, None, None, loading.fill_container
+    return loading.new_object, made, state, None, None, loading.fill_object
+
+
+def _has_own_pickle(kind: Any) -> bool:
+    is_registered = isinstance(kind, Hashable) and kind in copyreg.dispatch_table
+    has_hooks = any(not HOOKS.isdisjoint(vars(x)) for x in kind.__mro__[:-1])
+    return is_registered or has_hooks or handles.has_entry(kind)
+
+
+def _tolerantly(place: str, reduced: Any, attributes: list[tuple[str, Any, bool]]) -> Any:
+    """So that an object which cannot be loaded takes no other with it."""
+    make, arguments, state, items, pairs, fill = (*reduced, None, None, None, None)[:6]
+    rest = place, fill, state, list(items or ()), list(pairs or ()), attributes
+    if state is None and not any(rest[3:]):
+        return loading.attempt, (place, make, arguments)
+    return loading.attempt, (place, make, arguments), rest, None, None, loading.attempt_to_fill
