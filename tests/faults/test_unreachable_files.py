@@ -162,7 +162,7 @@ def as_a_file_server(rig, monkeypatch, data, kind):
     view = views.own() | {"who": f"{uuid.uuid4().hex[:8]} mnt:[1]"}
     if kind == "disk":
         view[str(data)] = "xfs 8:17 /"
-    else:
+    elif kind == "export":
         (exports := rig.folder / "etab").write_text(f"{data}\t*(rw,sync)\n")
         monkeypatch.setattr(own_disks, "_EXPORTS", str(exports))
     monkeypatch.setattr(views, "own", lambda: view)
@@ -195,6 +195,14 @@ def test_what_only_the_scripts_machine_has_is_not_found_missing(rig, monkeypatch
     assert run(rig.client, scratch) == (["a"], False, f"{data}/days")
     (served / "days").rename(data / "days")
     assert all(run(rig.client, look) for look in looks)
+
+
+@open_bug("T240: the graph names no other folder of the script's machine")
+def test_nor_is_any_other_folder_of_it(rig, monkeypatch):
+    as_a_file_server(rig, monkeypatch, data := fill(rig.folder / "data"), "plain")
+    rig.start(1)
+    call = rig.client.submit(lambda: os.path.exists(data / "days"))
+    expect(call.exception(PATIENCE) or call.result(), "it found nothing")
 
 
 def test_nor_is_what_lies_in_its_working_folder(rig):
