@@ -151,6 +151,8 @@ def test_a_performance_report_lists_its_jobs_and_opens_each(browser, client, tmp
     with performance_report(tmp_path / "block.html"):
         client.get({"quick": (abs, -1)}, "quick", name="<b>first</b>")
         client.get({"nap": (time.sleep, 1.5)}, "nap", name="second")
+    browser.get("about:blank")
+    browser.get_log("browser")  # of earlier tests' pages
     browser.get((tmp_path / "block.html").as_uri())
     shows(browser, "block", "2 jobs(?s:.*)<b>first</b>(?s:.*)second")
     browser.find_element("link text", "second").click()
