@@ -2019,3 +2019,46 @@ Since that review, `failures.py` and `deadlines.py` are restored as it proposes,
 |---|---|---|
 | `test_policy_only_chooses.py`, `test_interrupted_calls.py` | They search the folders to which their modules have moved | The same modules are judged |
 | `test_a_performance_report_lists_its_jobs_and_opens_each` | It empties the browser's log before it opens its page | It failed for the errors of an earlier test's page, which that test provokes |
+
+## An independent reading of the changes from 7ebf7cf6 to 29686644
+
+A tester who made none of these changes read them, and ran nothing. No limit, timing or seed of a fault test was eased. One fault test's workload was changed, and one fault test accepts a new outcome.
+
+| Check | Verdict |
+|---|---|
+| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` | **Weaker.** A seed that raises `Unveilable` counts as undone, so it escapes the limit of 1 in 100, and nothing bounds how many do. The test asks only that each named file has two names now. It does not ask that the file is old or was written, as its row above says. So a needless refusal of any linked file would pass. It does demand that nothing is touched, and N222 has its expected failure. To mend it, demand that each named inode was there before the run and has other contents, and cap the number of such seeds |
+| `test_files_that_a_later_job_has_seen_stay` | Its workload has changed, and rightly: the old one demanded V171. `test_other_contents_are_an_error_only_if_another_has_read_the_first` demands the error for a plain read. As strict |
+| `test_a_clients_disk_that_every_worker_lacks_is_not_found_empty` | Stricter |
+| `test_what_no_hook_sees_of_a_refused_folder` | Stricter as a test. **Its untraced cases pass because the folder is no longer refused** on a cluster without analysts, so they no longer meet a refusal |
+| `test_a_restarted_scheduler_does_not_uncover_its_file_to_a_lingering_process` | As strict. Without the flag its task would not run (N250) |
+| `test_missing_folders_are_fenced_too` | As strict |
+| `test_own_code_that_asks_for_another_raises` | As strict. The old case has moved to the test that demands the serial answer |
+| V183's test, and V83's test of `is` | Stricter. What is left of V83 in C code has a new expected failure |
+| `test_a_fork_server_is_replaced` | As strict. Every child is still dead before the same assertion |
+| `test_a_performance_report_lists_its_jobs_and_opens_each` | As strict. The log is emptied before its own page loads, and must still be empty at the end |
+| `test_policy_only_chooses.py` | As strict. No module has left `policy/` |
+| `test_interrupted_calls.py` | As strict. The two new folders hold just the modules of `graph/writes/`, and the stride is the same |
+
+These changes had no row.
+
+| Check | The change | Verdict |
+|---|---|---|
+| H27's script | Its expected failure must now pass | Stricter. The script and its 15 s are unchanged, and a new simulated test kills the holder. With no state or storage, or once half of `--drain-space` is full, values still wait, and no known issue says so |
+| `test_in_a_jam_a_link_is_slow_only_beside_the_others` (K14) | Its expected failure must now pass, and a slow link among 24 must still be isolated | Stricter. The real runs of 80 workers and more were not repeated, and five of 48 were still isolated for falling silent |
+| V171's two tests in `test_undone_neighbours.py` | Their expected failures must now pass, with the same bodies | Stricter |
+| Chaos, with `--outages` | Its deck has two more cards, which cut a scheduler off beside a standby | Stricter, and the checks are unchanged. The deck has 11 cards for 9, so a seed now draws other outages, and the old kinds come less often. A scheduler that is not replaced in 30 s is excused if a fault has touched every worker meanwhile. CI does not give that flag |
+| The simulator's two executors | A batch may last longer by its `turn`, as in `runner.py` | Right. **The small model still harvests after 10 ms,** where `slot.py` and the large model add the turn. So its tests see such a batch's results sooner than a real worker reports them |
+| `tests/bugs/kit/processes.py` | Once it has killed a cluster, it tells that cluster's clients so, and they do not wait as they close | As strict for what a script checks inside the block. A client that hangs as it closes after the block would no longer show |
+| `test_an_error_reaches_the_future_and_its_readers`, `test_the_manual_lists_the_machines_own`, and the tables of `test_reflection.py`, `test_set_ups.py` and `test_compared_mounts.py` | More assertions or cases | Stricter |
+
+### What the manual now allows
+
+| Page | Finding |
+|---|---|
+| `files.md` | **Part of V171 has become a rule.** If the script has read a finished file, and the rerun writes other contents without first finding it missing, no error says so. V190 does not list that case, and `test_a_status_that_is_written_anyway_may_be_read_and_differ` demands the silence. A random split that is always written is such a file |
+| `writers.md` | **Part of T91 has become a limit.** Where tracing is refused, a folder that an outsider empties while a task runs a program goes unnoticed. No known issue lists it |
+| `guarantees.md` | The row on variables is narrower than it was. **Part of V183 now stands only there:** a library that reads `APP_TOKEN` by its prefix gets the worker's value, with no error |
+| `security.md` | **Weaker.** Where tracing is refused and there are no analysts, tasks may now read all that is not hidden |
+| `from-dask.md` | **Weaker.** A dataset's readers now learn the names of the owner's globals. "No retry takes a file that its task left half written for a result" has gone, and V220 lists where it fails |
+| `from-dask.md`, `operating.md` | These facts have gone from those pages: what becomes of a dataset's classes and sentinels, with its limit of 2 MiB; that a retry first waits for the process's unfinished writes; and that long writes get only half of the added slots |
+| `guarantees.md` | Stronger: the ends of partitions have left its table, and are the open bug V4 |
