@@ -2062,3 +2062,5 @@ These changes had no row.
 | `from-dask.md` | **Weaker.** A dataset's readers now learn the names of the owner's globals. "No retry takes a file that its task left half written for a result" has gone, and V220 lists where it fails |
 | `from-dask.md`, `operating.md` | These facts have gone from those pages: what becomes of a dataset's classes and sentinels, with its limit of 2 MiB; that a retry first waits for the process's unfinished writes; and that long writes get only half of the added slots |
 | `guarantees.md` | Stronger: the ends of partitions have left its table, and are the open bug V4 |
+
+Since that reading, the test of undoing demands that each named file is an old one, and that under a tenth of its seeds end so: 344 of 6,000 do. It is still weaker than before N222. V190 and T240 now list the two cases that stood only as limits, though their expected failures show other cases.

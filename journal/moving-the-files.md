@@ -56,8 +56,8 @@ One more, the value of `to_zarr(compute=False)`, named `graph.dask.late_writes`.
 A pickle also names a module as an argument: of `import_module` or cloudpickle's `subimport` for a function's global, and of `sentinels.revive`. The loader renames those too.
 
 We considered an import hook for the old names, which would serve plain `pickle` as well. But it would keep every old path importable for good, and hide stale imports from the tests.
-Loading everything through a Python `find_class` would copy each pickle first. So a search for the old names decides, and today's pickles still go to `pickle.loads`.
-The search added 0.4 µs to a tiny pickle, 5% to a list of a million integers, and 25 ms to the 8 ms of 21 MB of text (processor time, the best of five on a busy machine). Arrays' buffers are not searched.
+Loading everything through a Python `find_class` would copy each pickle first. So every pickle goes to `pickle.loads` first, and only one that fails for an old name is loaded again.
+At first a search for the old names decided. CI caught its cost, as a job of large values that was no longer limited by spilling. It added 0.4 µs to a tiny pickle, 5% to a list of a million integers, and 25 ms to the 8 ms of 21 MB of text (processor time, the best of five on a busy machine).
 
 ## The contracts
 

@@ -4,6 +4,7 @@ import importlib
 import importlib.util
 import pickle
 import struct
+from pathlib import Path
 
 import cloudpickle
 import pytest
@@ -29,6 +30,12 @@ def _naming(module: str, name: str) -> bytes:
 def test_each_old_name_leads_to_a_module_that_exists():
     assert not [x for x in moved.MOVED.values() if not importlib.util.find_spec(f"tidegraph.{x}")]
     assert not moved.MOVED.keys() & set(moved.MOVED.values())
+
+
+def test_no_old_name_can_be_imported():
+    top = Path(moved.__file__).parents[1]
+    places = [top / name.replace(".", "/") for name in moved.MOVED]
+    assert not [x for x in places if x.with_suffix(".py").exists() or (x / "__init__.py").exists()]
 
 
 @pytest.mark.parametrize("layout", [None, codec.BUFFERED, codec.WITH_SETS])

@@ -90,13 +90,14 @@ class Program:
 
 
 def play(top, seed):
-    """Gives whether it was undone, or is left for having written an old file of two names."""
+    """Gives whether it was undone, or None if it is left for an old file of two names."""
     chance = random.Random(seed)
     top.mkdir()
     for name in (x for x in FOLDERS + FILES if chance.random() < 0.4):
         with contextlib.suppress(OSError):
             (top / name).mkdir() if name in FOLDERS else (top / name).write_text(f"old {name}")
     before, program = tree(top), Program(top, chance)
+    old = {x.stat().st_ino for x in top.rglob("*")}
     with pytest.raises(Died):
         program.run()
     program.log.close()
@@ -108,7 +109,8 @@ def play(top, seed):
         settled = Undoing(log, changes, aside, bool).settle()
     except Unveilable as error:
         assert tree(top) == left and all(os.stat(x).st_nlink > 1 for x in error.args)
-        return True
+        assert all(os.stat(x).st_ino in old for x in error.args)
+        return None
     finished = {x: y for x, y in tree(top).items() if left.get(x) == y}
     veil = Veil(settled.veils)
     assert all(
@@ -143,14 +145,16 @@ def test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost(
     monkeypatch.setattr(run_log, "_LISTED_FROM", listed_from)
     monkeypatch.setattr(run_log, "_SETTLING_SECONDS", 0)
     (tmp_path / ".tidegraph").mkdir()
-    failures = []
+    outcomes = {}
     for seed in seeds:
         try:
-            failures += [] if play(tmp_path / str(seed), seed) else [seed]
+            outcomes[seed] = play(tmp_path / str(seed), seed)
         except Exception as error:
             error.add_note(f"seed {seed}")
             raise
+    failures = [seed for seed, is_undone in outcomes.items() if is_undone is False]
     assert len(failures) < len(seeds) / 100, failures
+    assert [*outcomes.values()].count(None) < len(seeds) / 10
 
 
 def test_a_call_whose_thread_is_killed_as_it_returns_is_not_taken_to_have_failed():

@@ -163,7 +163,6 @@ _OLD_NAME: Final = re.compile(rf"tidegraph\.(?:{'|'.join(map(re.escape, MOVED))}
 _GIVEN_A_MODULE: Final = {  # pickles call these with a module's name first
     ("importlib", "import_module"),
     ("cloudpickle.cloudpickle", "subimport"),
-    ("tidegraph.values.sentinels", "revive"),
 }
 
 
@@ -186,6 +185,10 @@ class Unpickler(pickle.Unpickler):
 
 def loads(pickled: bytes | bytearray | memoryview, buffers: Any = None) -> Any:
     """Most pickles have no old name, and those are neither copied nor slowed by ``find_class``."""
-    if _OLD_NAME.search(pickled):
-        return Unpickler(pickled, buffers).load()
-    return pickle.loads(pickled, buffers=buffers)
+    """No old name can be imported, so today's pickles need not be searched for one."""
+    try:
+        return pickle.loads(pickled, buffers=buffers)
+    except ModuleNotFoundError:
+        if not _OLD_NAME.search(pickled):
+            raise
+    return Unpickler(pickled, buffers).load()

@@ -14,7 +14,7 @@ import threading
 import types
 from typing import Any, Final
 
-from tidegraph.values import earlier_runs, makers
+from tidegraph.values import earlier_runs, moved, makers
 
 Name = tuple[str, str]  # a module and a global, or else nothing and a token
 
@@ -51,6 +51,7 @@ def has(name: str) -> bool:
 
 
 def revive(module: str, name: str) -> object:
+    module = moved.present_name(module)
     with _lock:
         if (module, name) in _by_name and name not in earlier_runs.of_graph:
             return _by_name[module, name]
