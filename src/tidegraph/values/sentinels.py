@@ -14,7 +14,7 @@ import threading
 import types
 from typing import Any, Final
 
-from tidegraph.values import earlier_runs, moved, makers
+from tidegraph.values import earlier_runs, makers, moved
 
 Name = tuple[str, str]  # a module and a global, or else nothing and a token
 
