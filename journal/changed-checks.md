@@ -2064,3 +2064,10 @@ These changes had no row.
 | `guarantees.md` | Stronger: the ends of partitions have left its table, and are the open bug V4 |
 
 Since that reading, the test of undoing demands that each named file is an old one, and that under a tenth of its seeds end so: 344 of 6,000 do. It is still weaker than before N222. V190 and T240 now list the two cases that stood only as limits, though their expected failures show other cases.
+
+## What CI found in the veil and the last forms of T91
+
+| Check | The change | Why |
+|---|---|---|
+| `test_one_that_is_dead_or_has_no_request_under_way_locks_nothing` | Its marker is written off the record, as its file's other markers are | The test reads a pid from it, and the rerun wrote another, which now rightly raises `DisputedFile`. The fault and the assertions are the same |
+| `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | Its worker has `--read-only /` | It is started by a traced task, so it cannot trace, and would run no analyst's code (N250). More is readable, and the file must still be hidden |

@@ -302,7 +302,7 @@ def test_status_says_when_confinement_is_off(unconfined):
 
 
 @contextlib.contextmanager
-def worker_without_namespaces(confined, shell, folder):
+def worker_without_namespaces(confined, shell, folder, *options):
     """The kernel allows no new namespace under a confined task, so one starts this worker."""
     shell.start("scheduler", "--no-compare-mounts")  # it has the mounts that hide the other's files
     eventually(shell.cluster_file.exists)
@@ -314,6 +314,7 @@ def worker_without_namespaces(confined, shell, folder):
         "worker",
         "--cluster-file",
         shell.cluster_file,
+        *options,
     ]
 
     def start():

@@ -98,7 +98,7 @@ def test_a_link_on_the_way_to_a_hidden_path_cannot_be_moved(tmp_path):
 
 def test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden(confined, shell):  # noqa: F811
     (folder := shell.folder / "work").mkdir()
-    with worker_without_namespaces(confined, shell, folder) as client:
+    with worker_without_namespaces(confined, shell, folder, "--read-only=/") as client:
         (shell.folder / "cluster.json.private/shown").unlink()  # as before any worker had joined
         shell.succeed("user", "add", "bob", "-o", file := folder / "bob.json")
         eventually(lambda: not call(client, attacks.read_files, [str(file)]))

@@ -236,7 +236,8 @@ def test_a_silent_worker_locks_what_it_was_writing_and_no_more(rig, ending):
 def test_one_that_is_dead_or_has_no_request_under_way_locks_nothing(rig, victim):
     def linger():
         if not marker.exists():
-            marker.write_text(str(os.getpid()))
+            with unrecorded():
+                marker.write_text(str(os.getpid()))
             eventually(marker.with_suffix(".over").exists, PATIENCE)
 
     def first(_):
