@@ -228,6 +228,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Cluster objects, and one measure of demand](cluster-objects.md)
 - [The dashboard](dashboard.md)
 - [Working from a notebook](notebooks.md)
+- [A task's own compute on the cluster](inner-graphs.md)
 - [Seeing why a job is slow, at no cost by the task](job-pages.md)
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
 - [A short manual, and what left it](short-manual.md)

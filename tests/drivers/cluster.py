@@ -44,8 +44,8 @@ from tidegraph.runtime.worker.config import WorkerConfig
 
 # Limits that small graphs would never reach. Each is lowered in half of the seeds.
 _LOWERED = {
-    "client.gather._BATCH_BYTES": 10_000,
-    "client.gather._CONNECTIONS": 1,
+    "net.transfer.gathering._BATCH_BYTES": 10_000,
+    "net.transfer.gathering._CONNECTIONS": 1,
     "client.upload._FRAME_BYTES": 20_000,
     "core.scheduler.safety.lifecycle.CHUNK_ITEMS": 5,
     "net.stream.dialer.WINDOW": 100_000,

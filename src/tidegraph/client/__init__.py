@@ -8,6 +8,7 @@ the sockets, and never runs user code.
 * ``compile``: from Dask's graph to what the scheduler is sent.
 * ``connection``: the background thread, and the session with the scheduler.
 * ``remote_graph``: one graph in a session. ``upload`` sends it, and ``gather`` fetches its outputs.
+* ``inner``: a task as the client of its own graph.
 * ``endings``, ``notices`` and ``progress``: what the user is told.
 * ``environment`` and ``own_modules``: how the analyst's own modules reach the tasks.
 """

@@ -23,7 +23,7 @@ from tidegraph.net import processes
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import http_token
 from tidegraph.net.failures import ClusterFileError, Rejected
-from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT, client_dialer
+from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT, Dialer, client_dialer
 from tidegraph.protocol.reports import JobReport
 from tidegraph.protocol.wire import (
     Answer,
@@ -237,7 +237,7 @@ class Connection:
             runner.run(self._serve())
 
     async def _serve(self) -> None:
-        self._dialer = client_dialer(self.cluster_file, self, self._limit)
+        self._dialer = await self._dial()
         await self._stop.wait()
         for remote in list(self._session.graphs.values()) if self._session else []:
             remote.abandon()
@@ -246,12 +246,18 @@ class Connection:
         await self._dialer.close(timeout=1.0 if self._dialer.connected else 0.0)
         self.ended("the client was closed")
 
+    async def _dial(self) -> Dialer[SchedulerToClient]:
+        return client_dialer(self.cluster_file, self, self._limit)
+
+    def _begin(self, welcome: Welcome) -> Session:
+        return Session(self._dialer, welcome)
+
     def hello(self) -> ClientHello:
         return ClientHello(self._user, library_versions(), processes.own_name())
 
     def joined(self, welcome: Welcome) -> None:
         try:
-            self._session, self._defect = Session(self._dialer, welcome), None
+            self._session, self._defect = self._begin(welcome), None
         except Exception as error:  # which would otherwise pass for the scheduler's silence
             self._defect = error
             raise

@@ -17,7 +17,6 @@ from tidegraph.client import retrying
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures import waiting
 from tidegraph.client.futures.future import Deadline, Future, results
-from tidegraph.client.gather import Blob
 from tidegraph.client.job import Job
 from tidegraph.client.session import Session
 from tidegraph.errors import GraphError, GraphLost
@@ -26,6 +25,7 @@ from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.integrations.dask.calls import name_of
 from tidegraph.integrations.writers import is_writer
 from tidegraph.net.transfer.frames import TransferError
+from tidegraph.net.transfer.gathering import Blob
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import AT_MOST_ONCE, BARRIER, FIRST_BUNDLE, WRITES
 from tidegraph.protocol.views import InputView

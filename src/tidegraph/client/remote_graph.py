@@ -11,12 +11,13 @@ from collections.abc import Callable
 from typing import Final, Self
 
 from tidegraph.client import replaced_data
-from tidegraph.client.gather import Announcement, Blob
+from tidegraph.client.gather import Announcement
 from tidegraph.client.notices import lacking_folder, unmet_need, unsaved
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
 from tidegraph.integrations.fsspec import listings
+from tidegraph.net.transfer.gathering import Blob
 from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.jobs import (
     Admitted,

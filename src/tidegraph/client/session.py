@@ -15,10 +15,10 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Final, Protocol
 
-from tidegraph.client.gather import Gatherer
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.integrations.fsspec import cached_copies
 from tidegraph.net.stream.dialer import Dialer
+from tidegraph.net.transfer.gathering import Gatherer
 from tidegraph.protocol import wire
 from tidegraph.protocol.begun import FilesLeft
 from tidegraph.protocol.jobs import CallFailed, Close, GraphFailed, LossSeen
@@ -42,7 +42,6 @@ _SETTLING_SECONDS: Final = 0.005
 
 class Session:
     def __init__(self, dialer: Dialer[SchedulerToClient], welcome: wire.Welcome) -> None:
-        assert dialer.cluster is not None
         self.dialer = dialer
         self.origin = welcome.origin
         self.client = welcome.id
@@ -51,8 +50,8 @@ class Session:
         self.compares_mounts = welcome.compares_mounts
         self.has_shared = bool(welcome.shared) or self.compares_mounts
         self.has_disk = bool(welcome.state_dir or welcome.checkpoint_dir)
-        self.address = dialer.cluster.address
-        self.gatherer = Gatherer(dialer.cluster, welcome.origin, self.send)
+        self.address = self._address()
+        self.gatherer = self._gatherer()
         self.graphs: dict[int, Listener] = {}
         # Closed ones whose tasks may yet run again, and raise, for those that read them.
         self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
@@ -76,6 +75,13 @@ class Session:
         self._synced = 0  # how many came before those
         self._writes_told = 0  # the count of this process's own
         self._tasks: set[asyncio.Task[Any]] = set()
+
+    def _address(self) -> str:
+        return self.dialer.cluster.address if self.dialer.cluster else ""
+
+    def _gatherer(self) -> Gatherer:
+        assert self.dialer.cluster is not None
+        return Gatherer(self.dialer.cluster, self.origin, self.send)
 
     def send(self, *messages: Any) -> None:
         self._tell_writes()
@@ -107,11 +113,10 @@ class Session:
             self.dialer.send([writes])
 
     def rejoin(self, welcome: wire.Welcome) -> None:
-        assert self.dialer.cluster is not None
         if not 0 <= welcome.heard - self._synced <= len(self._unsynced):
             self.dialer.restart("the restarted scheduler has lost what it had saved")
             return
-        self.address = self.dialer.cluster.address
+        self.address = self._address()
         self._forget_up_to(welcome.heard)
         self._writes_told = 0
         self._tell_writes()

@@ -73,6 +73,7 @@ class Submit(Record):
     retry_seconds: float = 0.0  # for which it is kept, if a task fails: see ``Retry``
     keep_going: bool = False  # with that: it first does all that depends on no failed task
     self_contained: bool = False  # it runs in its analyst's environment, and not in the workers'
+    host: int = 0  # the worker whose task waits for it. The scheduler's driver fills this in
 
 
 class Structure(Record):

@@ -67,10 +67,18 @@ class WorkerHello(Record):
     mounts: dict[str, str] = {}  # as in ``Mounts``
 
 
+class Parent(Record):
+    """A task of this graph waits on this worker, which has a session for it. See ``tunnel``."""
+
+    worker: int
+    graph: int
+
+
 class ClientHello(Record):
     user: str  # believed only from an administrator; an analyst is named by the credential
     versions: dict[str, str] = {}  # of "python" and of libraries
     process: str = ""  # as ``net.processes`` names it
+    parent: Parent | None = None
 
 
 Hello = WorkerHello | ClientHello
@@ -209,6 +217,7 @@ class Preamble(Record):
     is_kept: bool = False  # its values may be irreplaceable, so a drain saves them even unasked
     stored: dict[bytes, int] = {}  # for a worker: by digest, the "graph" whose blob 0 each is
     is_known: bool = False  # as in ``known_code``. It is sent again once a recipe shows otherwise
+    is_inner: bool = False  # for a worker: it is a task's own, so only known code may have leave
 
 
 class RecipeChunk(Record):

@@ -25,7 +25,7 @@ from tidegraph.values import arrow_tokens, moved, set_keys, units
 
 Values = dict[str, Any]
 
-# These say where the client's own graphs run. A task that computes uses Dask's local schedulers.
+# These say where the client's own graphs run. For a task's, see ``executor.spreading``.
 _CLIENTS_OWN: Final = frozenset({"scheduler", "get", "pool", "distributed", "scheduler-address"})
 _ACCESSORS: Final = "registered accessors"  # among a library's options
 _UNCHANGED: Final = "unchanged options"  # likewise
@@ -69,6 +69,20 @@ def capture(warn: Callable[[str], None]) -> bytes:
         if options.is_imported(sys.modules.get(name)):
             found[f"{name}:{_REGISTERED}"] = dict(pair.read()) | {_REGISTERED: pair}
     return pickle.dumps({key: _pickled(module_of(key), x, warn) for key, x in found.items()})
+
+
+def as_changed(captured: bytes) -> bytes:
+    """In an executor: its graph's settings, with whatever its tasks have changed."""
+
+    def refuse(reason: str) -> None:
+        raise GraphError(reason)
+
+    sent, now = pickle.loads(captured), pickle.loads(capture(refuse))
+    kept = {k: x for k, x in sent.items() if k not in LIBRARIES or module_of(k) not in sys.modules}
+    process = pickle.loads(sent["os"])
+    process["variables"] |= (changed := surroundings.set_by_tasks())
+    process["withheld"] = {k: x for k, x in process["withheld"].items() if k not in changed}
+    return pickle.dumps(kept | now | {"os": pickle.dumps(process)})
 
 
 def _pickled(name: str, values: Values, warn: Callable[[str], None]) -> bytes:

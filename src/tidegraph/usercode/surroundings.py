@@ -23,6 +23,7 @@ _INSTALLED: Final = tuple(f"{folder}/" for folder in site.getsitepackages())
 _first_seen: Final = dict(os.environb)
 _ever_set: Final[set[bytes]] = set()
 _in_force: Final[list[Variables]] = []
+_as_applied: Final[dict[bytes, bytes]] = {}
 
 
 def read() -> dict[str, Any]:
@@ -127,6 +128,8 @@ def applied(
     argv_before, sys.argv, umask_before = sys.argv, list(argv), os.umask(umask)
     try:
         assign(variables)
+        _as_applied.clear()
+        _as_applied.update(vars(os.environ)["_data"])
         with guard:
             yield
     finally:
@@ -134,6 +137,16 @@ def applied(
         assign(before)
         sys.argv = argv_before
         os.umask(umask_before)
+
+
+def set_by_tasks() -> Variables:
+    """In an executor: what has changed since ``applied``."""
+    now, changed = vars(os.environ)["_data"].copy(), Variables()
+    for key in {key for key, _ in now.items() ^ _as_applied.items()}:
+        name, value = os.fsdecode(key), os.fsdecode(now[key]) if key in now else None
+        if not (inherited.is_workers(name) or (value or "").startswith(_INSTALLED)):
+            changed[name] = value
+    return changed
 
 
 def assign(variables: Variables) -> None:

@@ -13,11 +13,11 @@ from tidegraph.client.call_state import Call, Graph, Held, Lost, error_behind
 from tidegraph.client.connection import Connection
 from tidegraph.client.endings import explain, with_files
 from tidegraph.client.futures.cancelling import Series
-from tidegraph.client.gather import Blob
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.errors import FutureCancelled, GraphLost, JobCancelled
 from tidegraph.integrations.dask.fusion import Fusion
 from tidegraph.integrations.fsspec import listings
+from tidegraph.net.transfer.gathering import Blob
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.jobs import (
     KEPT,

@@ -12,6 +12,7 @@ import types
 from typing import Final
 
 _IMPORT: Final = dis.opmap["IMPORT_NAME"]
+_HOOKS: Final = "tidegraph.library_hooks"
 _ARITHMETIC: Final = re.compile(
     r"(numpy|_?operator|math|_?functools|(cy)?toolz|tlz|flox|numbagg|bottleneck"
     r"|copyreg|cloudpickle|pkgutil"  # these only rebuild what has been judged already
@@ -59,6 +60,8 @@ def is_known(code: object) -> bool:
     module = str(getattr(code, "__module__", None) or type(code).__module__)
     if isinstance(code, types.FunctionType):  # a wrapper takes the module of what it wraps
         module = str(code.__globals__.get("__name__"))
+        if module == _HOOKS and "__wrapped__" in vars(code):  # it travels by the original's name
+            return is_known(vars(code)["__wrapped__"])
     if _EXCEPTIONS.fullmatch(name):
         return False
     if _ARITHMETIC.match(module):

@@ -387,5 +387,6 @@ SPEEDUPS: Final = (
     ),
     Speedup("saying that XGBoost cannot train on a cluster", ("xgboost._get_client",)),
     Speedup("saying that LightGBM cannot train on a cluster", ("lightgbm._get_dask_client",)),
+    Speedup("a task's own compute on the cluster", ("dask.get_scheduler",)),
     Speedup("saving lazy cubes", ("iris.get_dask_array_scheduler_type",)),
 )

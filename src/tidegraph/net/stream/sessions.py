@@ -27,7 +27,8 @@ class Session(abc.ABC):
     """One worker's incarnation or one client's visit."""
 
     def __init__(self, principal: Principal, welcome: Welcome) -> None:
-        self.principal = principal
+        self.principal = principal  # whose rights it has
+        self.opener = principal  # whose key its links must prove
         self.welcome = welcome
         self.stream = Stream(takes_long=principal.role is not Role.ANALYST)
         self.over = False
@@ -162,7 +163,7 @@ class Sessions:
 
     def _open(self, link: Link, principal: Principal, request: Open, ack: int) -> None:
         for token in () if self._closed else request.forsaken:
-            if (former := self._live.get(token)) and former.principal == principal:
+            if (former := self._live.get(token)) and former.opener == principal:
                 former.end("it left while it was cut off")
         token = request.token
         session = self._live.get(token)
@@ -172,7 +173,7 @@ class Sessions:
             session = None
         if self._closed:
             link.close()
-        elif session is not None and session.principal == principal:
+        elif session is not None and session.opener == principal:
             if session.restored and not request.epoch:
                 session.end("it was never welcomed")
                 _turn_away(link, End("the scheduler has restarted"))

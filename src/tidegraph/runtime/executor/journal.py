@@ -58,6 +58,9 @@ says which it is killing, and whether the batch has leave to act. See ``outlets`
 ``unseen_paths`` for the last two.
 """
 
+WROTE, CACHING = 11, 12
+"""The recorder's too: the last run to change more than caches, and whether its act is only that."""
+
 WOKEN: Final = 13
 """One more, which the recorder sets at every call but a request. No path changes without one."""
 

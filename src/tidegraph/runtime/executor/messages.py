@@ -160,6 +160,10 @@ class WantSegment(Record):
     segment: int
 
 
+class WantTunnel(Record):
+    """Answered by ``Granted``, with the socket of ``protocol.tunnel`` attached as segment 0."""
+
+
 class Compiled(NamedTuple):
     """One of an installed library's numba functions, and its arguments' types as JSON."""
 
@@ -185,7 +189,7 @@ class WarmUp(Record):
 
 _Order = OpenGraph | CloseGraph | Batch | Rest | SetAside | Look | WarmUp
 ToExecutor = _Order | Attached | Blob | Granted | FileNewsHeard
-Request = WantBlob | WantDraw | WantKernel | WantSegment | CacheWrites | Look
+Request = WantBlob | WantDraw | WantKernel | WantSegment | WantTunnel | CacheWrites | Look
 FromExecutor = Ready | Raised | Request | FileNews | Printed | Imported
 
 BLOB_STAMP: Final = 0

@@ -46,6 +46,7 @@ from tidegraph.runtime.executor.messages import (
     WantDraw,
     WantKernel,
     WantSegment,
+    WantTunnel,
     pack,
 )
 from tidegraph.runtime.executor.own_modules import shipped
@@ -62,6 +63,7 @@ from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
 from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.recorders import RecorderLink
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
+from tidegraph.runtime.worker.tunnels import Tunnel
 from tidegraph.runtime.worker.warming import Script
 from tidegraph.usercode.environment import unpack_preamble
 from tidegraph.values import hot_keys
@@ -142,6 +144,7 @@ class Executor:
         self._writer: Run | None = None  # the latest run of its batch to have had files
         self._sources = NewsSource(), NewsSource()  # itself and its recorder
         self._acts: list[Waiter] = []  # that await leave
+        self._tunnel: Tunnel | None = None
         self.handover = Handover(pool.segments)
         self._pool = pool
         self._graphs: dict[int, bytes] = {}  # with their preambles
@@ -203,6 +206,7 @@ class Executor:
 
     def end_batch(self) -> None:
         self._answer_acts()
+        self._close_tunnel()
         self.handover.end_batch()
         self.worked_at, self.resting, self.used = clock(), False, True
         self.is_busy = False
@@ -282,6 +286,9 @@ class Executor:
             granted = pack(self._encoder, Granted())
             self._send_with(granted, self.handover.more(self.client, message.segment))
             self._answered = self.child.queued
+        elif isinstance(message, WantTunnel):
+            self._send_with(pack(self._encoder, Granted()), self._open_tunnel())
+            self._answered = self.child.queued
         elif isinstance(message, WantBlob):
             if client_of(message.graph) == self.client:
                 self.awaits_blob = True
@@ -305,6 +312,19 @@ class Executor:
             if size > _LONGEST_PRINT or message.stream not in _STREAMS or abs(message.task) >> 31:
                 raise ValueError("an impossible print")
             self._pool.printed(message)
+
+    def _open_tunnel(self) -> dict[int, int]:
+        """One at a time, which lasts no longer than the batch."""
+        self._close_tunnel()
+        with contextlib.suppress(OSError):
+            if self.is_busy and not self.child.dying and self._pool.open_tunnel:
+                self._tunnel = self._pool.open_tunnel(self.graph)
+        return {0: self._tunnel.far_end} if self._tunnel else {}
+
+    def _close_tunnel(self) -> None:
+        if self._tunnel is not None:
+            self._tunnel.close()
+            self._tunnel = None
 
     def _ask_to_draw(self, draw: Draw) -> None:
         if client_of(draw.graph) != self.client or draw.name >> 63 or abs(draw.task) >> 63:
@@ -457,6 +477,7 @@ class ExecutorPool:
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
         self.mounts = Comparison(spill_dir, lambda _: None)
         self.has_folders: Callable[[], bool] = lambda: True  # as in ``SharedFolders.check``
+        self.open_tunnel: Callable[[int], Tunnel] | None = None  # for a task of this graph
         self.is_roomy = False  # idle executors take well under what they may
         self.closed = False
         self.hopeless = False  # none will start, so the worker is leaving

@@ -65,7 +65,7 @@ class Graph:
         self.prefix, self.is_kept = preamble.prefix, preamble.is_kept
         self.is_bare = not self.prefix and _configures_imports(preamble)  # as in ``Variant``
         self.submitted = clock() - preamble.age
-        self.is_known = preamble.is_known
+        self.is_known, self.is_inner = preamble.is_known, preamble.is_inner
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``
         self.replicas: set[int] = set()
         self._bounds = array("q")  # the start and end of each run of assignments, ascending

@@ -64,6 +64,7 @@ from tidegraph.runtime.worker.shared_folders import SharedFolders
 from tidegraph.runtime.worker.slicing import Slicer, size_claimed
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
+from tidegraph.runtime.worker.tunnels import Tunnel
 from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 
 _FRESH_LEASE: Final = 0.7  # the least that is left of one that is being renewed
@@ -158,6 +159,7 @@ class Incarnation:
             config.slots,
             config.machine_variables,
         )
+        self._executors.open_tunnel = functools.partial(Tunnel, config.cluster_file, self.worker)
         self._lookout = Lookout(self.worker, self._executors, self._send)
         self._preloaded = self._executors.server.libraries
         self._workspace = workspace = limit // 4 // config.slots
@@ -420,7 +422,7 @@ class Incarnation:
         self._batches[execute.slot] = execute
         before, variant = slot.serving, Variant(graph.prefix, execute.cores, graph.is_bare)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
-        slot.execute(execute, self._recipes, *about, graph.owner, graph.is_known)
+        slot.execute(execute, self._recipes, *about, graph.owner, graph.is_known, graph.is_inner)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.serving != before and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory

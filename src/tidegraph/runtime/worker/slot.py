@@ -12,7 +12,7 @@ from typing import Any, Final
 
 import msgspec
 
-from tidegraph.errors import UnusableEnvironment
+from tidegraph.errors import GraphError, UnusableEnvironment
 from tidegraph.protocol.names import NONE_SIZE, client_of
 from tidegraph.protocol.worker_io import (
     UNIT_SECONDS,
@@ -25,6 +25,7 @@ from tidegraph.protocol.worker_io import (
     WorkerStimulus,
 )
 from tidegraph.runtime.executor.journal import (
+    CACHING,
     DATA_AT,
     MAPPED,
     MOST_RUNS,
@@ -58,6 +59,7 @@ _SPARES: Final = 8  # or twice as many, for a bulky batch
 _RESTART_SECONDS: Final = 0.5
 _MOST_FALSE_STARTS: Final = 10
 _DRAIN_SECONDS: Final = 30.0
+_ACTS: Final = "it would change a file, start a program or make a connection"
 _MOST_MICROS: Final = 1 << 42  # seven weeks: the scheduler distrusts a worker that claims far more
 
 
@@ -132,6 +134,7 @@ class Slot:
         self._workspace = workspace
         self._loop = asyncio.get_running_loop()
         self._out: _Out | None = None
+        self._may_act = True  # of that
         self._harvest: asyncio.TimerHandle | None = None
         self._lease = self._ticked_at = 0.0
         self._false_starts = 0
@@ -156,6 +159,7 @@ class Slot:
         variant: Variant = USUAL,
         owner: str = "",
         is_known: bool = False,
+        is_inner: bool = False,
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
@@ -195,7 +199,7 @@ class Slot:
             is_known=is_known,
             turn=execute.turn,
         )
-        self._out = _Out(execute, spares)
+        self._out, self._may_act = _Out(execute, spares), is_known or not is_inner
         executor.journal.begin(min(len(assignments), MOST_RUNS))
         try:
             executor.send_batch(batch)
@@ -221,7 +225,12 @@ class Slot:
             self._reject(self._out)
 
     def wants_leave(self, assignment: int) -> bool:
-        if self._out is not None:
+        if self._out is not None and not self._may_act:
+            if self._working.journal.run[CACHING]:
+                return False  # that call goes on, and the next must ask again
+            self._working.child.kill()  # first, or the end of the batch would let it go on
+            self.batch_ended(Raised(encode_failure(GraphError(_ACTS))))
+        elif self._out is not None:
             self._post(WantsLeave(self._index, self.generation, assignment))
         return self._out is not None
 

@@ -214,6 +214,7 @@ class Pool:
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
     # By worker and user: the runs beside which they have extra slots. See ``sharing.extra_slots``.
     guests: dict[tuple[int, str], list[int]] = field(default_factory=dict)
+    hosted: dict[int, None] = field(default_factory=dict)  # graphs: see ``policy.sharing.hosts``
     seats: dict[int, dict[int, Seat]] = field(default_factory=dict)  # by worker and graph
     has_seats: bool = True  # not while a log from before ``policy.assigning.seats`` is replayed
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need

@@ -22,7 +22,7 @@ from tidegraph.core.scheduler.policy.placement import (
     retention,
     windows,
 )
-from tidegraph.core.scheduler.policy.sharing import cores, fairness, reserving
+from tidegraph.core.scheduler.policy.sharing import cores, fairness, hosts, reserving
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import LOOKS_PER_STEP, SIZING_SECONDS
 from tidegraph.protocol.control import Pong
@@ -114,6 +114,8 @@ def _tick(s: Cluster) -> None:
     reserving.tick(s)
     cores.tick(s)
     interrupting.preempt(s)
+    if s.pool.hosted:
+        hosts.tick(s)
     limits.enforce(s)
     generations.end_rounds(s)
     replication.hand_over(s)

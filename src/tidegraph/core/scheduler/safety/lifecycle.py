@@ -117,6 +117,8 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
     g = s.graphs[submit.graph] = Graph(submit, client.user, client.id, s.state_column())
     g.submitted_at = g.started_at = s.now
     g.installed = client.environment
+    if submit.host:
+        s.pool.hosted[g.id] = None
     g.copies.doubled = submit.persist and bool(s.settings.checkpoint_seconds)
     s.counters["graphs submitted"] += 1
     if submit.publication:

@@ -38,7 +38,7 @@ def watching(load: Callable[[], list[ModuleType]]) -> None:
     if not _importing:
         _undrawn[:] = filter(randomness.disarm, _undrawn)
         _unmoved[:] = [x for x in streams.watched if x.is_modules and not x.has_moved()]
-        for source in _shared_sources():
+        for source in shared_sources():
             if streams.was_seeded(source):  # by the task that imports
                 streams.watched[:] = [x for x in streams.watched if x.source is not source]
             streams.mark(source)
@@ -66,7 +66,7 @@ def _replace_generators(module: ModuleType) -> None:
 
 
 def _watch_the_rest(module: ModuleType) -> None:
-    shared = _shared_sources()
+    shared = shared_sources()
     found = [(x, streams.SHARED) for x in shared if streams.was_seeded(x)]
     seeded = {id(x) for x, _ in found}
     streams.watched[:] = [x for x in streams.watched if id(x.source) not in seeded]
@@ -78,7 +78,7 @@ def _watch_the_rest(module: ModuleType) -> None:
     _unmoved.extend(new)
 
 
-def _shared_sources() -> list[Any]:
+def shared_sources() -> list[Any]:
     """Those behind ``random.random`` and ``numpy.random.normal``."""
     numpys = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
     return [vars(random)["_inst"], *([numpys._bit_generator] if numpys else [])]

@@ -52,6 +52,7 @@ from tidegraph.runtime.executor.files.system_calls import NO_FOLLOW, WRITING, Ki
 from tidegraph.runtime.executor.files.veils import Veil
 from tidegraph.runtime.executor.journal import (
     ACTING,
+    CACHING,
     CHANGING,
     GRAPH,
     LEAVE,
@@ -62,6 +63,7 @@ from tidegraph.runtime.executor.journal import (
     TASK,
     UNSEEN,
     WOKEN,
+    WROTE,
     Journal,
     clock,
 )
@@ -81,6 +83,7 @@ _SET_NAME: Final = 15
 _OURS: Final = HOME.encode()
 _BYTECODE: Final = b"/__pycache__/"  # the interpreter's own, which it checks and makes again
 _SOFTWARE: Final = tuple(os.fsencode(f"{sysconfig.get_path(x)}/") for x in ("stdlib", "purelib"))
+_UUID_CLOCK: Final = b"/var/lib/libuuid/clock.txt"  # ``uuid1`` keeps it open, and numba calls that
 _NO_FILES: Final = b"/proc/", b"/sys/"
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5  # between looks at which files are open
 _STEPS: Final = 128  # calls that a thread is followed for, to see it append and close
@@ -307,6 +310,9 @@ class _Recorder:
         )
         if path is None or source is None:
             return None
+        if path == _UUID_CLOCK:
+            self._outlets.excuse(path)
+            return None
         is_ours = _OURS in path or (_OURS in source and not is_a_draft(source))
         is_ours |= _BYTECODE in path + b"/"
         is_ours |= path.startswith(_NO_FILES) and not path.startswith(b"/proc/%d/fd/" % stop.thread)
@@ -405,7 +411,7 @@ class _Recorder:
             has_waited, error = self._log.must_wait, 0
             if self._log.is_blind or any(plan for _, _, plan in plans):
                 has_waited |= not self._words[LEAVE]
-                self._act()
+                self._change([call for _, call, plan in plans if plan or self._log.is_blind])
             if has_waited:
                 self._note_open()
                 error, self._awaited_appends = self._send(), _AWAITED_APPENDS
@@ -498,7 +504,7 @@ class _Recorder:
         plan, call = self._plans.pop(thread, None), self._long_shots.pop(thread, None)
         if call and result >= 0 and self._words[RUNNING]:  # as when another frees a lock
             plan = self._log.plan(call, has_made=True)
-            self._act()
+            self._change([call])
         if plan:
             plan.done(result >= 0)
             shape = self._shapes[stop.number]
@@ -539,6 +545,15 @@ class _Recorder:
     def _note_start(self) -> None:
         self._catch_up()
         self._act()
+
+    def _change(self, calls: list[Call]) -> None:
+        cache, words = self._cache + b"/" if self._cache else b"//", self._words
+        paths = [path + b"/" for call in calls for path in (call.path, call.source) if path]
+        words[CACHING] = all(path.startswith(cache) for path in paths)
+        if not words[CACHING]:
+            words[WROTE] = words[RUNNING]
+        self._act()
+        words[CACHING] = 0
 
     def _act(self) -> None:
         """Hold the caller until its batch has leave. Between runs, it only leaves an outlet."""

@@ -87,6 +87,8 @@ _MOST_BACKLOG = 512 << 20
 
 
 class ClientSession(Party):
+    host = 0  # as in ``Submit``
+
     def __init__(
         self,
         context: Context,
@@ -117,10 +119,13 @@ class ClientSession(Party):
                 self._read(payload)
         self._confirm_soon()
 
+    def _decode(self, payload: Payload) -> list[Any]:
+        return decode(_decoder, payload)
+
     def _read(self, payload: Payload) -> None:
         if self.stream.backlog > _MOST_BACKLOG:
             raise ProtocolError("it keeps asking, and does not read the answers")
-        for message in decode(_decoder, payload):
+        for message in self._decode(payload):
             self._context.received[type(message)] += 1
             if type(message) in _REPLAYED:
                 self._heard += 1
@@ -211,7 +216,7 @@ class ClientSession(Party):
     def _submit(self, submit: Submit) -> None:
         if not self._last_graph < submit.graph < graph_id(self.id + 1, 0):
             raise ProtocolError("a graph's id is not this client's next")
-        self._last_graph = submit.graph
+        self._last_graph, submit.host = submit.graph, self.host
         sharing.vet(self._context, self, submit)
         about = submit.graph, submit.tasks, self.principal, self.user
         data = self._context.graphs.create(*about)

@@ -24,6 +24,7 @@ from tidegraph.runtime.checkpoints.buckets import root_in
 from tidegraph.runtime.checkpoints.folders import root_of
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.config import SchedulerConfig
+from tidegraph.runtime.scheduler.sessions import inner
 from tidegraph.runtime.scheduler.sessions.clients import ClientSession
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.outbox import Party
@@ -156,17 +157,19 @@ class Members:
         return worker
 
     def _add_client(self, principal: Principal, token: bytes, hello: ClientHello) -> ClientSession:
+        name = hello.user[:_LONGEST_USER]
+        if hello.parent is not None:
+            principal, name = inner.owner_of(self._context, principal, hello.parent)
         if principal.role is Role.WORKER:
             raise Rejected("a worker's credentials cannot be used as a client's")
         if principal.role is Role.ADMIN:
-            name = hello.user[:_LONGEST_USER]
             user = next((x for x in self._users.values() if x.name == name), User(name, 0, 1.0))
         elif principal in self._users:
             user = self._users[principal]
         else:
             raise Rejected("the credentials have been revoked")
-        process = hello.process[:_LONGEST_USER]
-        entry = ClientEntry(next(self._client_ids), token, principal, user.name, process=process)
+        process, number = hello.process[:_LONGEST_USER], next(self._client_ids)
+        entry = ClientEntry(number, token, principal, user.name, 0, process, hello.parent)
         self._context.inbox.note(entry)
         analyst = principal.role is Role.ANALYST
         terms = user.name, user.weight, user.slots, user.memory, analyst
@@ -175,9 +178,8 @@ class Members:
 
     def _client_session(self, entry: ClientEntry) -> ClientSession:
         welcome = self._welcome(entry.id, entry.user, entry.heard)
-        client = ClientSession(
-            self._context, entry.principal, welcome, entry.process, self._remove_client
-        )
+        parts = self._context, entry.principal, welcome, entry.process, self._remove_client
+        client = inner.InnerSession(entry.parent, *parts) if entry.parent else ClientSession(*parts)
         self.clients[client.id] = client
         if self._versions:
             client.send([WorkerVersions(dict(versions)) for versions in self._versions])

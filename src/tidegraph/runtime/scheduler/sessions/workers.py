@@ -356,6 +356,7 @@ class WorkerSession(Party):
                         age=age,
                         borrows=borrows,
                         is_kept=is_kept,
+                        is_inner=bool(g and g.submit.host),
                         stored=dict(data.stored),
                     )
                     outgoing.append(preamble)

@@ -30,6 +30,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
     "Pool.has_seats": lambda _: False,
+    "Pool.hosted": lambda _: {},
     "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),

@@ -29,7 +29,7 @@ from tidegraph.protocol.turns import (
     TurnEntry,
     TurnNote,
 )
-from tidegraph.protocol.wire import Draw, WorkerHello
+from tidegraph.protocol.wire import Draw, Parent, WorkerHello
 from tidegraph.runtime.scheduler.storage.graphs import MOST_DRAWS, UserData
 
 
@@ -51,6 +51,7 @@ class ClientEntry(_Entry):
     user: str
     heard: int = 0
     process: str = ""
+    parent: Parent | None = None
 
 
 class GraphEntry(_Entry):

@@ -63,6 +63,8 @@ def _classify(s: Cluster, w: Worker) -> None:
 def dispatch(s: Cluster) -> None:
     pool = s.pool
     pool.held_back = False
+    if pool.hosted:
+        _serve_hosts(s)
     for w in s.touched.values():
         _classify(s, w)
     pool.is_behind = bool(pool.pace) and 4 * len(pool.unserved) > len(s.workers)
@@ -103,6 +105,18 @@ def dispatch(s: Cluster) -> None:
     if len(s.graphs) > 1:
         for w in prompting.serve(s):
             _classify(s, w)
+
+
+def _serve_hosts(s: Cluster) -> None:
+    """First, or what was taken back for them would return to the queue that it stood in."""
+    for g in [g for g in map(s.runnable.get, s.pool.hosted) if g and not g.halted]:
+        if not g.queues.environments:
+            environments.bind(s, g)
+        w = s.accepting.get(g.submit.host)
+        if w and s.budget > 0 and suiting.may_serve(w, g):
+            most = limits.most_hosted_runs(s, w, g)
+            if most and blocks.fill(s, w, g, most, most, stealing=True):
+                _classify(s, w)
 
 
 def _serve_guests(s: Cluster) -> None:

@@ -32,6 +32,7 @@ from tidegraph.core.scheduler.policy.sharing import (
     cores,
     extra_slots,
     fairness,
+    hosts,
     reserving,
     resources,
 )
@@ -56,6 +57,9 @@ class Block:
         self._extra = extra_slots.slots(s, w, g.user) if s.pool.guests else 0
         if self._extra:
             load = self.load = extra_slots.load(s, w, g.user)
+        if g.submit.host == w.id:
+            self._extra += hosts.slots(s, w, g.user)
+            load = self.load = g.loads.get(w.id) or Load()
         window, self._prompt = windows.window(s, w), prompt
         if prompt:
             load = self.load = g.loads.get(w.id) or Load()

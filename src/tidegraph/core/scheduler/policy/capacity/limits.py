@@ -42,6 +42,12 @@ def most_guest_runs(s: Cluster, w: Worker, g: Graph) -> int:
     return _within_cap(s, w, g, 1 << 30 if _is_flowing(s, g) else max(0, spare))
 
 
+def most_hosted_runs(s: Cluster, w: Worker, g: Graph) -> int:
+    """The same, for an inner graph's one extra slot."""
+    spare = 2 - (g.loads[w.id].runs if w.id in g.loads else 0)
+    return _within_cap(s, w, g, 1 << 30 if _is_flowing(s, g) else spare) if spare > 0 else 0
+
+
 def _within_cap(s: Cluster, w: Worker, g: Graph, most: int) -> int:
     user = g.user
     if not 0 < user.slot_cap < s.slots:
@@ -100,7 +106,7 @@ def is_unstoppable(g: Graph, task: int) -> bool:
     Writes of chunks are alike. How long a user's function took says nothing of its next call.
     """
     brief = 0 < g.profile.estimates[g.group[task]] < STARVED_SECONDS * 1e6
-    return bool(g.flags[task] & (AT_MOST_ONCE if brief else SIDE_EFFECTS))
+    return bool(g.flags[task] & (AT_MOST_ONCE if brief else SIDE_EFFECTS)) and not g.submit.host
 
 
 def unstoppable_allowed(s: Cluster, user: User) -> int:
