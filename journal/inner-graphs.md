@@ -48,12 +48,48 @@ An inner task that changes one of its parent's objects would change a copy. The 
 any large graph, looked only for results of `None`, and told users of the rest in the manual. That
 made a right program silently wrong, and by timing. Now a graph moves unasked in two cases:
 
-- It is made of arrays, and its pickles have only `known_code`.
+- It is made of arrays, and its pickles have only `known_code`. Its tasks get read-only arrays.
 - It is made of delayed calls that can reach nothing changeable, and no value that could be changed
   has two readers. `self_contained` lists what is allowed, and refuses all else.
 
 `tidegraph.spread` in Dask's configuration allows the rest. A name for `scheduler=` was rejected,
 since the same function would then raise outside a task.
+
+### Known code can change an array too
+
+`x.map_blocks(np.add, 1, out)` has only known code, and would have filled a copy of `out`.
+
+| Option | Verdict |
+|---|---|
+| Look for `out=` | It can be given by place, or inside a `partial`. `copy=False` and `overwrite_input=` do the same, and the list has no end |
+| Keep at home any graph that holds an array | Weights and groups' codes are arrays, so little would move |
+| Send read-only views | The codec makes every private copy writable |
+| Compare each input before and after its task | It hashes all data twice, in the runner's hot loop |
+| **Decode every array read-only in such a graph's executors** | Chosen. NumPy raises, however the write was asked for, and the parent computes the rest |
+
+`changes_only_arrays` keeps at home what that cannot guard: masked arrays and other subclasses, arrays of objects, a `bytearray`, `operator`'s in-place functions, and a generator, whose state would have advanced.
+Compiled code that demands a writable input now sends its graph home.
+
+### A parent's patches
+
+A search for the analyst's code in libraries would miss `np.sin = np.cos` and `math.pi = 3`. A snapshot after each import would cost every executor time and memory. A new process to compare with would count as acting.
+So an inner graph has one more task, `library_patches.require_same`. It imports the parent's libraries and compares every module's and class's definitions with the parent's. If they differ the graph fails, and nothing has happened. This holds under `tidegraph.spread` too.
+Numbers, flags and text with public names are compared too, but for those that describe the machine or the process: counts of cores, Python's own integers and flags, and the usual libraries' text. So a delayed call that moves unasked may read only definitions and floats from a module.
+
+## A second reader's finds
+
+They were found by reading, after the files had moved and the recorder had learnt to veil a lost run's files.
+
+| Find | Now |
+|---|---|
+| **A rerun's inner tasks would read the lost run's files.** The rerun writes to drafts, which only its own calls are led to, and which never set `WROTE` | A run with veils, debts or inherited files keeps its computes. No test |
+| **Tasks that wait for each other hung.** An array graph of unknown code began a task at a time, though it could never move. A `Barrier` in `map_blocks` works on threads | Its code is judged first, and it goes straight to the threads. So the job's page no longer suggests `tidegraph.spread` for it |
+| **`time.monotonic` and `print` counted as harmless.** One differs between machines, and the parent may have redirected the other | Both keep a graph at home |
+| **`memory://` is each process's own,** and only Zarr 3's stores are sent with their contents | A graph that holds that file system does not move unasked. No test |
+| **A parent waited for ever if its worker's cluster file had gone.** The worker's own session goes on without it | The session ends at once, and the parent computes. No test |
+| **A task could fill its worker's memory,** at other users' cost, by asking for progress and never reading the answers | The worker reads no more until they have been taken. No test |
+
+Reading the tunnel and the session showed no way to another user's values or graphs.
 
 ## Figures
 
@@ -86,14 +122,24 @@ loads it only when a compute moves, as a task that made a `Client` would.
 
 ## What is left
 
-The figures above were taken before the rule on copies. Their graphs are arrays of known code.
+**Nothing has been run since the files moved, but for `ruff check` and `ruff format` on the changed files.** That leaves out mypy, the import contracts and every test, old or new. Read-only arrays and the comparison of libraries have never been executed.
+Begin with `make lint`, `tests/graph/test_self_contained.py`, `tests/graph/test_library_patches.py` and `tests/faults/test_inner_graphs.py`, its slow tests included. Then run the codec's tests, since `values/arrays.py` has changed.
+The likeliest failure is a graph that no longer moves: the comparison may find a difference that is no patch, or a library may demand a writable input. Try a grouped mean, a rechunk and a read of Zarr.
+
+The figures above, and the runs below, are from before the move. The figures are also from before the rule on copies, and so include neither the look at a graph's code nor the comparison.
 
 - **No independent tester has used it.** Two runs of 24 parents under seven faults each (kills, freezes, restarts) gave 24 right answers, all spread, and left no graph. Their author wrote the code.
-- **Not run:** Python 3.11 and the older libraries, the simulator, the fuzzers, most of `tests/compat` and `tests/worker`, and the tests of undoing. Those last matter, since the recorder has changed.
+- **Not run even then:** Python 3.11 and the older libraries, the simulator, the fuzzers, most of `tests/compat` and `tests/worker`, and the tests of undoing. Those last matter, since the recorder has changed.
 - **The simulator makes no inner graphs,** so only real processes have tested `policy/sharing/hosts.py`.
 - **A parent that has had leave is left to finish when it is cancelled, and so is its inner graph.** Importing numba is enough to get leave.
 - **Own modules' functions, writers and dataframe shuffles stay in the slot,** and can still run out of memory there. So can a graph whose inner task raises, and then the error is only on the job's page.
 - **`uuid1` sends an inner graph of unknown code home.** Calling it once, before such an executor's first run, may mend that.
-- **The rule on copies trusts known code in arrays.** NumPy's `out=`, given an object of the parent's through `map_blocks` or `from_delayed`, would change a copy. And inner tasks do not see what the parent has patched in a library. Neither is tested or refused.
+- **Some patches are still not seen:** an entry in a library's table, a private variable, those values that are left out, a function's defaults, a deleted name, and what one library's import does to another. Each could give a wrong answer silently.
+- **The comparison imports all of the parent's libraries.** In a graph of unknown code, an import that starts a program or opens a socket sends the graph home. A patch may be found only after much of the work, which is then done again.
+- **A file in the parent's cache, or on its machine's own disk, is taken to be the same everywhere.** A write to the cache does not set `WROTE`. Another machine's missing file raises, but an older one of that name would be read.
+- **The first tasks run on the caller's thread,** so they see its thread-local state, and later ones do not. This can matter only under `tidegraph.spread`.
+- **A worker holds all that one `Gather` names,** outside its count of memory. Only the executor keeps that to 64 MB.
+- **After a fallback, the values that the trial made stay until the compute ends,** since they are literals of its graph.
+- **An inner graph does not have its parent's priority.**
 - **Each compute has a session of its own,** and so new executors.
 - `_serve_hosts` and the session's check for a slot have not been timed with hundreds of parents.

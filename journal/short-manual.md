@@ -147,7 +147,7 @@ Tests in `tests/faults/`: `test_writers.py` and `test_remote_writers.py` kill a 
 | Change when an executor is replaced | For its size, or anything else that it has done: `core/worker/memory.py`. For another client's turn: `runtime/worker/executors.py` | `tests/worker/`, `tests/memory/` |
 | Change how soon silence is noticed | `core/scheduler/safety/membership.py`, by the ticks in `core/scheduler/tuning.py`. `net/stream/dialer.py`, `runtime/scheduler/driver.py` and `sim/checks/deadlines.py` each divide a lease into 15 as well | `tests/scheduler/`, `tests/drivers/` |
 | Pass on more of what a task says, like its prints and warnings | `runtime/executor/printing.py` makes a `Printed` (`protocol/wire.py`), which bypasses both cores, and `client/notices.py` shows it | `tests/client/` |
-| Change how values travel | From whom, and when to give up: `core/worker/fetching.py`. The bytes: `net/transfer/frames.py`, with `net/transfer/server.py` and `net/transfer/fetcher.py` at its ends. `net/transfer/sealing.py` encrypts them, and the threads of `net/transfer/porters.py` move large values. The relay does not use those frames: `net/transfer/relay.py` asks, `runtime/scheduler/sessions/relay.py` passes on, and `runtime/worker/incarnation.py` answers. Clients fetch both ways too (`client/gather.py`) | `tests/net/` |
+| Change how values travel | From whom, and when to give up: `core/worker/fetching.py`. The bytes: `net/transfer/frames.py`, with `net/transfer/server.py` and `net/transfer/fetcher.py` at its ends. `net/transfer/sealing.py` encrypts them, and the threads of `net/transfer/porters.py` move large values. The relay does not use those frames: `net/transfer/relay.py` asks, `runtime/scheduler/sessions/relay.py` passes on, and `runtime/worker/incarnation.py` answers. Clients fetch both ways too (`net/transfer/gathering.py`) | `tests/net/` |
 | Encode a new type of value | `values/codec.py`, or `values/foreign.py` if it only pickles badly. Fingerprints follow from the bytes | `tests/values/`, `tests/fuzz/` |
 | Follow a new release of Dask | `integrations/dask/`. The names of its writers are in `integrations/writers/writers.py`. Compare its array optimiser with `integrations/dask/layers/selection.py` and its shuffles with `graph/rewrites/`, and raise `NEWEST_DASK` in `integrations/dask/releases.py` | `make test-dask`, `.ci/dask-versions` |
 | Run another of Dask's all-to-all operations as an exchange | A module in `graph/rewrites/` builds its tasks, and a hook in `integrations/in_client/exchanges.py` has Dask call it. The compiler and the cores need no change | `tests/rewrites/` |

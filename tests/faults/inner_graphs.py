@@ -1,10 +1,14 @@
 """Tasks that compute graphs of their own. This is run as a script is, so its functions travel."""
 
+import contextlib
+import functools
 import importlib
+import math
 import os
 import threading
 import time
 import uuid
+from unittest import mock
 
 import dask
 import dask.array as da
@@ -12,7 +16,9 @@ import numpy as np
 import xarray as xr
 
 from tidegraph import at_most_once
+from tidegraph.integrations.in_executor import large_computes
 from tidegraph.runtime.executor.files.recording import unrecorded
+from tidegraph.runtime.executor.spreading import Spreading
 
 COUNT = 30
 
@@ -46,6 +52,50 @@ def unasked():
 def anomaly():
     x = xr.DataArray(da.random.default_rng(0).random((600, 100_000), chunks=(10, -1)))
     return float((x - x.mean("dim_0")).std().compute())
+
+
+@contextlib.contextmanager
+def eagerly():
+    """Any compute looks large at once. Gives what came of each offer to the cluster."""
+    outcomes, spread = [], Spreading.spread
+
+    def noting(*arguments, **named):
+        try:
+            result = spread(*arguments, **named)
+        except Exception as error:
+            outcomes.append(str(error))
+            raise
+        outcomes.append("moved")
+        return result
+
+    limits = {"_TRIAL_SECONDS": 0, "_LARGE_SECONDS": -1}
+    with (
+        mock.patch.object(Spreading, "spread", noting),
+        mock.patch.multiple(large_computes, **limits),
+    ):
+        yield outcomes
+
+
+def adding(how):
+    out = np.zeros(4)
+    ones = (da.arange(COUNT, chunks=1).sum() > 0) * da.ones(4)
+    add = functools.partial(np.add, 1, **({"out": out} if how == "by name" else {}))
+    with eagerly() as outcomes:
+        ones.map_blocks(add, *[out] * (how == "by place"), meta=np.zeros(0)).compute()
+    return out.tolist(), outcomes
+
+
+def patching(name, value):
+    with eagerly() as outcomes, mock.patch(name, value):
+        return set(compute(lambda _: math.cos(math.pi))), outcomes
+
+
+def meeting():
+    """Its blocks wait for each other."""
+    barrier = threading.Barrier(2, timeout=20)
+    blocks = da.arange(COUNT, chunks=1).map_blocks(lambda x: x + barrier.wait(), meta=np.zeros(0))
+    with dask.config.set(num_workers=2):
+        return int(blocks.sum().compute())
 
 
 def note(folder, what):

@@ -1,5 +1,6 @@
 """A task's own large compute runs on the cluster, and ends with that task."""
 
+import math
 import os
 import signal
 from pathlib import Path
@@ -88,6 +89,29 @@ def test_arrays_that_do_not_fit_in_a_slot_move_unasked(rig, script):
     rig.start()
     rig.add_workers(2, "--memory-limit=500MB")
     assert rig.client.submit(script.anomaly).result(PATIENCE) == script.anomaly()
+
+
+def test_known_code_changes_the_tasks_own_array(rig, script):
+    rig.start(2)
+    assert rig.client.submit(script.adding, "apart").result() == ([0] * 4, ["moved"])
+    for how in ("by name", "by place"):
+        out, (outcome,) = rig.client.submit(script.adding, how).result()
+        assert out == [2] * 4
+        assert "read-only" in outcome
+
+
+def test_inner_tasks_have_their_parents_patches(rig, script):
+    rig.start(2)
+    for name, value, expected in (("math.pi", 0.0, 1), ("math.cos", abs, math.pi)):
+        results, (outcome,) = rig.client.submit(script.patching, name, value).result()
+        assert results == {expected}
+        assert f"the change to {name}" in outcome
+    assert rig.client.submit(script.patching, "math.pi", math.pi).result() == ({-1}, ["moved"])
+
+
+def test_inner_tasks_may_wait_for_each_other(rig, script):
+    rig.start(1)
+    assert rig.client.submit(script.meeting).result(PATIENCE) == TOTAL + 15
 
 
 def test_every_slot_may_wait(rig, script):

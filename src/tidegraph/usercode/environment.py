@@ -113,6 +113,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     mounts: tuple[tuple[str, str], ...] = ()  # the client's, if they are compared: ``views``
     disks: tuple[Disk, ...] = ()  # likewise
     shipped_from: tuple[bytes, ...] = ()  # the folders that ``beside`` is of
+    freezes_arrays: bool = False  # see ``values.arrays.are_frozen``
 
 
 def survey() -> dict[str, str]:

@@ -25,6 +25,9 @@ _C, _FORTRAN, _ALIGNED, _WRITEABLE = 0x1, 0x2, 0x100, 0x400
 _GAPS_SENT: Final = 1.125  # narrow gaps are sent, as zeros, to save every reader a copy
 _X87_MANTISSA, _X87_BYTES = 63, 10
 
+are_frozen = False
+"""Set by an executor, if copies stand for arrays that their owner would have seen change."""
+
 
 def is_plain(value: Any) -> bool:
     """Whether this is a non-empty ``ndarray`` whose type is wholly described by ``dtype.str``."""
@@ -141,7 +144,9 @@ def rebuild(header: Header, elements: Any) -> Any:
     dtype, shape, placement = header
     if isinstance(placement, str):
         array = numpy.ndarray(shape, dtype, elements, 0, None, placement)  # type: ignore[arg-type]
-        return array if array.flags.writeable else array.copy("K")
+        if are_frozen:
+            array.flags.writeable = False
+        return array if array.flags.writeable or are_frozen else array.copy("K")
     strides, offset, size, writeable, packed = placement
     if packed:
         array = numpy.ndarray(shape, dtype, numpy.zeros(size, "u1"), offset, strides)
@@ -151,7 +156,7 @@ def rebuild(header: Header, elements: Any) -> Any:
         if memoryview(elements).readonly:
             elements = numpy.frombuffer(elements, "u1").copy()
         array = numpy.ndarray(shape, dtype, elements, offset, strides)
-    if not writeable:
+    if are_frozen or not writeable:
         array.flags.writeable = False
     return array
 

@@ -251,7 +251,7 @@ def _view(place: tuple[Any, ...], own: Any, writeable: bool) -> Any:
     view = numpy.ndarray(*place)
     if own is not None:
         arrays.copy_fields(arrays.without_repeats(view), arrays.without_repeats(own))
-    return view if writeable else _read_only(view)
+    return view if writeable and not arrays.are_frozen else _read_only(view)
 
 
 def reduce_view_of(whole: Any, array: Any) -> Any:

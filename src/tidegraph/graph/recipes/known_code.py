@@ -19,7 +19,7 @@ _ARITHMETIC: Final = re.compile(
     r"|scipy\.(special|linalg|fft|ndimage|signal|stats|interpolate)"
     r"|dask\.(array|_expr|_task_spec|core|utils|blockwise|layers|optimization)"
     r"|xarray\.(core|computation|compat|coding|namedarray)|pandas\.(_libs|core\.indexes)"
-    r"|tidegraph\.(values|writes|integrations\.(dask|writers))"
+    r"|tidegraph\.(values|writes|integrations\.(dask|writers)|usercode\.library_patches)"
     r"|tidegraph\.graph\.(exchange|rewrites|recipes\.interpreter))(\.|$)"
 )
 # Their objects are data, or say where data is to be read. Their functions may do anything.

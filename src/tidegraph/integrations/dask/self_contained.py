@@ -1,27 +1,70 @@
-"""Whether a graph of calls is sure to give the same on copies as on its caller's own objects.
+"""Whether a graph is sure to give the same on copies as on its caller's own objects.
 
 It is if its tasks can reach nothing that could be changed. Whatever is not listed here could be.
 """
 
 import builtins
 import dis
+import enum
+import operator
 import os
 import sys
 import time
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, Final
 
-from dask._task_spec import Alias, DataNode, Task, TaskRef, convert_legacy_graph
+import cloudpickle
+import numpy as np
+from dask._task_spec import Alias, DataNode, NestedContainer, Task, TaskRef, convert_legacy_graph
 
-from tidegraph.graph.recipes.known_code import is_known
+from tidegraph.graph.recipes.known_code import Survey, is_known
 
 _ATOMS: Final = frozenset({type(None), bool, int, float, complex, str, bytes, range})
-_READING: Final = isinstance, print, os.getpid, time.sleep, time.time, time.monotonic
+_READING: Final = isinstance, os.getpid, time.sleep, time.time
 _REACHING: Final = frozenset(
     {"STORE_GLOBAL", "DELETE_GLOBAL", "STORE_ATTR", "DELETE_ATTR", "IMPORT_NAME", "LOAD_NAME"}
 )
+_IN_PLACE: Final = frozenset(
+    id(vars(operator)[name])
+    for name in """setitem delitem iadd iand iconcat ifloordiv ilshift imatmul imod imul ior ipow
+    irshift isub itruediv ixor""".split()  # noqa: SIM905
+)
+_WITH_STATE: Final = bytearray, np.random.BitGenerator, np.random.Generator, np.random.RandomState
+
+
+def changes_only_arrays(graph: Mapping[Any, Any]) -> bool:
+    """If anything: it has known code, and no array that could not be sent read-only."""
+    try:
+        _Look().dump(_nodes(graph))
+    except Exception:
+        return False
+    return True
+
+
+class _Look(cloudpickle.Pickler):  # type: ignore[misc]
+    """Raises at the first doubt. It reads no array's elements."""
+
+    def __init__(self) -> None:
+        super().__init__(SimpleNamespace(write=bool))
+        self._code = Survey()
+
+    def persistent_id(self, x: Any) -> int | None:
+        if type(x) in _ATOMS or x is NestedContainer.to_container:
+            return 0
+        self._code.meet(x)
+        if not self._code.harmless or id(x) in _IN_PLACE or isinstance(x, _WITH_STATE):
+            raise ValueError
+        if type(x).__module__ == "fsspec.implementations.memory":  # each process has its own
+            raise ValueError
+        if (
+            isinstance(x, np.ndarray)
+            and x.size
+            and (type(x) is not np.ndarray or x.dtype.hasobject)
+        ):
+            raise ValueError
+        return 0 if isinstance(x, np.ndarray | enum.Enum) else None
 
 
 def reaches_nothing_changeable(graph: Mapping[Any, Any]) -> bool:
@@ -72,6 +115,10 @@ def _is_a_global(x: Any) -> bool:
     return callable(x) and getattr(home, str(getattr(x, "__name__", "")), None) is x
 
 
+def _is_definition(x: Any) -> bool:
+    return callable(x) or type(x) is ModuleType
+
+
 def _named_by(code: CodeType, named: dict[str, Any], outer: tuple[str, ...]) -> list[Any]:
     """Its globals, or what it takes from those that are modules. Raises if it could get further."""
     found: list[Any] = []
@@ -85,6 +132,8 @@ def _named_by(code: CodeType, named: dict[str, Any], outer: tuple[str, ...]) -> 
             found.append(named[name] if name in named else vars(builtins)[name])
         elif is_attribute and is_module:
             found[-1] = vars(found[-1])[name]
+            if type(found[-1]) is not float and not _is_definition(found[-1]):
+                raise ValueError(name)  # ``library_patches`` might not see a change of it
         else:
             is_module = False
             continue

@@ -4,7 +4,8 @@ There its tasks may not act outside their processes. So whatever goes wrong, not
 and the task goes on by itself, on Dask's threads. See journal/inner-graphs.md.
 
 They also work on copies. Unless the user allows that, a graph moves only if it cannot matter:
-arrays that have only known code, and delayed calls that reach nothing which could be changed.
+delayed calls that reach nothing which could be changed, and arrays that have only known code.
+The copies of those are read-only, so a task that would change one fails.
 """
 
 import functools
@@ -103,15 +104,20 @@ class LargeComputes:
         import dask.local
         import dask.threaded
 
-        from tidegraph.integrations.dask import self_contained
-
         get: Any = dask.threaded.get
         graph = dsk if isinstance(dsk, Mapping) else dsk.__dask_graph__()
         is_tuned = named or dask.callbacks.Callback.active or dask.config.get("pool", None)
         if is_tuned or len(graph) < _FEWEST_TASKS or self._outlet.has_written():
             return get(graph, keys, **named)
+        from tidegraph.integrations.dask import self_contained
+
         is_allowed = dask.config.get(_ALLOWING, None) is True
-        if has_calls and not (is_allowed or self_contained.reaches_nothing_changeable(graph)):
+        may_move = (
+            self_contained.reaches_nothing_changeable
+            if has_calls
+            else self_contained.changes_only_arrays
+        )
+        if not (is_allowed or may_move(graph)):  # its tasks may even wait for each other
             return get(graph, keys)
         # At first a task at a time, which takes least memory, and is quickest for tiny ones.
         for local in (dask.local.get_sync, get):

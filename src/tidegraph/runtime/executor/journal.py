@@ -59,7 +59,8 @@ says which it is killing, and whether the batch has leave to act. See ``outlets`
 """
 
 WROTE, CACHING = 11, 12
-"""The recorder's too: the last run to change more than caches, and whether its act is only that."""
+"""The recorder's too: the last run to change more than caches or to inherit files, and whether
+its act changes only caches."""
 
 WOKEN: Final = 13
 """One more, which the recorder sets at every call but a request. No path changes without one."""

@@ -9,7 +9,7 @@ import random
 import socket
 import threading
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Final
 
 from msgspec.structs import replace
 
@@ -21,9 +21,11 @@ from tidegraph.runtime.executor.files import recording
 from tidegraph.runtime.executor.journal import RUNNING, WROTE
 from tidegraph.runtime.executor.messages import WantTunnel
 from tidegraph.runtime.executor.own_modules import module_generators
-from tidegraph.usercode import imports, settings
+from tidegraph.usercode import imports, library_patches, settings
 from tidegraph.usercode.environment import Environment, Image
 from tidegraph.values import streams
+
+_COMPARING: Final = "tidegraph-compare-libraries"
 
 
 class Spreading:
@@ -48,7 +50,7 @@ class Spreading:
         return current.describe is not None
 
     def has_written(self) -> bool:
-        """Its files are unfinished for other tasks, and may be on this machine alone."""
+        """Or is a rerun with an earlier run's files. Other tasks would not see what it sees."""
         return self._run[WROTE] == self._run[RUNNING]
 
     def spread(self, graph: Graph, keys: Any, *, only_known: bool) -> Any:
@@ -66,13 +68,17 @@ class Spreading:
             cwd=os.getcwd(),
             settings=settings.as_changed(environment.settings),
             fences=None,
+            freezes_arrays=only_known,
             image=Image(b"", " ".join(sorted(own))) if own else None,
         )
         task = current.current_task()
         name = f"inside task {task and task.key!r}"
         compute = pkgutil.resolve_name("tidegraph.client.inner:compute")
+        # If this fails, what the other tasks have made meanwhile is dropped.
+        graph = {**graph, _COMPARING: (library_patches.require_same, library_patches.describe(own))}
         with self._lock:
-            return compute(graph, keys, self._tunnel, environment, archive, name, only_known)
+            about = environment, archive, name, only_known
+            return compute(graph, [keys, _COMPARING], self._tunnel, *about)[0]
 
     def _tunnel(self) -> socket.socket:
         if not (attached := self._channel.ask(WantTunnel())[1]):

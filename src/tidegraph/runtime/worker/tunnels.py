@@ -9,7 +9,7 @@ from typing import Final
 
 import msgspec
 
-from tidegraph.net.failures import Rejected
+from tidegraph.net.failures import ClusterFileError, Rejected
 from tidegraph.net.stream.dialer import client_dialer
 from tidegraph.net.stream.frames import MAX_FRAME
 from tidegraph.net.transfer.gathering import Blob, Gatherer
@@ -58,6 +58,7 @@ class Tunnel:
         self._dialer = dialer = client_dialer(self._cluster_file, self)
         try:
             while True:
+                await self._writer.drain()  # or a task could ask until the answers fill our memory
                 (length,) = tunnel.LENGTH.unpack(await reader.readexactly(tunnel.LENGTH.size))
                 if length > MAX_FRAME:
                     raise ValueError("a message is too long")
@@ -129,5 +130,6 @@ class Tunnel:
         self._tell(tunnel.Over(reason))
 
     def dial_failed(self, error: OSError) -> None:
-        if isinstance(error, Rejected):
+        cannot_begin = self._gatherer is None and isinstance(error, ClusterFileError)
+        if cannot_begin or isinstance(error, Rejected):
             self.ended(str(error))

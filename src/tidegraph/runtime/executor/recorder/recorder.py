@@ -648,6 +648,8 @@ class _Recorder:
                 unrevealed=[x.path for x in request.debts[:_MOST_NAMED]] or request.veils
             )
         self._reset(payments := Payments(request.debts, veil.at))
+        if request.veils or request.debts or request.inherited:
+            self._words[WROTE] = request.run.assignment  # its drafts never come to ``_change``
         self._left.watched |= frozenset(map(os.fsdecode, request.inherited))
         self._veils_software = any(path.startswith(_SOFTWARE) for path in veil.files)
         if veil.files or veil.disputed or veil.taken:
