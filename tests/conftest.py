@@ -7,7 +7,17 @@ import pytest
 
 from tests.support.kernels import pytest_runtest_setup  # noqa: F401
 from tidegraph import Client, LocalCluster
-from tidegraph.client import current
+from tidegraph.client import current, hash_secrets
+
+_REPOSITORYS = "tests", "chaos", "benchmarks"
+
+
+def _doubt_apart_from_ours(own, doubt=hash_secrets.doubt):
+    """Or which executors a test gets would depend on the helpers that other tests have imported."""
+    return doubt({k: x for k, x in own.items() if k.partition(".")[0] not in _REPOSITORYS})
+
+
+hash_secrets.doubt = _doubt_apart_from_ours
 
 
 @pytest.fixture(autouse=True)

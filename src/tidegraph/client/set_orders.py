@@ -1,23 +1,27 @@
 """Find the orders that sets have lent to a module's lists, and have tasks' sets follow them.
 
-Each process orders a set of text by its own hashes: see ``values.lent_orders``. Any order is right
-for a set, so one that is followed needlessly changes no answer that the script could rely on.
+This is for members that hash by their address: see ``values.lent_orders``. For text, see
+``hash_secrets``. Any order is right for a set, so one that is followed needlessly changes no answer
+that the script could rely on.
 """
 
 import ast
 import bisect
 import contextlib
+import datetime
 import dis
+import enum
 import functools
 import linecache
 import numbers
+import pathlib
 import re
-import sys
 import warnings
 from collections.abc import Iterable, Iterator
 from types import CodeType
 from typing import Any, Final
 
+from tidegraph.client.shown_orders import DERIVING, MAKERS, OPERATORS
 from tidegraph.values import lent_orders, unsent
 
 Order = tuple[Any, ...]
@@ -26,25 +30,18 @@ _LONGEST: Final = 100_000
 _MOST_ORDERS: Final = 2000  # of one part
 _SORTED_SHARE: Final = 0.5  # of a set's members, at least, are in the order of their hashes
 _FOLLOW: Final = f"__import__({lent_orders.__name__!r}, fromlist=['follow']).follow"
-_MAKERS: Final = frozenset({"set", "frozenset"})
-_OPERATORS: Final = ast.BitOr, ast.BitAnd, ast.BitXor, ast.Sub
-_METHODS: Final = frozenset(
-    {"union", "intersection", "difference", "symmetric_difference", "copy", "deepcopy"}
-)
-
-
-def hashes_as_tasks_do() -> bool:
-    return not sys.flags.hash_randomization
+_METHODS: Final = DERIVING | {"deepcopy"}
+_BY_VALUE: Final = str, bytes, numbers.Number, pathlib.PurePath, datetime.date, enum.Enum
 
 
 def makes_a_set(code: CodeType, sets: frozenset[str] = frozenset()) -> bool:
     """Or may derive one from a global among ``sets``."""
-    is_named = not (_MAKERS.isdisjoint(code.co_names) and sets.isdisjoint(code.co_names))
+    is_named = not (MAKERS.isdisjoint(code.co_names) and sets.isdisjoint(code.co_names))
     return is_named or dis.opmap["BUILD_SET"] in code.co_code[::2]
 
 
 def candidates(objects: Iterable[Any]) -> Iterator[tuple[Order, bool]]:
-    """The orders among these of distinct things other than numbers, and whether each is a set's."""
+    """The orders among these of things that may hash by address, and whether each is a set's."""
     found = (x for x in map(_order_of, objects) if x is not None)
     return (x for _, x in zip(range(_MOST_ORDERS), found, strict=False))
 
@@ -55,17 +52,23 @@ def _order_of(obj: Any) -> tuple[Order, bool] | None:
         "numpy",
         "panda",
     ):
-        if obj.ndim != 1 or obj.dtype.kind not in "OUST" or len(obj) > _LONGEST:
+        if obj.ndim != 1 or obj.dtype.kind != "O" or len(obj) > _LONGEST:
             return None
         obj = obj.tolist()
     elif not any(kind is x for x in (list, tuple, dict, set, frozenset)):
         return None
-    if not 2 <= len(obj) <= _LONGEST or issubclass(type(next(iter(obj))), numbers.Number):
+    if not 2 <= len(obj) <= _LONGEST or all(map(_hashes_by_value, obj)):
         return None
     with contextlib.suppress(Exception):  # its items cannot be members
         if len(set(order := tuple(obj))) == len(order):
             return order, issubclass(kind, set | frozenset)
     return None
+
+
+def _hashes_by_value(member: Any) -> bool:
+    if type(member) is tuple or type(member) is frozenset:
+        return all(map(_hashes_by_value, member))
+    return issubclass(type(member), _BY_VALUE)
 
 
 def lent(found: Iterable[tuple[str, Order, bool]]) -> Iterator[tuple[str, Order]]:
@@ -95,15 +98,29 @@ def _sorted_share(order: Order) -> float:
     return best / len(hashes)
 
 
-def following(code: CodeType, sets: frozenset[str]) -> CodeType:
+def following(code: CodeType, sets: frozenset[str], edited: str = "") -> CodeType:
     """With each set that it makes given to ``follow``, if its source is still as it was compiled.
 
-    ``sets`` are the names of globals that are sets.
+    ``sets`` are the names of globals that are sets. If the source is not, and is that of a module
+    which was ``edited``, the code only raises.
     """
     if not any(makes_a_set(x, sets) for x in unsent.codes_in(code)):
         return code
     source = "".join(linecache.getlines(code.co_filename))
-    return _recompiled(source, code.co_filename, sets).get(code, code)
+    found = _recompiled(source, code.co_filename, sets).get(code)
+    return found or (_refusing(code, edited) if edited else code)
+
+
+@functools.lru_cache(256)
+def _refusing(code: CodeType, module: str) -> CodeType:
+    reason = (
+        f"{module}.{code.co_qualname} makes a set, which may need your script's order, but its "
+        f"file has been edited since it was imported. Call importlib.reload({module})"
+    )
+    refusal = f"__import__({unsent.__name__!r}, fromlist=['_']).refuse_run({reason!r})"
+    free = ", ".join(code.co_freevars)  # a function's new code must have as many
+    text = f"lambda {free}: lambda *_a, **_k: [{refusal}, {free}]"
+    return unsent.codes_in(compile(text, "<refused>", "eval"))[2]
 
 
 @functools.lru_cache(256)
@@ -151,13 +168,13 @@ class _Following(ast.NodeTransformer):
     def _makes_a_set(self, node: ast.AST) -> bool:
         if isinstance(node, ast.Set | ast.SetComp):
             return True
-        if isinstance(node, ast.Call) and _name_in(node.func) in _MAKERS:
+        if isinstance(node, ast.Call) and _name_in(node.func) in MAKERS:
             return True
-        is_operation = (isinstance(node, ast.BinOp) and isinstance(node.op, _OPERATORS)) or (
+        is_operation = (isinstance(node, ast.BinOp) and isinstance(node.op, OPERATORS)) or (
             isinstance(node, ast.Call) and _name_in(node.func) in _METHODS
         )
         return is_operation and any(
-            isinstance(x, ast.Set | ast.SetComp) or _name_in(x) in _MAKERS | self._sets
+            isinstance(x, ast.Set | ast.SetComp) or _name_in(x) in MAKERS | self._sets
             for x in ast.walk(node)
         )
 

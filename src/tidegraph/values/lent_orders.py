@@ -1,8 +1,8 @@
 """A set that a task makes has the script's order, if an image has one for the same members.
 
 Serially a copy of a set, or one that is built alike, has its order, and so pairs with a list that
-was made from it. Here the list has the script's order, and a new set would go by this process's
-hashes. ``client.set_orders`` finds the orders, and has the analyst's code call ``follow``.
+was made from it. Here the list has the script's order, and a new set would go by its members'
+addresses. ``client.set_orders`` finds the orders, and has the analyst's code call ``follow``.
 """
 
 import functools

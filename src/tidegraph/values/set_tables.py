@@ -22,6 +22,7 @@ _ENTRY: Final = 2 * _WORD  # a pointer to the member, and its hash
 _SMALL: Final = 8  # entries in the table that is part of the object
 _REMOVED_HASH: Final = -1  # which no object has
 _RUN: Final = 10  # neighbouring slots, that a search tries before it jumps
+SECRET_BYTES: Final = 24
 MOST_ARRANGED: Final = 250  # members, whose table takes 4 MiB
 
 # Calls of this type keep the interpreter's lock.
@@ -51,6 +52,11 @@ class _SetObject(ctypes.Structure):
         ("small_table", ctypes.c_byte * (_SMALL * _ENTRY)),
         ("weak_references", ctypes.c_void_p),
     )
+
+
+def hash_secret() -> bytes:
+    """What this Python drew as it started, and hashes all text by."""
+    return (ctypes.c_char * SECRET_BYTES).in_dll(ctypes.pythonapi, "_Py_HashSecret").raw
 
 
 def _entries(members: Any) -> "tuple[array[int], array[int]]":

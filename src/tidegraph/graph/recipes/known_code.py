@@ -11,6 +11,11 @@ import re
 import types
 from typing import Final
 
+from tidegraph.values.sets import StandIn
+
+SETS: Final = "set"
+"""Among a ``Survey``'s libraries: the graph holds a set, or may make one."""
+
 _IMPORT: Final = dis.opmap["IMPORT_NAME"]
 _ARITHMETIC: Final = re.compile(
     r"(numpy|_?operator|math|_?functools|(cy)?toolz|tlz|flox|numbagg|bottleneck"
@@ -106,4 +111,6 @@ class Survey:
             if id(code) not in self._met:
                 self._met[id(code)] = code
                 self.libraries |= libraries_named(code)
+                if code is set or code is frozenset or code is StandIn:
+                    self.libraries.add(SETS)
                 self.harmless = self.harmless and (not callable(code) or is_known(code))

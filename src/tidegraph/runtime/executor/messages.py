@@ -38,6 +38,7 @@ class Variant(NamedTuple):
     prefix: str = ""  # as in ``Preamble``
     cores: int = 1  # as in ``Execute``
     is_bare: bool = False  # the script has set a variable that a preloaded library reads on import
+    hash_secret: bytes = b""  # as in ``Environment``. A ``Start`` has zeros in its place
 
 
 USUAL: Final = Variant()

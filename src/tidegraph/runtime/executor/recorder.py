@@ -53,6 +53,7 @@ from tidegraph.runtime.executor.recording import (
     Drawn,
     Exempt,
     Fenced,
+    HashSecret,
     HasOutlets,
     HasUnclosed,
     Keep,
@@ -543,6 +544,8 @@ class _Recorder:
             case HasOutlets():
                 self._words[OUTLETS] = has_outlets = self._outlets.are_open()
                 return has_outlets
+            case HashSecret():
+                self._tracer.secret = request.secret
             case HasUnclosed():
                 self._note_open()
                 return bool(self._log.unclosed)

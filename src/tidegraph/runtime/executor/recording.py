@@ -112,6 +112,12 @@ class HasUnclosed(Record):
     """Whether a file that the run has opened for writing is still open."""
 
 
+class HashSecret(Record):
+    """For the Python that the executor is about to become: see ``variants``."""
+
+    secret: bytes
+
+
 class Account(Record):
     met: list[Meeting] = []
     misread: bytes = b""
@@ -138,6 +144,7 @@ Request = (
     | Discard
     | HasOutlets
     | HasUnclosed
+    | HashSecret
     | Near
     | Missed
     | Unseen

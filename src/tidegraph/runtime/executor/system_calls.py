@@ -109,12 +109,13 @@ MACHINES: Final = {
         symlink=88 symlinkat=266 link=86 linkat=265 unlink=87 rmdir=84 unlinkat=263 rename=82
         renameat=264 renameat2=316 chroot=161 pivot_root=155 stat=4 lstat=6 newfstatat=262
         statx=332 access=21 faccessat=269 faccessat2=439 close=3 write=1 writev=20 clone=56
-        socket=41 connect=42 listen=50"""
+        socket=41 connect=42 listen=50 read=0 getrandom=318"""
     )),
     "aarch64": Machine(0xC00000B7, 34, 8, (0, 1, 2, 3, 4, 5), 0, _numbers(
         """openat=56 truncate=45 mknodat=33 mkdirat=34 symlinkat=36 linkat=37 unlinkat=35
         renameat=38 renameat2=276 chroot=51 pivot_root=41 newfstatat=79 statx=291 faccessat=48
-        faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201"""
+        faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201
+        read=63 getrandom=278"""
     )),
 }  # fmt: skip
 

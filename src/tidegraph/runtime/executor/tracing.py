@@ -65,6 +65,8 @@ class Tracer:
         self.last_text = b""  # that ``path`` has read
         self._followed: dict[int, Stop | None] = {}  # with the call that each is in
         self._message = ctypes.c_ulong()
+        self.secret = b""  # which the first process gets when it next draws as many random bytes
+        self._secret_at = 0  # once it is in that call
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         kernel.call("ptrace", _SEIZE, process, 0, _OPTIONS)
 
@@ -141,7 +143,10 @@ class Tracer:
     def _stopped(self, thread: int, event: int, number: int) -> Stop | None:
         if event == _SECCOMP:
             return self._entered(thread)
-        if number == _AT_A_CALL:
+        if number == _AT_A_CALL and self.secret and thread == self._process:
+            with contextlib.suppress(OSError):  # it has been killed, or will see that it lacks it
+                self._give_secret(self._call_of(thread))
+        elif number == _AT_A_CALL:
             if (stop := self._followed.get(thread)) is not None:
                 _ptrace(_GET_REGISTERS, thread, _GENERAL, self._span)
                 stop.result = self._registers[self._machine.result]
@@ -158,6 +163,19 @@ class Tracer:
             self._followed.pop(thread, None)
         self._resume(thread, 0 if event or number == _AT_A_CALL else number)
         return None
+
+    def _give_secret(self, stop: Stop) -> None:
+        """A Python that was built for old systems, as conda's is, reads the device instead."""
+        if self._secret_at:
+            secret, self.secret, address, self._secret_at = self.secret, b"", self._secret_at, 0
+            self.write(stop.thread, address, secret)
+        elif stop.number == self._machine.calls["getrandom"]:
+            address, size = stop.arguments[:2]
+            self._secret_at = address if size == len(self.secret) else 0
+        elif stop.number == self._machine.calls["read"] and stop.arguments[2] == len(self.secret):
+            descriptor, address = stop.arguments[:2]
+            if os.readlink(f"/proc/{stop.thread}/fd/{descriptor}") == "/dev/urandom":
+                self._secret_at = address
 
     def _entered(self, thread: int) -> Stop:
         if self._said_of(thread) == system_calls.OTHER_MACHINE:
@@ -177,7 +195,8 @@ class Tracer:
         return self._message.value
 
     def _resume(self, thread: int, number: int = 0) -> None:
-        _ptrace(_TO_NEXT_CALL if thread in self._followed else _CONTINUE, thread, 0, number)
+        is_followed = thread in self._followed or (self.secret and thread == self._process)
+        _ptrace(_TO_NEXT_CALL if is_followed else _CONTINUE, thread, 0, number)
 
     def _ended(self, thread: int, status: int) -> None:
         if thread == self._process:

@@ -7,11 +7,13 @@ into it. It runs the worker's copy of Tidegraph, so that both ends of the socket
 The fork server's libraries have one thread, and numba's limit cannot be raised once it is loaded.
 So a task with several cores has a Python that was started with that many, as in a serial run.
 Likewise a script gets one if it has set a variable that those libraries read as they are imported.
+So does a script whose tasks need its hash secret, since a Python draws that once, as it starts.
 """
 
 import importlib
 import os
 import signal
+import socket
 import sys
 from importlib.machinery import ModuleSpec
 from pathlib import Path
@@ -25,11 +27,17 @@ from tidegraph.graph.recipes.environment import Own, installed_versions
 from tidegraph.graph.recipes.imports import found_after
 from tidegraph.net.spawn import python_command
 from tidegraph.runtime.confinement import refusals
+from tidegraph.runtime.executor import recording
 from tidegraph.runtime.executor.libraries import THREAD_LIMITS
 from tidegraph.runtime.executor.messages import MARK, Descriptors, Ready, Start, pack
+from tidegraph.values.set_tables import hash_secret
 
 _MAIN: Final = "tidegraph.runtime.executor.main"
 _WORKERS_OWN: Final = "PYTHONPATH", "PYTHONHOME", "VIRTUAL_ENV", "CONDA_PREFIX"
+_NO_SECRET: Final = (
+    "your code may depend on the order of a set, but a task cannot be given your script's order "
+    "here, since {}. Run the script with PYTHONHASHSEED=0"
+)
 
 # The folder above the package may have the worker's libraries, so it is kept off the search path.
 _PROGRAM: Final = f"""import sys
@@ -50,20 +58,34 @@ _ACTIVATE: Final = """for f in "$CONDA_PREFIX"/etc/conda/activate.d/*.sh; do
 def become(start: Start, descriptors: Descriptors) -> NoReturn:
     """It is ``Ready`` twice. After the first time, a failure is the environment's fault."""
     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # until it has handlers again
+    if size := len(start.variant.hash_secret):
+        with socket.socket(fileno=os.dup(descriptors.socket)) as worker:
+            variant = start.variant._replace(hash_secret=worker.recv(size, socket.MSG_WAITALL))
+        start = msgspec.structs.replace(start, variant=variant)
     with open(order := kernel.memfd_create("tidegraph-start"), "wb", closefd=False) as file:
         file.write(msgspec.msgpack.encode((start, descriptors)))
     for fd in (order, descriptors.socket, descriptors.journal, descriptors.lifeline):
         os.set_inheritable(fd, True)
     os.write(descriptors.socket, MARK + pack(msgspec.msgpack.Encoder(), start.ready or Ready()))
-    prefix, cores, _ = start.variant
+    prefix, cores, _, secret = start.variant
     if cores > 1:
         os.environ.update(dict.fromkeys(THREAD_LIMITS, str(cores)), MKL_DYNAMIC="FALSE")
     try:
         command = _activate(prefix) if prefix else python_command(_MAIN)
+        if secret:
+            _ask_for(secret, start.ready or Ready())
         os.execvp(command[0], [*command, str(order)])
     except (OSError, ValueError) as error:
         os.write(2, f"{error}. {refusals.advice_on(error)}".encode(errors="replace"))
         os._exit(1)
+
+
+def _ask_for(secret: bytes, ready: Ready) -> None:
+    """``PYTHONHASHSEED`` cannot give it, since that has only four bytes."""
+    if not ready.recorder:
+        raise ValueError(_NO_SECRET.format(f"it cannot be traced ({ready.unwatched})"))
+    del os.environ["PYTHONHASHSEED"]
+    recording.ask(recording.HashSecret(secret))
 
 
 def _activate(prefix: str) -> list[str]:
@@ -84,6 +106,10 @@ def resume() -> tuple[Start, Descriptors]:
     with open(int(sys.argv.pop()), "rb") as file:
         file.seek(0)
         start, descriptors = msgspec.msgpack.decode(file.read(), type=tuple[Start, Descriptors])
+    if secret := start.variant.hash_secret:
+        os.environ["PYTHONHASHSEED"] = "0"  # for tasks' programs, as in any executor
+        if secret != hash_secret():
+            sys.exit(_NO_SECRET.format("its Python has started with another hash seed"))
     if start.variant.cores > 1:
         sys.meta_path.insert(0, _Threads(start.variant.cores))
     return start, descriptors

@@ -157,11 +157,14 @@ class Executor:
             undoing.callback(os.close, self.journal.fd)
             self._link = link = RecorderLink(self._recorded, lambda: self.child.kill())
             undoing.callback(link.close)
-            start = msgspec.structs.replace(pool.start, variant=variant, shipped=self._shipped)
+            blank = variant._replace(hash_secret=bytes(len(variant.hash_secret)))
+            start = msgspec.structs.replace(pool.start, variant=blank, shipped=self._shipped)
             fork, ends = functools.partial(pool.server.fork, start), link.far_end.fileno()
             self.child = Child(self.journal.fd, ends, fork, self._received, self._wrote, self._gone)
             undoing.pop_all()
         link.far_end.close()
+        if variant.hash_secret:  # not through the fork server, of which others get copies
+            self.child.send(variant.hash_secret)
 
     @property
     def has_graphs(self) -> bool:

@@ -29,12 +29,13 @@ from tidegraph.protocol.wire import (
 )
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.libraries import READ_ON_IMPORT
-from tidegraph.runtime.executor.messages import BLOB_STAMP
+from tidegraph.runtime.executor.messages import BLOB_STAMP, Variant
 from tidegraph.runtime.worker.begun import FileReports
 from tidegraph.runtime.worker.cache_writes import CacheNews
 from tidegraph.runtime.worker.draws import Draws
 from tidegraph.runtime.worker.looks import Looks
 from tidegraph.values.segments import Segment, SegmentPool, Stored
+from tidegraph.values.set_tables import SECRET_BYTES
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them
 _OVERSIZE_SECONDS: Final = 30.0
@@ -50,20 +51,21 @@ class TooBig(str):
     size: int
 
 
-def _configures_imports(preamble: Preamble) -> bool:
+def _variant_for(preamble: Preamble) -> Variant:
     with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
-        entries = unpack_preamble(preamble.data)[1].variables
+        entries = (environment := unpack_preamble(preamble.data)[1]).variables
         variables = surroundings.unlisted(x for x in entries if x.startswith(READ_ON_IMPORT))
-        return any(os.environ.get(name) != value for name, value in variables.items())
-    return False
+        is_bare = any(os.environ.get(name) != value for name, value in variables.items())
+        secret = environment.hash_secret[:SECRET_BYTES]
+        return Variant(preamble.prefix, 1, is_bare and not preamble.prefix, secret)
+    return Variant(preamble.prefix)
 
 
 class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
         self.owner, self.borrows = preamble.owner, preamble.borrows
-        self.prefix, self.is_kept = preamble.prefix, preamble.is_kept
-        self.is_bare = not self.prefix and _configures_imports(preamble)  # as in ``Variant``
+        self.variant, self.is_kept = _variant_for(preamble), preamble.is_kept
         self.submitted = clock() - preamble.age
         self.is_known = preamble.is_known
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``

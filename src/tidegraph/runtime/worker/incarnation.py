@@ -47,7 +47,6 @@ from tidegraph.runtime.checkpoints.refuge import RefugeRequests
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.executor.messages import Variant
 from tidegraph.runtime.worker import blame, descriptors, own_mounts
 from tidegraph.runtime.worker.activity import ActivityRecorder
 from tidegraph.runtime.worker.bequeathing import Bequeather
@@ -417,7 +416,7 @@ class Incarnation:
         graph = self._graphs[execute.graph]
         slot = self._slots[execute.slot]
         self._batches[execute.slot] = execute
-        before, variant = slot.serving, Variant(graph.prefix, execute.cores, graph.is_bare)
+        before, variant = slot.serving, graph.variant._replace(cores=execute.cores)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
         slot.execute(execute, self._recipes, *about, graph.owner, graph.is_known)
         sampled = self._sample.executors[execute.slot] if self._sample else 0

@@ -1,0 +1,143 @@
+"""Decide whether this script's tasks need its hash secret, by which sets of text get their order.
+
+An executor that has it is a fresh Python, which must import its own libraries. So only a script
+whose own code may show the order of a set asks for such executors: see ``shown_orders``.
+"""
+
+import ast
+import contextlib
+import dis
+import functools
+import logging
+import os
+import struct
+import sys
+import threading
+import tokenize
+import traceback
+import warnings
+from collections.abc import Iterator, Mapping
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, Final
+
+from tidegraph.client.shown_orders import MAKERS, VIEWS, Text, first_doubt
+from tidegraph.graph.recipes import imports
+from tidegraph.values import authors, unsent
+
+logger = logging.getLogger(__name__)
+
+_STAMPED: Final = struct.Struct("<4x3I")  # a ``.pyc`` file's flags, and its source's time and size
+_UNREADABLE: Final = OSError, SyntaxError, ValueError, RecursionError
+
+_texts: Final[dict[str, tuple[object, Text | None]]] = {}  # by module, with that import's spec
+
+
+def doubt(own: Mapping[str, ModuleType]) -> str:
+    """Where these modules or the script may show an order. Empty if every executor will do."""
+    if not sys.flags.hash_randomization:
+        return ""
+    spaces = {name: ModuleType.__getattribute__(x, "__dict__") for name, x in own.items()}
+    texts = {name: _text_of(name, spaces[name], x) for name, x in own.items()}
+    if not str((script := authors.script_globals()).get("__file__")).startswith(imports.NOT_OWN):
+        spaces["__main__"] = script
+        texts |= _of_the_script(script)
+    if unknown := [name for name, text in texts.items() if text is None]:
+        return f"{unknown[0]}, whose source is not as it was run"
+    held = (k for named in spaces.values() for k, x in named.copy().items() if _is_a_set(x))
+    return _judged(tuple(filter(None, texts.values())), frozenset(map(str, held)))
+
+
+@functools.lru_cache(1)
+def _judged(texts: tuple[Text, ...], held: frozenset[str]) -> str:
+    try:
+        found = first_doubt(list(texts), held)
+    except _UNREADABLE as error:
+        found = f"code that cannot be read ({error})"
+    if found:
+        logger.info("The order of a set may matter in %s, so tasks start more slowly", found)
+    return found
+
+
+def note_imports(own: Mapping[str, ModuleType]) -> None:
+    """Before anything else compiles them, which would hide an edit."""
+    for name, module in own.items():
+        _text_of(name, ModuleType.__getattribute__(module, "__dict__"), module)
+
+
+def is_edited(module: str) -> bool:
+    """Between its import and the first graph that followed, or else it has no source."""
+    return _texts.get(module, (None, ""))[1] is None
+
+
+def _is_a_set(value: Any) -> bool:
+    return issubclass(type(value), (set, frozenset))
+
+
+def _text_of(name: str, named: dict[str, Any], module: ModuleType | None = None) -> Text | None:
+    spec = named.get("__spec__")
+    if name not in _texts or _texts[name][0] is not spec:
+        _texts[name] = spec, None
+        with contextlib.suppress(*_UNREADABLE), warnings.catch_warnings(action="ignore"):
+            _texts[name] = spec, _read(named, module)
+    return _texts[name][1]
+
+
+def _read(named: dict[str, Any], module: ModuleType | None) -> Text | None:
+    if not (file := getattr(named.get("__spec__"), "origin", None) or named.get("__file__")):
+        return Text("", "")  # a namespace package
+    if module and _has_outdated_bytecode(file, named.get("__cached__")):
+        return None
+    with tokenize.open(file) as source:
+        text = source.read()
+    code = imports.code_of(module) if module else compile(text, file, "exec", dont_inherit=True)
+    codes = unsent.codes_in(code) if code else []
+    ran = {x for x in _code_in_use(named) if x.co_filename == file}
+    is_as_run = codes and ran.issubset(codes)
+    return Text(file, text, may_make_sets=any(map(_may_make, codes))) if is_as_run else None
+
+
+def _has_outdated_bytecode(file: str, cached: str | None) -> bool:
+    """Which the import had found up to date, or had written."""
+    with contextlib.suppress(OSError, struct.error), open(cached or "", "rb") as bytecode:
+        (flags, *stamp), now = _STAMPED.unpack(bytecode.read(_STAMPED.size)), os.stat(file)
+        return not flags and stamp != [int(x) % (1 << 32) for x in (now.st_mtime, now.st_size)]
+    return False
+
+
+def _code_in_use(named: dict[str, Any]) -> Iterator[CodeType]:
+    values = list(named.values())
+    values += [y for x in values if issubclass(type(x), type) for y in vars(x).values()]
+    yield from (x.__code__ for x in values if type(x) is FunctionType and x.__globals__ is named)
+    if main := sys._current_frames().get(threading.main_thread().ident or 0):
+        yield from (x.f_code for x, _ in traceback.walk_stack(main) if x.f_globals is named)
+
+
+def _may_make(code: CodeType) -> bool:
+    """This saves parsing most modules."""
+    steps = code.co_code[::2]
+    if dis.opmap["BINARY_OP"] in steps and not VIEWS.isdisjoint(code.co_names):
+        return True
+    is_written = dis.opmap["BUILD_SET"] in steps or frozenset in map(type, code.co_consts)
+    return is_written or not MAKERS.isdisjoint(code.co_names)
+
+
+def _of_the_script(named: dict[str, Any]) -> dict[str, Text | None]:
+    if type(cells := named.get("_ih")) is list:  # IPython's
+        return {x.text: x for cell in list(cells) for x in _in_cell(cell)}
+    if (file := named.get("__file__")) and file != "<stdin>":
+        return {"the script": _text_of(file, named)}
+    command = sys.orig_argv
+    texts = _in_cell(command[command.index("-c") + 1]) if "-c" in command[:-1] else ()
+    return {"the script": next(iter(texts), None)}
+
+
+@functools.cache
+def _in_cell(source: str) -> tuple[Text, ...]:
+    """With the code that it gives to a magic such as ``%%time``. None, if it could not have run."""
+    try:
+        nodes = (cell := Text("the script", source)).parents
+    except SyntaxError:
+        return ()
+    magics = (x for x in nodes if getattr(getattr(x, "func", 0), "attr", "").endswith("_magic"))
+    given = (y.value for x in magics for y in x.args[1:] if isinstance(y, ast.Constant))
+    return cell, *(y for x in given for y in _in_cell(str(x)))
