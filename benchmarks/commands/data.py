@@ -32,7 +32,7 @@ _SMALL_CHUNK = 10_000_000
 class _Counters:
     """Of this process and all that it has started."""
 
-    pids: set[int]
+    pids: list[int]
     written: int
     loopback: int
 
@@ -43,7 +43,7 @@ class _Counters:
             with suppress(psutil.Error):
                 written[process.pid] = process.io_counters().write_bytes
         sent = psutil.net_io_counters(pernic=True)["lo"].bytes_sent
-        return cls(set(written), sum(written.values()), sent)
+        return cls(list(written), sum(written.values()), sent)
 
 
 def _run(engine: Engine, workload: "Workload", warm: "Workload", output: Path) -> Iterator[Row]:
@@ -64,7 +64,7 @@ def _run(engine: Engine, workload: "Workload", warm: "Workload", output: Path) -
         "peak GB": peak / _GB,
         "moved GB": (after.loopback - before.loopback) / _GB,
         "spilled GB": max(0, after.written - before.written - kept) / _GB,
-        "processes lost": len(before.pids - after.pids),
+        "processes lost": len(set(before.pids) - set(after.pids)),
     }
 
 

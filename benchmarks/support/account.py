@@ -113,7 +113,7 @@ def _waits(night: Night) -> dict[str, Any]:
     if not night.statuses:
         return {"waiting": idle.sum(axis=0)}
     slots = np.array([worker.slots for worker in night.workers])
-    places = {tuple(seen[:2]) for status in night.statuses for seen in status["workers"]}
+    places = sorted({tuple(seen[:2]) for status in night.statuses for seen in status["workers"]})
     numbers = {at: n for at in places for n, w in enumerate(night.workers) if w.is_at(*at)}
     times = np.array([status["time"] for status in night.statuses])
     submitted = max(job["submitted"] for job in night.jobs)

@@ -40,12 +40,12 @@ DASK_FLAGS: dict[str, dict[str, object]] = {
 }
 _LEAN = "+subprocess+no-queuing+no-balancing"  # what "+lean" means: the best on tiny tasks
 _THREADS = 4
-FLAGS = {
-    "tidegraph": {"network", "shared"},
-    "dask": {*DASK_FLAGS, "stock", "gc", "threads", "subprocess"},
-    "ray": {"no-events", "no-gc", "dask-on-ray", "no-lineage"},
-    "threads": set(),  # Dask's own threaded scheduler, in the client's process
-    "frisky": {"tcp", "threads"},
+FLAGS: dict[str, list[str]] = {
+    "tidegraph": ["network", "shared"],
+    "dask": [*DASK_FLAGS, "stock", "gc", "threads", "subprocess"],
+    "ray": ["no-events", "no-gc", "dask-on-ray", "no-lineage"],
+    "threads": [],  # Dask's own threaded scheduler, in the client's process
+    "frisky": ["tcp", "threads"],
 }
 
 
@@ -57,7 +57,7 @@ class Engine:
     cluster_file: str | None = None  # an existing Tidegraph cluster
 
     def __post_init__(self) -> None:
-        if self.family not in FLAGS or not self.flags <= FLAGS[self.family]:
+        if self.family not in FLAGS or not set(self.flags) <= set(FLAGS[self.family]):
             raise ValueError(f"no engine {self.name!r}; the engines and their flags are {FLAGS}")
 
     @property
@@ -65,8 +65,8 @@ class Engine:
         return self.name.split("+")[0]
 
     @property
-    def flags(self) -> set[str]:
-        return set(self.name.replace("+lean", _LEAN).split("+")[1:])
+    def flags(self) -> list[str]:
+        return self.name.replace("+lean", _LEAN).split("+")[1:]
 
     @contextmanager
     def start(self) -> Iterator[Get]:
@@ -103,7 +103,7 @@ def _dask(engine: Engine) -> Iterator[Get]:
 
     flags = engine.flags
     dask.config.set({} if "stock" in flags else DASK_SETTINGS)
-    for flag in flags & DASK_FLAGS.keys():
+    for flag in sorted(flags & DASK_FLAGS.keys()):
         dask.config.set(DASK_FLAGS[flag])
     # Imported only now because it chooses its event loop as it loads.
     import distributed
@@ -129,7 +129,7 @@ def _dask(engine: Engine) -> Iterator[Get]:
         cluster = distributed.LocalCluster(memory_limit=limit, **options)
     with cluster, distributed.Client(cluster) as client:
         client.wait_for_workers(options["n_workers"])
-        if not flags & {"stock", "gc"}:
+        if {"stock", "gc"}.isdisjoint(flags):
             gc.disable()
             client.run_on_scheduler(gc.disable)
             client.run(gc.freeze)

@@ -31,10 +31,10 @@ def footprints(root: int, *observers: int) -> Iterator[float]:
         yield total + sum((mapped | held).values())
 
 
-def _memory_devices() -> set[int]:
+def _memory_devices() -> list[int]:
     anonymous = os.memfd_create("probe")
     try:
-        return {os.fstat(anonymous).st_dev, os.stat("/dev/shm").st_dev}
+        return [os.fstat(anonymous).st_dev, os.stat("/dev/shm").st_dev]
     finally:
         os.close(anonymous)
 
@@ -46,7 +46,7 @@ def unshared(pid: int) -> int:
     return sizes["Pss:"] - sizes["Pss_Shmem:"]
 
 
-def _open_segments(pid: int, devices: set[int]) -> Iterator[tuple[Inode, int]]:
+def _open_segments(pid: int, devices: list[int]) -> Iterator[tuple[Inode, int]]:
     with os.scandir(f"/proc/{pid}/fd") as descriptors:
         for descriptor in descriptors:
             with suppress(OSError):
@@ -55,7 +55,7 @@ def _open_segments(pid: int, devices: set[int]) -> Iterator[tuple[Inode, int]]:
                     yield (file.st_dev, file.st_ino), 512 * file.st_blocks
 
 
-def _mapped_segments(pid: int, devices: set[int]) -> Iterator[tuple[Inode, int]]:
+def _mapped_segments(pid: int, devices: list[int]) -> Iterator[tuple[Inode, int]]:
     """A mapping outlives its descriptor. Such a segment counts in full, touched or not."""
     for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
         if "/memfd:" in line or "/dev/" in line:

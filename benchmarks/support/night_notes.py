@@ -82,7 +82,7 @@ class Night:
         began = min(start["time"] for start in notes["start"])
         for line in [*notes["job"], *notes["status"]]:
             line |= {
-                key: line[key] - began for key in ("time", "submitted", "answered") & line.keys()
+                key: line[key] - began for key in ("time", "submitted", "answered") if key in line
             }
         jobs = sorted(notes["job"], key=lambda job: job["answered"])
         seconds = jobs[-1]["answered"]

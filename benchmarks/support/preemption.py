@@ -64,7 +64,7 @@ class Preemption(Saboteur):
         end = time.monotonic() + NOTICE_SECONDS
         while staying := set(victims) & set(self.cluster.worker_pids):
             if self.over.wait(0.2) or time.monotonic() > end:
-                for pid in staying:
+                for pid in sorted(staying):
                     signal_tree(pid, signal.SIGKILL)
                 break
         self._replace(len(victims))

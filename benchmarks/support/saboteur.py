@@ -69,7 +69,7 @@ class Saboteur:
     def wave_with_notice(self) -> None:
         victims = self._strike(signal.SIGTERM, 0.25)
         self.over.wait(NOTICE_SECONDS)
-        for pid in set(victims) & set(live_workers(self.cluster)):
+        for pid in sorted(set(victims) & set(live_workers(self.cluster))):
             signal_tree(pid, signal.SIGKILL)
 
     def freeze(self) -> None:

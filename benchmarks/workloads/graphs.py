@@ -78,7 +78,7 @@ class Graph:
         for key, task in self.tasks.items():
             inputs = inputs_of(task)
             values[key] = mix(task[1], task[2], *[values[k] for k in inputs])
-            for k in set(inputs):
+            for k in dict.fromkeys(inputs):
                 if last_reader[k] is key:
                     del values[k]
         return [values[key] for key in self.outputs]

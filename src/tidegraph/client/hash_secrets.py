@@ -43,8 +43,12 @@ def doubt(own: Mapping[str, ModuleType]) -> str:
         texts |= _of_the_script(script)
     if unknown := [name for name, text in texts.items() if text is None]:
         return f"{unknown[0]}, whose source is not as it was run"
-    held = (k for named in spaces.values() for k, x in named.copy().items() if _is_a_set(x))
-    return _judged(tuple(filter(None, texts.values())), frozenset(map(str, held)))
+    held = set[str]()
+    for named in spaces.values():
+        held |= _sets_in(named)
+        libraries = (x for x in list(named.values()) if type(x) is ModuleType)
+        held.update(*map(_sets_of_library, libraries))
+    return _judged(tuple(filter(None, texts.values())), frozenset(held))
 
 
 @functools.lru_cache(1)
@@ -69,8 +73,13 @@ def is_edited(module: str) -> bool:
     return _texts.get(module, (None, ""))[1] is None
 
 
-def _is_a_set(value: Any) -> bool:
-    return issubclass(type(value), (set, frozenset))
+def _sets_in(named: dict[str, Any]) -> set[str]:
+    return {str(k) for k, x in named.copy().items() if issubclass(type(x), (set, frozenset))}
+
+
+@functools.lru_cache(1024)
+def _sets_of_library(module: ModuleType) -> set[str]:
+    return _sets_in(vars(module))
 
 
 def _text_of(name: str, named: dict[str, Any], module: ModuleType | None = None) -> Text | None:
