@@ -17,7 +17,7 @@ BLIND = [
     "def f(xs):\n seen: set[str] = set()\n for x in xs:\n  if x not in seen: seen.add(x)",
     "def f(a):\n if lacking := {'x', 'y'} - a.keys(): raise ValueError(f'lacks {lacking}')",
     "def f(a, b): return set(a).issubset(set(b).union({'c'}))",
-    "def f():\n names = set(RAW)\n return any(x.islower() for x in names)\ndef g(names): return names",
+    "def f():\n s = set(RAW)\n return any(x.islower() for x in s)\ndef g(s): return s",
     "class C:\n def __init__(self): self.a, self.b = [], set()\n def f(self): self.b |= {'x'}",
     "def f(x: set[str]) -> frozenset: return isinstance(x, (list, set))",
     "for month in {12, 1, 2}: pass",
@@ -159,20 +159,20 @@ def test_a_set_of_objects_is_lent_its_order_or_asks_for_a_reload(script):
 MODELS = {Model() for _ in range(12)}
 LISTED = list(MODELS)
 def pairs(): return list(set(MODELS)) == LISTED
-def closure(names=LISTED): return lambda: list(set(names))
-again = closure()
+def closure(h): return lambda: list(set(h().MODELS)) == h().LISTED
+again = closure(lambda: __import__(__name__))
 """
     text = """
         import edited, h
         pathlib.Path("edited.py").write_text("")
-        print(run(h.pairs))
+        print(run(h.pairs), run(h.again))
         for function in edited.pairs, edited.again:
             try:
                 run(function)
             except tidegraph.TidegraphError as error:
                 print("importlib.reload(edited)" in str(error))
     """
-    assert script(text, h=helper, edited=helper) == ["True"] * 3
+    assert script(text, h=helper, edited=helper) == ["True"] * 4
 
 
 @pytest.mark.slow

@@ -9,8 +9,6 @@ import contextlib
 import dis
 import functools
 import logging
-import os
-import struct
 import sys
 import threading
 import tokenize
@@ -26,7 +24,6 @@ from tidegraph.values import authors, unsent
 
 logger = logging.getLogger(__name__)
 
-_STAMPED: Final = struct.Struct("<4x3I")  # a ``.pyc`` file's flags, and its source's time and size
 _UNREADABLE: Final = OSError, SyntaxError, ValueError, RecursionError
 
 _texts: Final[dict[str, tuple[object, Text | None]]] = {}  # by module, with that import's spec
@@ -62,15 +59,10 @@ def _judged(texts: tuple[Text, ...], held: frozenset[str]) -> str:
     return found
 
 
-def note_imports(own: Mapping[str, ModuleType]) -> None:
-    """Before anything else compiles them, which would hide an edit."""
-    for name, module in own.items():
-        _text_of(name, ModuleType.__getattribute__(module, "__dict__"), module)
-
-
-def is_edited(module: str) -> bool:
-    """Between its import and the first graph that followed, or else it has no source."""
-    return _texts.get(module, (None, ""))[1] is None
+def is_edited(named: dict[str, Any]) -> bool:
+    """Of an own module's globals: whether its file was, before a graph first needed it."""
+    module = sys.modules.get(name := named["__name__"])
+    return _text_of(name, named, module) is None
 
 
 def _sets_in(named: dict[str, Any]) -> set[str]:
@@ -94,23 +86,13 @@ def _text_of(name: str, named: dict[str, Any], module: ModuleType | None = None)
 def _read(named: dict[str, Any], module: ModuleType | None) -> Text | None:
     if not (file := getattr(named.get("__spec__"), "origin", None) or named.get("__file__")):
         return Text("", "")  # a namespace package
-    if module and _has_outdated_bytecode(file, named.get("__cached__")):
-        return None
     with tokenize.open(file) as source:
         text = source.read()
     code = imports.code_of(module) if module else compile(text, file, "exec", dont_inherit=True)
     codes = unsent.codes_in(code) if code else []
     ran = {x for x in _code_in_use(named) if x.co_filename == file}
-    is_as_run = codes and ran.issubset(codes)
+    is_as_run = codes and ran.issubset(codes) and not (module and imports.was_edited(module))
     return Text(file, text, may_make_sets=any(map(_may_make, codes))) if is_as_run else None
-
-
-def _has_outdated_bytecode(file: str, cached: str | None) -> bool:
-    """Which the import had found up to date, or had written."""
-    with contextlib.suppress(OSError, struct.error), open(cached or "", "rb") as bytecode:
-        (flags, *stamp), now = _STAMPED.unpack(bytecode.read(_STAMPED.size)), os.stat(file)
-        return not flags and stamp != [int(x) % (1 << 32) for x in (now.st_mtime, now.st_size)]
-    return False
 
 
 def _code_in_use(named: dict[str, Any]) -> Iterator[CodeType]:

@@ -44,7 +44,7 @@ in_image: Callable[[str, int], Any] = lambda *_: None  # noqa: E731
 vet_module: Callable[[str], None] = lambda _: None  # noqa: E731
 """Set by an executor. Raises if no task may use the own module of this name."""
 
-code_for_tasks: Callable[[types.CodeType], types.CodeType] = lambda code: code  # noqa: E731
+code_for_tasks: Callable[[types.CodeType, Any], types.CodeType] = lambda code, _: code  # noqa: E731
 """Set by a client: see ``client.set_orders``."""
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
@@ -236,13 +236,14 @@ def attach(
     unsent.add_the_rest(function, sent, is_original=is_scripts or not is_value)
     if is_scripts:
         script, number = _SCRIPT, _number_of(function)
-        arguments = code_for_tasks(arguments[0]), *arguments[1:]
+        arguments = code_for_tasks(arguments[0], named), *arguments[1:]
     elif _SENT in named and departure.is_as_sent(function):
         script, _, known = named[_SENT]
         is_same = function in _copies and departure.is_unchanged([function])
         number = _copies[function][0] if is_same else 0
         stamps = {name: known[name] for name in sent if name in known}
     elif not is_value and named.get("__spec__") and authors.are_analysts(named):
+        arguments = code_for_tasks(arguments[0], named), *arguments[1:]
         return _make_inner, (named["__name__"], make, arguments), *reduced[2:]
     else:
         return reduced

@@ -166,9 +166,11 @@ class Tracer:
 
     def _give_secret(self, stop: Stop) -> None:
         """A Python that was built for old systems, as conda's is, reads the device instead."""
-        if self._secret_at:
-            secret, self.secret, address, self._secret_at = self.secret, b"", self._secret_at, 0
-            self.write(stop.thread, address, secret)
+        if address := self._secret_at:
+            self._secret_at = 0
+            if self._registers[self._machine.result] == len(self.secret):
+                secret, self.secret = self.secret, b""
+                self.write(stop.thread, address, secret)
         elif stop.number == self._machine.calls["getrandom"]:
             address, size = stop.arguments[:2]
             self._secret_at = address if size == len(self.secret) else 0

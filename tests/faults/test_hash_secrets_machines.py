@@ -1,0 +1,37 @@
+"""A script's hash secret, on machines that make it hard to give."""
+
+import sys
+
+import pytest
+
+from tests.faults.test_undoing_machines import WITHOUT_PTRACE
+from tidegraph import TaskError
+from tidegraph.client import hash_secrets
+
+# Then Python reads /dev/urandom, as it always does if it was built for old systems.
+WITHOUT_GETRANDOM = (
+    WITHOUT_PTRACE.replace("101", "318").replace("117", "278").replace("0x50001", "0x50026")
+)
+
+
+@pytest.fixture(autouse=True)
+def _doubted(monkeypatch):
+    if not sys.flags.hash_randomization:
+        pytest.skip("this process hashes as every executor does")
+    monkeypatch.setattr(hash_secrets, "doubt", lambda _: "this test")
+
+
+@pytest.mark.slow
+def test_a_python_that_reads_the_device_gets_it(rig):
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_GETRANDOM))
+    assert rig.client.get({"a": (lambda: hash("text"),)}, "a") == hash("text")
+
+
+@pytest.mark.slow
+def test_where_tracing_is_refused_the_task_raises_with_the_remedy(rig):
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    with pytest.raises(TaskError, match=r"order of a set.*cannot be traced.*PYTHONHASHSEED=0"):
+        rig.client.get({"a": (lambda: hash("text"),)}, "a")
+    assert rig.client.get({"a": (abs, -1)}, "a") == 1
