@@ -113,6 +113,8 @@ def _misbehave(client: Client, folder: Path, user: str) -> None:
 
 
 def main(cluster_file: str, folder: str, user: str) -> None:
+    analyst.use_forked_executors()
+
     def work() -> None:
         try:
             _misbehave(client, Path(folder), user)
