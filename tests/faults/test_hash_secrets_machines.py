@@ -34,4 +34,7 @@ def test_where_tracing_is_refused_the_task_raises_with_the_remedy(rig):
     rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
     with pytest.raises(TaskError, match=r"order of a set.*cannot be traced.*PYTHONHASHSEED=0"):
         rig.client.get({"a": (lambda: hash("text"),)}, "a")
-    assert rig.client.get({"a": (abs, -1)}, "a") == 1
+    known = {f"a{n}": (abs, -n) for n in range(2000)}  # which needs no secret, unless it has sets
+    assert rig.client.get(known, list(known)) == tuple(range(2000))
+    with pytest.raises(TaskError, match="order of a set"):
+        rig.client.get(known | {"b": (set, [*known])}, "b")

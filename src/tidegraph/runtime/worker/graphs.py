@@ -65,12 +65,17 @@ class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
         self.owner, self.borrows = preamble.owner, preamble.borrows
-        self.variant, self.is_kept = _variant_for(preamble), preamble.is_kept
+        self._variant, self.is_kept = _variant_for(preamble), preamble.is_kept
         self.submitted = clock() - preamble.age
         self.is_known = preamble.is_known
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``
         self.replicas: set[int] = set()
         self._bounds = array("q")  # the start and end of each run of assignments, ascending
+
+    def variant(self, cores: int) -> Variant:
+        """Known code shows no order of a set."""
+        secret = b"" if self.is_known else self._variant.hash_secret
+        return Variant(self._variant.prefix, cores, self._variant.is_bare, secret)
 
     def assigned(self, first: int, count: int) -> None:
         self._bounds.extend((first, first + count))

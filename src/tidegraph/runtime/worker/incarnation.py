@@ -416,7 +416,7 @@ class Incarnation:
         graph = self._graphs[execute.graph]
         slot = self._slots[execute.slot]
         self._batches[execute.slot] = execute
-        before, variant = slot.serving, graph.variant._replace(cores=execute.cores)
+        before, variant = slot.serving, graph.variant(execute.cores)
         about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
         slot.execute(execute, self._recipes, *about, graph.owner, graph.is_known)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
