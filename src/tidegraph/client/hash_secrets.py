@@ -43,7 +43,7 @@ def doubt(own: Mapping[str, ModuleType]) -> str:
     held = set[str]()
     for named in spaces.values():
         held |= _sets_in(named)
-        libraries = (x for x in list(named.values()) if type(x) is ModuleType)
+        libraries = (vars(x).get("__name__") for x in list(named.values()) if type(x) is ModuleType)
         held.update(*map(_sets_of_library, libraries))
     return _judged(tuple(filter(None, texts.values())), frozenset(held))
 
@@ -70,8 +70,8 @@ def _sets_in(named: dict[str, Any]) -> set[str]:
 
 
 @functools.lru_cache(1024)
-def _sets_of_library(module: ModuleType) -> set[str]:
-    return _sets_in(vars(module))
+def _sets_of_library(name: str) -> set[str]:
+    return _sets_in(getattr(sys.modules.get(name), "__dict__", {}))
 
 
 def _text_of(name: str, named: dict[str, Any], module: ModuleType | None = None) -> Text | None:
