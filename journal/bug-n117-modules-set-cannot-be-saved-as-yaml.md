@@ -17,3 +17,5 @@ Above 250 members it is still a subclass, since the table grows with their squar
 **Test.** `tests/bugs/analyst/a_modules_set_cannot_be_saved_as_yaml.py`, and `test_a_set_that_a_list_was_made_from_is_plain`, which is expected to fail with 300.
 
 **Cost.** With 20 members the table takes 64 kB and 3 ms to make, and `in` takes 0.25 µs. With 250 those are 4 MiB, 0.3 s and 5 µs.
+
+**Since.** A script whose own code could tell now has [its hash secret](hash-secret.md) in tasks, so its sets of text are plain at any size.

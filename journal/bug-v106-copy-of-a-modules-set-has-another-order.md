@@ -20,7 +20,7 @@ Three more faults of the same rule were found and fixed with it. A set in a clas
 
 **Still open** for a set that a library makes, and where the module kept no container of the members themselves.
 
-**Test.** `tests/bugs/analyst/copy_of_a_modules_set_has_another_order.py`, `test_a_set_that_a_task_makes_again_pairs_with_the_modules_list` and `test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it`. `test_a_set_that_a_library_makes_pairs_with_a_modules_list` is expected to fail.
+**Test.** `tests/bugs/analyst/copy_of_a_modules_set_has_another_order.py`, `test_a_set_that_a_task_makes_again_pairs_with_the_modules_list` and `test_a_set_of_numbers_keeps_the_order_that_its_import_gave_it`. `test_a_set_that_a_library_makes_pairs_with_a_modules_list` was expected to fail.
 
 **Cost.** Such a copy is sorted as it is made. Up to 64 members it gets a table of its own, since `pprint` and `joblib.hash` could tell the subclass that larger ones have. Modules that name such a global are compiled again in each executor.
 
@@ -35,3 +35,9 @@ By reading. None of this was built or measured.
 **I do see a way to make it right,** so I cannot say that the attempt failed. The spike that gives executors the script's secret reached all five forms, and was left for its cost. That cost assumes that every script whose modules make a set needs it. A set whose only uses are `in`, `len` and `sorted` lends no order, and the source can acquit those. If it cannot, the script gets the slower executors, so a needless doubt costs 3 s an executor and never an answer. Where tracing is refused, the remainder would stay. Whether that is bearable depends on how many scripts are left, which nobody has counted. Sets that hash by address would still need the lending.
 
 **The edited file can be told now.** `set_orders.following` knows when the source no longer compiles to the function, and then silently sends it as it is. It could refuse that function, and ask for a reload. That would refuse some right programs, but only those that are edited and not reloaded, and that make a set.
+
+## Since that verdict
+
+Both of its ways are built: see [the hash secret](hash-secret.md). Sets that a library makes, worked-out values, edited files and the script's own sets are now right, in `tests/client/test_hash_secrets.py`.
+
+**Still open** where the analyst's own source shows no set at all, and a library gives the order on both sides. `test_an_order_that_only_a_library_has_seen_is_the_same_in_tasks` is expected to fail. No independent tester has judged that remainder.

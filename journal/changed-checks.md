@@ -1928,6 +1928,13 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | Variables, partitions' ends, V83, V160, T190 and T211 | As strict, or stricter |
 | Compared mounts | The sixteen jobs are stricter. A doubted worker that serves nothing is weaker, as its row says. The tests with `--no-compare-mounts` no longer show the default |
 
+## The hash secret
+
+| Before | Now | Why |
+|---|---|---|
+| `test_a_set_that_a_library_makes_pairs_with_a_modules_list` is an expected failure | It must pass. V106 has a new expected failure for what remains | Stricter |
+| Clients within pytest, and those of chaos, get forked executors | They still do, since `tests/conftest.py` leaves this repository's modules unjudged, and chaos turns the judging off but for its script clients | Those modules show sets' orders, so hardly any test would have used the usual executors. No demand has changed |
+
 ## The manual
 
 | Check | Change |

@@ -52,7 +52,7 @@ They describe values to be matched, and hold no code. `old_modules` imports the 
 
 ## What remains
 
-- **V106, the order of sets.** The analyst's own code is compiled again to put a new set in a lent order, which the values show. Two ways to reach libraries' code were built as spikes, and tried on `set()`, `frozenset()`, a comprehension, `|` and `keys() &`:
+- **V106, the order of sets.** [The second attempt below is now used](hash-secret.md). The analyst's own code is compiled again to put a new set in a lent order, which the values show. Two ways to reach libraries' code were built as spikes, and tried on `set()`, `frozenset()`, a comprehension, `|` and `keys() &`:
 
   | Attempt | Forms reached | Cost on a busy machine | Why it is not used |
   |---|---|---|---|
