@@ -20,17 +20,26 @@ from typing import Any, Final
 
 from tidegraph.client.shown_orders import MAKERS, VIEWS, Text, first_doubt
 from tidegraph.graph.recipes import imports
-from tidegraph.values import authors, unsent
+from tidegraph.values import authors, set_tables, unsent
 
 logger = logging.getLogger(__name__)
 
 _UNREADABLE: Final = OSError, SyntaxError, ValueError, RecursionError
 
 _texts: Final[dict[str, tuple[object, Text | None]]] = {}  # by module, with that import's spec
+_doubted: Final[set[str]] = set()  # clients, for good: a list may outlast the code that made it
+
+
+def for_client(client: str, own: Mapping[str, ModuleType]) -> bytes:
+    """The secret, or nothing if every executor will do."""
+    if client not in _doubted and (place := doubt(own)):
+        logger.info("The order of a set may matter in %s, so tasks start more slowly", place)
+        _doubted.add(client)
+    return set_tables.hash_secret() if client in _doubted else b""
 
 
 def doubt(own: Mapping[str, ModuleType]) -> str:
-    """Where these modules or the script may show an order. Empty if every executor will do."""
+    """Where these modules or the script may show an order, if anywhere."""
     if not sys.flags.hash_randomization:
         return ""
     spaces = {name: ModuleType.__getattribute__(x, "__dict__") for name, x in own.items()}
@@ -51,12 +60,9 @@ def doubt(own: Mapping[str, ModuleType]) -> str:
 @functools.lru_cache(1)
 def _judged(texts: tuple[Text, ...], held: frozenset[str]) -> str:
     try:
-        found = first_doubt(list(texts), held)
+        return first_doubt(list(texts), held)
     except _UNREADABLE as error:
-        found = f"code that cannot be read ({error})"
-    if found:
-        logger.info("The order of a set may matter in %s, so tasks start more slowly", found)
-    return found
+        return f"code that cannot be read ({error})"
 
 
 def is_edited(named: dict[str, Any]) -> bool:
