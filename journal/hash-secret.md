@@ -15,7 +15,7 @@ A set of text is ordered by 24 bytes that Python draws as it starts. Executors h
 
 | Option | Result |
 |---|---|
-| The secret for every script | FORCED |
+| The secret for every script | `lab-night --total 1GB --users 8 --workers 1 --slots 4 --seed 1 --cold` on four cores took 20.7 s for 8.7, and its executors 52 processor seconds for 16. Small graphs waited up to 10.1 s for 2.4. One run each, with equal digests |
 | Judge only the code that an import runs | Misses `labels = helper.columns()` in the script, and the script's own sets. Not built |
 | Judge only the functions that something names | Misses computed names and spawned processes' targets. Not built |
 | Judge all own source | Chosen |
