@@ -1933,7 +1933,8 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | Before | Now | Why |
 |---|---|---|
 | `test_a_set_that_a_library_makes_pairs_with_a_modules_list` is an expected failure | It must pass. V106 has a new expected failure for what remains | Stricter |
-| Clients within pytest, and those of chaos, get forked executors | They still do, since `tests/conftest.py` leaves this repository's modules unjudged, and chaos turns the judging off but for its script clients | Those modules show sets' orders, so hardly any test would have used the usual executors. No demand has changed |
+| Clients within pytest get the usual executors | They still do, since `tests/conftest.py` leaves the modules of `tests`, `chaos` and `benchmarks` unjudged | Or a test's executors would depend on what other tests had imported. No demand has changed |
+| Chaos's clients get the usual executors | They get executors with their secret, since that package shows sets' orders | Nothing in chaos has changed |
 
 ## The manual
 
@@ -1995,3 +1996,11 @@ These changes have no row.
 Since that review, `failures.py` and `deadlines.py` are restored as it proposes, and the performance report's test has both endings. `follows_a_stop` exempts a kept job only for other clients. It still ignores a client that leaves after its cancellation. The simulator's quick tests pass with these, and the soak has not been run.
 
 `test_a_fork_server_is_replaced` kills each child of a worker, and failed when one had already ended. It now passes over such a child. What it demands afterwards is the same.
+
+## Libraries' variables, unsent globals and hooks
+
+| Before | Now | Why |
+|---|---|---|
+| `test_own_code_that_asks_for_another_raises`: comparing a withheld value with `'historical'` raises | Comparing it with its real value raises, and with `'historical'` gives the serial `False` | Its check proves that they differ, and pydantic-settings compares every value. As strict |
+| The expected failure of V183 | It must pass | A fix. Stricter |
+| V83's test of `is` passes on any error, and is expected to fail for a number that is held twice | The error must name the global, it has five more kinds of number, and all must pass | A fix. Stricter |
