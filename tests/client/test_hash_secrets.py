@@ -67,7 +67,7 @@ def unique(names): return list(set(names))
 BEGIN = """import dask, library, pathlib, sys, tidegraph
 client = tidegraph.Client(sys.argv[1])
 def run(function, *arguments): return client.submit(function, *arguments).result()
-def is_fresh(): return bool(sys.flags.hash_randomization)
+def has_secret(): return bool(sys.flags.hash_randomization)
 """
 
 
@@ -108,18 +108,19 @@ def test_tasks_have_the_order_that_a_module_has_lent_even_after_a_crash(script):
         print(run(position) == position(), run(crash_once) == position())
         print(dask.delayed(list)(dask.delayed(set)(h.RAW)).compute() == library.unique(h.RAW))
         print(run(lambda: subprocess.getoutput("echo $PYTHONHASHSEED")))
+        print(run(lambda: "fork_server" in " ".join(sys.orig_argv)))
     """
     helper = RAW + "NAMES = set(RAW)\nAT = list(NAMES).index('v7')"
-    assert script(text, h=helper) == ["True", "True", "True", "0"]
+    assert script(text, h=helper) == ["True", "True", "True", "0", "True"]
 
 
 @pytest.mark.slow
-def test_a_script_gets_fresh_pythons_only_once_its_code_may_show_an_order(script):
+def test_a_script_gets_its_secret_only_once_its_code_may_show_an_order(script):
     text = """
         import blind
-        print(run(is_fresh))
+        print(run(has_secret))
         import shown
-        print(run(is_fresh), run(library.unique, library.RAW) == shown.COLUMNS)
+        print(run(has_secret), run(library.unique, library.RAW) == shown.COLUMNS)
     """
     modules = {"blind": BLIND[0], "shown": "import library\nCOLUMNS = list(library.KNOWN)"}
     assert script(text, **modules) == ["False", "True", "True"]
@@ -136,9 +137,9 @@ def test_tasks_have_the_order_that_the_script_itself_has_seen(script, command):
 def test_a_notebooks_cells_are_read_with_their_magics(script):
     text = """
         _ih = ["", "1 +", "len(set(RAW))"]
-        print(run(is_fresh))
+        print(run(has_secret))
         _ih.append("get_ipython().run_cell_magic('time', '', 'list(set(RAW))')")
-        print(run(is_fresh))
+        print(run(has_secret))
     """
     assert script(text) == ["False", "True"]
 

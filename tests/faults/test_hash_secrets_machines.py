@@ -2,11 +2,13 @@
 
 import sys
 
+import dask
 import pytest
 
 from tests.faults.test_undoing_machines import WITHOUT_PTRACE
-from tidegraph import TaskError
+from tidegraph import Client, TaskError
 from tidegraph.client import hash_secrets
+from tidegraph.values.set_tables import hash_secret
 
 # Then Python reads /dev/urandom, as it always does if it was built for old systems.
 WITHOUT_GETRANDOM = (
@@ -38,3 +40,15 @@ def test_where_tracing_is_refused_the_task_raises_with_the_remedy(rig):
     assert rig.client.get(known, list(known)) == tuple(range(2000))
     with pytest.raises(TaskError, match="order of a set"):
         rig.client.get(known | {"b": (set, [*known])}, "b")
+
+
+@pytest.mark.slow
+def test_a_task_with_several_cores_has_it_and_another_client_does_not(rig, monkeypatch):
+    rig.start()
+    rig.add_worker("--slots", 2)
+    with dask.annotate(cores=2):
+        assert rig.client.submit(lambda: hash("text")).result() == hash("text")
+    assert rig.client.submit(lambda: hash("other")).result() == hash("other")
+    monkeypatch.setattr(hash_secrets, "doubt", lambda _: "")
+    with Client(rig.cluster_file) as other:
+        assert other.submit(lambda: hash_secret()).result() == bytes(24)

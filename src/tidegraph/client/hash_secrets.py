@@ -1,6 +1,6 @@
 """Decide whether this script's tasks need its hash secret, by which sets of text get their order.
 
-An executor that has it is a fresh Python, which must import its own libraries. So only a script
+Executors that have it cannot share the libraries that others have imported. So only a script
 whose own code may show the order of a set asks for such executors: see ``shown_orders``.
 """
 

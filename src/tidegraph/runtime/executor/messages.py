@@ -40,6 +40,11 @@ class Variant(NamedTuple):
     is_bare: bool = False  # the script has set a variable that a preloaded library reads on import
     hash_secret: bytes = b""  # as in ``Environment``. A ``Start`` has zeros in its place
 
+    @property
+    def is_forked(self) -> bool:
+        """It needs no fresh Python, if its fork server has its secret."""
+        return self._replace(hash_secret=b"") == USUAL
+
 
 USUAL: Final = Variant()
 

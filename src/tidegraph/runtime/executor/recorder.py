@@ -70,11 +70,10 @@ from tidegraph.runtime.executor.recording import (
 from tidegraph.runtime.executor.run_log import Call, Plan, RunLog, Written
 from tidegraph.runtime.executor.sights import Sights
 from tidegraph.runtime.executor.system_calls import NO_FOLLOW, WRITING, Kind
-from tidegraph.runtime.executor.tracing import Stop, Tracer
+from tidegraph.runtime.executor.tracing import SET_TRACER, Stop, Tracer
 from tidegraph.runtime.executor.unseen_paths import Reads
 
 _SAME_PARENT: Final = 0x8000  # CLONE_PARENT
-_SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
 _SET_NAME: Final = 15
 _OURS: Final = HOME.encode()
 _BYTECODE: Final = b"/__pycache__/"  # the interpreter's own, which it checks and makes again
@@ -102,7 +101,7 @@ def start(descriptors: Descriptors) -> int:
     if (pid := int(ctypes.PyDLL(None).syscall(*words))) == 0:
         _serve(executor, descriptors, awaited, writer)
     with contextlib.suppress(OSError):
-        kernel.call("prctl", _SET_TRACER, pid, 0, 0, 0)
+        kernel.call("prctl", SET_TRACER, pid, 0, 0, 0)
     for descriptor in (signed, awaited, writer, descriptors.recorder):
         os.close(descriptor)
     with open(reader) as pipe:

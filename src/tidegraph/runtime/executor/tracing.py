@@ -13,7 +13,9 @@ from typing import Final
 from tidegraph import kernel
 from tidegraph.runtime.executor import system_calls
 
-_CONTINUE, _TO_NEXT_CALL = 7, 24
+SET_TRACER: Final = 0x59616D61  # of ``prctl``, where Yama is on
+
+_CONTINUE, _DETACH, _TO_NEXT_CALL = 7, 17, 24
 _GET_REGISTERS, _SET_REGISTERS = 0x4204, 0x4205
 _EVENT_MESSAGE, _SEIZE, _LISTEN = 0x4201, 0x4206, 0x4208
 _OPTIONS: Final = 0x10009F  # tell calls from signals, follow all descendants, which end with us
@@ -67,6 +69,7 @@ class Tracer:
         self._message = ctypes.c_ulong()
         self.secret = b""  # which the first process gets when it next draws as many random bytes
         self._secret_at = 0  # once it is in that call
+        self._unfollowed = _CONTINUE
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         kernel.call("ptrace", _SEIZE, process, 0, _OPTIONS)
 
@@ -83,6 +86,12 @@ class Tracer:
                 self._ended(thread, status)
             elif stop := self._stopped(thread, status >> 16, os.WSTOPSIG(status)):
                 stops.append(stop)
+
+    def give_and_leave(self, secret: bytes) -> None:
+        """For a process that has no filter and one thread, and is about to become a new Python."""
+        self.secret, self._unfollowed = secret, _DETACH
+        while self.secret and os.WIFSTOPPED(status := os.waitpid(self._process, _ALL_CHILDREN)[1]):
+            self._stopped(self._process, status >> 16, os.WSTOPSIG(status))
 
     def release(self, stop: Stop, *, follow: bool = False) -> None:
         """If it is followed, it stops next as that call returns, or else as the next one does."""
@@ -198,7 +207,7 @@ class Tracer:
 
     def _resume(self, thread: int, number: int = 0) -> None:
         is_followed = thread in self._followed or (self.secret and thread == self._process)
-        _ptrace(_TO_NEXT_CALL if is_followed else _CONTINUE, thread, 0, number)
+        _ptrace(_TO_NEXT_CALL if is_followed else self._unfollowed, thread, 0, number)
 
     def _ended(self, thread: int, status: int) -> None:
         if thread == self._process:

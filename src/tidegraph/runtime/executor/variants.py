@@ -7,7 +7,7 @@ into it. It runs the worker's copy of Tidegraph, so that both ends of the socket
 The fork server's libraries have one thread, and numba's limit cannot be raised once it is loaded.
 So a task with several cores has a Python that was started with that many, as in a serial run.
 Likewise a script gets one if it has set a variable that those libraries read as they are imported.
-So does a script whose tasks need its hash secret, since a Python draws that once, as it starts.
+A Python draws its hash secret as it starts, so the recorder gives a fresh one the script's.
 """
 
 import importlib
@@ -55,18 +55,24 @@ _ACTIVATE: Final = """for f in "$CONDA_PREFIX"/etc/conda/activate.d/*.sh; do
 """
 
 
-def become(start: Start, descriptors: Descriptors) -> NoReturn:
+def enter(start: Start, descriptors: Descriptors) -> None:
     """It is ``Ready`` twice. After the first time, a failure is the environment's fault."""
-    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # until it has handlers again
     if size := len(start.variant.hash_secret):
         with socket.socket(fileno=os.dup(descriptors.socket)) as worker:
             variant = start.variant._replace(hash_secret=worker.recv(size, socket.MSG_WAITALL))
         start = msgspec.structs.replace(start, variant=variant)
+    os.write(descriptors.socket, MARK + pack(msgspec.msgpack.Encoder(), start.ready or Ready()))
+    os.environ["PYTHONHASHSEED"] = "0"  # for tasks' programs, which a secret's fork server lacks
+    if not (start.variant.is_forked and start.variant.hash_secret == hash_secret()):
+        _become(start, descriptors)
+
+
+def _become(start: Start, descriptors: Descriptors) -> NoReturn:
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # until it has handlers again
     with open(order := kernel.memfd_create("tidegraph-start"), "wb", closefd=False) as file:
         file.write(msgspec.msgpack.encode((start, descriptors)))
     for fd in (order, descriptors.socket, descriptors.journal, descriptors.lifeline):
         os.set_inheritable(fd, True)
-    os.write(descriptors.socket, MARK + pack(msgspec.msgpack.Encoder(), start.ready or Ready()))
     prefix, cores, _, secret = start.variant
     if cores > 1:
         os.environ.update(dict.fromkeys(THREAD_LIMITS, str(cores)), MKL_DYNAMIC="FALSE")

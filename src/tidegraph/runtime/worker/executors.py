@@ -62,6 +62,7 @@ from tidegraph.runtime.worker.kernels import Kernels
 from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
 from tidegraph.runtime.worker.own_mounts import Comparison
 from tidegraph.runtime.worker.recorders import RecorderLink
+from tidegraph.runtime.worker.secret_servers import SecretServers
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
 from tidegraph.runtime.worker.warming import Script
 from tidegraph.values import hot_keys
@@ -120,7 +121,14 @@ class Holder(Protocol):
 class Executor:
     """One process and its journal, which no other executor ever sees."""
 
-    def __init__(self, pool: "ExecutorPool", holder: Holder, variant: Variant = USUAL) -> None:
+    def __init__(
+        self,
+        pool: "ExecutorPool",
+        holder: Holder,
+        variant: Variant = USUAL,
+        server: ForkServer | None = None,
+    ) -> None:
+        self.server = server or pool.server
         self.client = NO_CLIENT
         self.variant = variant
         self._view = pool.mounts.now()  # a confined one keeps the mounts that it began with
@@ -147,8 +155,8 @@ class Executor:
         self._graphs: set[int] = set()
         self._allowance = Allowance()
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self.handover.pin)
-        self.libraries = pool.server.libraries
-        self._inherited: int | None = None if variant == USUAL else 0
+        self.libraries = self.server.libraries
+        self._inherited: int | None = None if variant.is_forked else 0
         self._idle_size = 0.0, 0  # when it was read, and the bytes
         self.journal = Journal.create()
         name = f"{pool.folder}/tidegraph-shipped-{secrets.token_hex(8)}"
@@ -159,11 +167,11 @@ class Executor:
             undoing.callback(link.close)
             blank = variant._replace(hash_secret=bytes(len(variant.hash_secret)))
             start = msgspec.structs.replace(pool.start, variant=blank, shipped=self._shipped)
-            fork, ends = functools.partial(pool.server.fork, start), link.far_end.fileno()
+            fork, ends = functools.partial(self.server.fork, start), link.far_end.fileno()
             self.child = Child(self.journal.fd, ends, fork, self._received, self._wrote, self._gone)
             undoing.pop_all()
         link.far_end.close()
-        if variant.hash_secret:  # not through the fork server, of which others get copies
+        if variant.hash_secret:  # not through a fork server, of which others may get copies
             self.child.send(variant.hash_secret)
 
     @property
@@ -218,11 +226,11 @@ class Executor:
 
     def private_bytes(self) -> int:
         """With those of its subprocesses."""
-        if not self.child.pid or not (self.ready or self.variant == USUAL):
+        if not self.child.pid or not (self.ready or self.variant.is_forked):
             return 0
         resident = private_bytes(self.child.pid)
         if self._inherited is None:  # not before the fork, for which the server may import a lot
-            self._inherited = min(resident, self._pool.server.private_bytes())
+            self._inherited = min(resident, self.server.private_bytes())
         is_active = self.is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
         others += _RECORDER_BYTES * bool(self.child.recorder)
@@ -289,7 +297,7 @@ class Executor:
         elif isinstance(message, Look):
             self._ask_others(message)
         elif isinstance(message, WantKernel):
-            if self._pool.server.libraries:
+            if self.server.libraries:
                 self.awaits_blob = True
                 self._pool.kernels.get(message.description, self._give)
             else:
@@ -448,6 +456,8 @@ class ExecutorPool:
         self._is_dense = slots > max(affordable, _FEW_SLOTS)
         self._scripts: dict[int, Script] = {}  # by client
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
+        self.secret_servers = SecretServers(self._has_room and policy.can_work_apart)
+        self._named: dict[int, set[str]] = {}  # the libraries that each client has needed
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
         self.mounts = Comparison(spill_dir, lambda _: None)
         self.has_folders: Callable[[], bool] = lambda: True  # as in ``SharedFolders.check``
@@ -458,7 +468,10 @@ class ExecutorPool:
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
         self._census = Census(
-            lambda: [self.server.pid, *self.pids(), *(x.child.recorder for x in self._living)]
+            lambda: [
+                *(self.server.pid, *self.secret_servers.pids, *self.pids()),
+                *(x.child.recorder for x in self._living),
+            ]
         )
         self.descendants = Descendants(lambda: [executor.child.pid for executor in self._living])
         self._orphans_bytes = int(_ORPHANS_SHARE * memory_limit)
@@ -478,7 +491,12 @@ class ExecutorPool:
             executor.child.kill()  # a new one has more imported
             executor = None
         if executor is None:
-            executor = Executor(self, self, variant)
+            server = None
+            if variant.hash_secret and variant.is_forked:
+                server = self.secret_servers.get(
+                    variant.hash_secret, self._named.get(client, set())
+                )
+            executor = Executor(self, self, variant, server)
             self._living.add(executor)
         executor.client, executor.holder = client, holder
         return executor
@@ -493,6 +511,7 @@ class ExecutorPool:
             with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
                 named = unpack_preamble(preamble.data)[1].libraries.split()
                 self.server.anticipate(set(named), self._is_dense)
+                self._named.setdefault(client, set()).update(named)
                 if len(self._scripts) > 1 and "xarray" in named:  # without waiting for the imports
                     self.kernels.compile_ahead()
 
@@ -502,6 +521,7 @@ class ExecutorPool:
         self.server.note_imports(news.libraries)
         if script := self._scripts.get(executor.client):
             script.note(news)
+            self._named.setdefault(executor.client, set()).update(news.libraries)
         elif executor.client == NEXT_SCRIPT:
             executor.end_batch()  # so it rests, and is measured
 
@@ -529,6 +549,7 @@ class ExecutorPool:
         """Descriptors or processes have run short, so give up those that are merely handy."""
         while self._idle:
             self._evict()
+        self._end_a_server()
         self.segments.trim()
 
     def drop_graph(self, graph: int) -> None:
@@ -550,6 +571,7 @@ class ExecutorPool:
             executor.retired = True
         for idle in [executor for executor in self._idle if executor.client == client]:
             self._evict(idle)
+        self._named.pop(client, None)
         if script := self._scripts.pop(client, None):
             busy = sum(e.is_busy or not e.resting for e in self._living if not e.retired)
             with contextlib.suppress(OSError):
@@ -614,6 +636,7 @@ class ExecutorPool:
             executor.child.check()
             executor.rest_if_due(now)
         self._end_disused(now)
+        self.secret_servers.tick(now, {e.server for e in self._living})
         changed = [e for e in self._living if e.measured_at < e.worked_at]
         due = now - _MEASURE_SECONDS
         if changed := [e for e in changed if e.holder is self or e.resting or e.measured_at < due]:
@@ -634,12 +657,24 @@ class ExecutorPool:
             for executor in sorted(cheap, key=latest.__contains__)[:-most]:
                 self._evict(executor)
 
+    def _end_a_server(self) -> None:
+        """With its executors, which share its memory. So only if they are all idle."""
+        needed = {e.server for e in self._living if e.holder is not self or not e.ready}
+        ended = self.secret_servers.end_one(needed)
+        for executor in [e for e in self._idle if e.server is ended]:
+            self._evict(executor)
+
+    def servers_bytes(self) -> int:
+        return self.server.private_bytes() + self.secret_servers.private_bytes()
+
     def shrink_to(self, budget: int, room: int = 0) -> int:
         """End idle executors until the rest fit in this many bytes, and say what they take.
 
         Those with a graph open may fill ``room``, if that is more. They are only waiting for their
         turn, and one that is ended may spend every turn on compiling the same functions again.
         """
+        if room < 0:
+            self._end_a_server()
         now = clock()
         sizes = {executor: executor.idle_bytes(now) for executor in self._idle}
         total = sum(sizes.values())
@@ -662,12 +697,14 @@ class ExecutorPool:
         if not self._living:
             self._emptied.set()
         self.server.close()
+        self.secret_servers.close()
         self.kernels.close()
         return self._wait_closed()
 
     async def _wait_closed(self) -> None:
         await self._emptied.wait()
         await self.server.wait_closed()
+        await self.secret_servers.wait_closed()
 
     def forget(self, executor: Executor) -> None:
         self.descendants.executor_ended(executor.child.pid, self._orphans_bytes)

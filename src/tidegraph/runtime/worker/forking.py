@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 
 _PROGRAM: Final = "tidegraph.runtime.executor.fork_server"
+_WITH_SECRET: Final = "tidegraph.runtime.executor.secret_start"
 
 
 def executor_environment() -> dict[str, str]:
@@ -70,14 +71,16 @@ def inherit_server(pid: int, fd: int) -> None:
     _inherited.append((_Inherited(pid), near_end))
 
 
-def _start_server() -> _Server:
-    if _inherited:
+def _start_server(secret: bytes) -> _Server:
+    if _inherited and not secret:
         return _inherited.pop()
     near_end, far_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
     with far_end:
         try:
+            if secret:
+                near_end.send(secret)
             process = subprocess.Popen(
-                python_command(_PROGRAM, far_end.fileno()),
+                python_command(_WITH_SECRET if secret else _PROGRAM, far_end.fileno()),
                 stdin=subprocess.DEVNULL,
                 pass_fds=[far_end.fileno()],
                 env=executor_environment(),
@@ -109,13 +112,14 @@ class ForkServer:
     for itself, which takes as long, and leaves it too large to be kept for its client's next turn.
     """
 
-    def __init__(self, preload: bool, popular: Iterable[str] = ()) -> None:
+    def __init__(self, preload: bool, popular: Iterable[str] = (), secret: bytes = b"") -> None:
+        self.secret = secret  # see ``secret_servers``
         self._preloadable = frozenset(PRELOADABLE if preload else ())
         self._imported = self._preloadable.intersection(popular)
         self.libraries = self._imported  # what an executor that is forked now will have
         self._clients: set[int] = set()  # no more than two
         self._deaths = 0
-        self._process, self._socket = _start_server()
+        self._process, self._socket = _start_server(secret)
 
     @property
     def pid(self) -> int:
@@ -133,7 +137,7 @@ class ForkServer:
                 logger.warning("Preloading libraries crashed or started a thread, and is now off")
                 self.libraries = self._preloadable = self._imported = frozenset()
             ended = self._socket
-            self._process, self._socket = _start_server()
+            self._process, self._socket = _start_server(self.secret)
             ended.close()
             self._request(start, descriptors)
 
@@ -168,6 +172,9 @@ class ForkServer:
         self._process.kill()
         self._socket.close()
 
+    def has_ended(self) -> bool:
+        return self._process.poll() is not None
+
     async def wait_closed(self) -> None:
-        while self._process.poll() is None:
+        while not self.has_ended():
             await asyncio.sleep(0.002)

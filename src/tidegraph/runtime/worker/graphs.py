@@ -56,7 +56,7 @@ def _variant_for(preamble: Preamble) -> Variant:
         entries = (environment := unpack_preamble(preamble.data)[1]).variables
         variables = surroundings.unlisted(x for x in entries if x.startswith(READ_ON_IMPORT))
         is_bare = any(os.environ.get(name) != value for name, value in variables.items())
-        secret = environment.hash_secret[:SECRET_BYTES]
+        secret = environment.hash_secret if len(environment.hash_secret) == SECRET_BYTES else b""
         return Variant(preamble.prefix, 1, is_bare and not preamble.prefix, secret)
     return Variant(preamble.prefix)
 

@@ -768,7 +768,7 @@ class Incarnation:
         own = max(private_bytes(os.getpid()) - self._store.heap_bytes - self._remains.heap_bytes, 0)
         spares = self._store.pool.idle_bytes + sum([slot.spare_bytes() for slot in self._slots])
         executors = [slot.private_bytes() for slot in self._slots]
-        overhead = own + spares + self._executors.server.private_bytes()
+        overhead = own + spares + self._executors.servers_bytes()
         held = overhead + self._blobs.segment_bytes() + self._core.core.stored
         if held + sum(executors) > self._limit:
             self._blobs.shed()
