@@ -276,7 +276,7 @@ def test_a_restarted_scheduler_does_not_uncover_its_file_to_a_lingering_process(
         "while not os.path.exists('go'): time.sleep(0.05)\n"
         "open('seen', 'w').write(str(os.path.isfile('cluster.json')) + ' ')"
     )
-    with started(tmp_path, within=(sys.executable, "-c", WITHOUT_PTRACE)) as lab:
+    with started(tmp_path, "--read-only=/", within=(sys.executable, "-c", WITHOUT_PTRACE)) as lab:
         options = {"cwd": tmp_path, "start_new_session": True}
         lingerer = psutil.Process(
             lab.attack(lambda: subprocess.Popen([sys.executable, "-c", script], **options).pid)

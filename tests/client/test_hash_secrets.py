@@ -36,6 +36,8 @@ SHOWN = [
     "X = ','.join(a.keys() & b)",
     "view = a.keys()\nX = [*(view - b)]",
     "X = set(RAW).pop()",
+    "X = sorted((x, rng.random()) for x in set(RAW))",
+    "X = len({(x, next(counter)) for x in set(RAW)})",
     "X = f'{set(RAW)}'",
     "first, second = set(RAW)",
     "counter.update(set(RAW))",

@@ -125,6 +125,8 @@ def _passed_to(texts: list[Text], text: Text, node: Any) -> _Places | None:
             return [] if all(x.arg in ("reverse", "default") for x in keywords) else None
         case ast.Attribute(_, name) if getattr(outer, "func", None) is parent:
             return [(text, outer)] if name in DERIVING else [] if name in _BLIND_METHODS else None
+        case ast.comprehension(target, source) if source is node and _may_act(outer, target, node):
+            return None
         case ast.comprehension(_, source) if source is not node or type(outer) is ast.SetComp:
             return []
         case ast.comprehension() if type(text.parents[outer]) is ast.Call:
@@ -146,6 +148,14 @@ def _passed_to(texts: list[Text], text: Text, node: Any) -> _Places | None:
                 ):
                     return _reads(texts, text, targets[items.index(node) :][:1])
     return None
+
+
+def _may_act(loop: Any, member: ast.expr, source: ast.AST) -> bool:
+    """A call for each member may count or draw, unless it is a method of that member."""
+    inside = set(ast.walk(loop)).difference(ast.walk(source))
+    receivers = (getattr(x.func, "value", x) for x in inside if isinstance(x, ast.Call))
+    acts = any(getattr(x, "id", 0) != getattr(member, "id", 1) for x in receivers)
+    return acts or ast.NamedExpr in map(type, inside)
 
 
 def _reads(texts: list[Text], text: Text, targets: list[Any]) -> _Places | None:
