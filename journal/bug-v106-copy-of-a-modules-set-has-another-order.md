@@ -40,4 +40,7 @@ By reading. None of this was built or measured.
 
 Both of its ways are built: see [the hash secret](hash-secret.md). Sets that a library makes, worked-out values, edited files and the script's own sets are now right, in `tests/client/test_hash_secrets.py`.
 
-**Still open** where the analyst's own source shows no set at all, and a library gives the order on both sides. `test_an_order_that_only_a_library_has_seen_is_the_same_in_tasks` is expected to fail. No independent tester has judged that remainder.
+**Still open** where the analyst's own source shows no set at all, and a library gives the order on both sides. `test_an_order_that_only_a_library_has_seen_is_the_same_in_tasks` is expected to fail.
+
+A second independent tester, by reading, found no way to tell that remainder from a right program. They saw two ways to make it right, at a cost in time: judging the source of little-known installed libraries too, and giving the secret to every graph that is not of known code. The first is not built, and the second [is measured](hash-secret.md#options).
+They also found that a comprehension over a set was acquitted though it drew a number for each member. That is now a doubt.

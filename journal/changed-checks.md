@@ -1935,6 +1935,7 @@ That covered the main files that the rows name, chaos and the outside checker. I
 | `test_a_set_that_a_library_makes_pairs_with_a_modules_list` is an expected failure | It must pass. V106 has a new expected failure for what remains | Stricter |
 | Clients within pytest get the usual executors | They still do, since `tests/conftest.py` leaves the modules of `tests`, `chaos` and `benchmarks` unjudged | Or a test's executors would depend on what other tests had imported. No demand has changed |
 | Chaos's clients get the usual executors | They get executors with their secret, since that package shows sets' orders | Nothing in chaos has changed |
+| The benchmarks' `saboteur.py` and `preemption.py` kill the workers that outstay a notice in a set's order, and `tests/bugs/kit` lists logs so | In sorted order | Or their clients would be doubted. The same workers are killed at the same moment |
 
 ## The manual
 
