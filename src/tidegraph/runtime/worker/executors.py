@@ -671,11 +671,13 @@ class ExecutorPool:
                 self._evict(executor)
 
     def _end_a_server(self) -> None:
-        """With its executors, which share its memory. So only if they are all idle."""
-        needed = {e.server for e in self._living if e.holder is not self or not e.ready}
+        """With its executors, which share its memory. So only if none of them is busy."""
+        needed = {e.server for e in self._living if e.is_busy or not e.ready}
         ended = self.secret_servers.end_one(needed)
-        for executor in [e for e in self._idle if e.server is ended]:
-            self._evict(executor)
+        for executor in [e for e in self._living if e.server is ended]:
+            executor.retired = True  # so a slot that holds it takes another
+            if executor in self._idle:
+                self._evict(executor)
 
     def servers_bytes(self) -> int:
         return self.server.private_bytes() + self.secret_servers.private_bytes()
@@ -688,6 +690,7 @@ class ExecutorPool:
         """
         if room < 0:
             self._end_a_server()
+        room -= self.secret_servers.private_bytes()  # which keep the imports for them instead
         now = clock()
         sizes = {executor: executor.idle_bytes(now) for executor in self._idle}
         total = sum(sizes.values())
