@@ -38,7 +38,7 @@ By reading. None of this was built or measured.
 
 ## Since that verdict
 
-Both of its ways are built: see [the hash secret](hash-secret.md). Sets that a library makes, worked-out values, edited files and the script's own sets are now right, in `tests/client/test_hash_secrets.py`.
+Both of its ways are built: see [the hash secret](hash-secret.md), with which chaos does not yet pass. Sets that a library makes, worked-out values, edited files and the script's own sets are now right, in `tests/client/test_hash_secrets.py`.
 
 **Still open** where the analyst's own source shows no set at all, and a library gives the order on both sides. `test_an_order_that_only_a_library_has_seen_is_the_same_in_tasks` is expected to fail.
 

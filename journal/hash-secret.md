@@ -1,5 +1,7 @@
 # Giving tasks the script's hash secret
 
+**This is not finished: chaos fails with it.** See [what is left](#what-is-left-before-it-can-be-merged).
+
 ## The problem
 
 A set of text is ordered by 24 bytes that Python draws as it starts. Executors have zeros, so a list that a script or a module has made from a set did not match an equal set in a task ([V106](bug-v106-copy-of-a-modules-set-has-another-order.md)). Lending the order reached only sets that the analyst's own code makes, and only where a list of the very members showed it.
@@ -7,21 +9,23 @@ A set of text is ordered by 24 bytes that Python draws as it starts. Executors h
 ## The design
 
 - **The client reads its own source, only to acquit** (`client/shown_orders.py`). It follows each set through variables, attributes and operators, by name and across files. If every use is blind to order, the script keeps the usual executors. Any other use, or source that is missing or edited, is a doubt.
-- **A doubted script's graphs carry its secret.** Their executors become fresh Pythons, as for an own environment. The recorder, which traces each already, follows the new Python until it draws 24 bytes, and overwrites them. The new Python checks that it has them, and otherwise its task raises.
+- **A doubted script's graphs carry its secret.** Each worker starts a fork server for it. A tracer follows that new Python until it draws 24 bytes, and overwrites them. For an own environment or several cores, the executor's recorder does the same. Each executor checks that it has them, and otherwise its task raises.
 - **Graphs of known code do without,** unless they hold a set. So a doubted script's plain xarray graphs keep the shared libraries.
-- The secret goes over the executor's own socket, after it is confined. The fork server, whose memory other users' executors inherit, never has it.
+- The secret goes over the executor's own socket, after it is confined. The usual fork server, whose memory other users' executors inherit, never has it.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| The secret for every script | `lab-night --total 1GB --users 8 --workers 1 --slots 4 --seed 1 --cold` on four cores took 20.7 s for 8.7, and its executors 52 processor seconds for 16. Small graphs waited up to 10.1 s for 2.4. One run each, with equal digests |
+| The secret for every script | `lab-night --total 1GB --users 8 --workers 1 --slots 4 --seed 1 --cold` on four cores took 20.7 s for 8.7, and its executors 52 processor seconds for 16. Small graphs waited up to 10.1 s for 2.4. One run each, with equal digests. That was with a fresh Python for each executor, and it has not been measured with the servers |
 | Judge only the code that an import runs | Misses `labels = helper.columns()` in the script, and the script's own sets. Not built |
 | Judge only the functions that something names | Misses computed names and spawned processes' targets. Not built |
 | Judge all own source | Chosen |
 | Also doubt a list whose order looks like a set's | Built as a spike: see below |
 | Answer only `getrandom`, as the first spike did | A Python that was built for old systems reads `/dev/urandom` instead. Both are followed now. The first draft of that wrote into a call that had failed |
-| A fork server for each doubted client on each worker | Would pay the imports once a worker, and not once a slot. Not built: each child would need a confinement and a recorder of its own, from a parent that is confined already. It is the next step if many scripts are doubted |
+| A fresh Python for each executor | Built first. Each slot, death and eviction pays the imports again |
+| A fork server for each secret on each worker | Chosen. One user on 8 slots, with xarray and a function of their own, two alternated runs: the first `compute` took 2.42 and 2.28 s for 2.15 and 1.98, later ones 0.24 s in both, and all processes had 766 MB for 674 |
+| Judge little-known installed libraries too | An independent tester's idea, which would close the likeliest remainder. Not built |
 
 ## How many are doubted
 
@@ -36,9 +40,26 @@ Each file was judged alone, so a script with several modules is doubted more oft
 | xclim, flox and numbagg, without tests | 123 | 18 |
 | xarray, without tests | 123 | 45 |
 
-None of `lab-night`'s analysts was doubted. Other benchmarks' clients import the harness, whose sets of pids and flags would have been. Eight of those ten files now use lists or `sorted`. Most such doubts are needless, since source does not show that a set holds only numbers.
+These counts are from before a call for each member became a doubt. None of `lab-night`'s analysts was doubted. Other benchmarks' clients import the harness, whose sets of pids and flags would have been. Eight of those ten files now use lists or `sorted`. Most such doubts are needless, since source does not show that a set holds only numbers.
 
 Judging 15 modules took 40 to 50 ms of processor at a script's first graph, and 0.4 ms at later ones. A small graph of known code is not judged.
+
+## What is left before it can be merged
+
+Chaos's own package shows sets' orders, so all its clients are doubted. Every answer was right in three runs with seed 1, but each broke promise 4. The machine was shared, and none had a control without the secret.
+
+| Design | Run | What broke |
+|---|---|---|
+| Fresh Pythons, with the judging on only for one script client | Four cores, 4 workers, 20 faults | 4b: a `map` of 3,000 calls took 89 s. [One took 67 s](own-environments.md) on four cores before |
+| Servers | CI's command, on six cores | 4a: a worker had no task for 58 s. The worst recovery was 58.5 s |
+| The same, with servers counted against idle executors' room, and not kept by idle slots | The same | 4b: a persisted graph took 69 s. Not analysed |
+
+In the second, a worker of 1 GB had 490 to 700 MB of overhead, with a server for each client. Above 60% it spills all the time. Its disk fell 2.4 s behind, and the scheduler isolated it as slow.
+
+1. Run chaos beside a control on a quiet machine, and find where the 69 s went. After each death of a worker, every client starts two Pythons there before its first task, and fewer idle executors are now kept.
+2. Doubt fewer graphs: only those whose own reachable code, or an unknown library, may make a set. Or start a server from one Python, and not two.
+3. Test the eviction of servers, which only chaos has exercised. Run on Python 3.11, a conda Python, an own environment and ARM64.
+4. Measure the night of sixty users, with none, some and all of them doubted.
 
 ## What remains
 
