@@ -7,6 +7,7 @@ Run ``python -m benchmarks.parts.night_placement --help``.
 from array import array
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 import click
 import numpy as np
@@ -73,8 +74,7 @@ class _Job(Graph):
         return submit, list(self._compiled.structure(graph))
 
 
-def _job(scenario: Scenario, user: int) -> Graph:
-    total = _BYTES_PER_MACHINE * scenario.workers
+def _job(total: int, scenario: Scenario, user: int) -> Graph:
     job, chunks, _, steps = deal(scenario.users, total, [32 * 10**6, 4 * 10**6], _MAP)[user]
     if job != "rechunk":
         return _Job(job, chunks, steps, [scenario.seed, user])
@@ -84,19 +84,26 @@ def _job(scenario: Scenario, user: int) -> Graph:
     return graph
 
 
-def play(scenario: Scenario) -> Report:
-    return simulate(scenario, _job)
+def play(total: int, scenario: Scenario) -> Report:
+    return simulate(scenario, partial(_job, total))
 
 
 @click.command(context_settings={"show_default": True})
-@options.one("--machines", int, "14", "Each has 25 GB of the data.")
+@options.one("--machines", int, "14", "Each has eight slots.")
+@click.option("--total", type=options.size, help="Of the data. Default: 25 GB a machine.")
+@options.one("--link", options.size, "400MB", "Bytes a second that a machine sends.")
+@options.one("--task-us", float, "2", "The scheduler's cost for each task that a message lists.")
 @options.one("--seeds", int, "4", "Runs, all at once.")
 @options.one("--lost", float, "0", "The share of the machines that are destroyed midway.")
-def main(machines: int, seeds: int, lost: float) -> None:
-    night = replace(_MACHINES, workers=machines, waves=((0.7, lost),), fault="silence")
+def main(
+    machines: int, total: int | None, link: int, task_us: float, seeds: int, lost: float
+) -> None:
+    night = replace(_MACHINES, workers=machines, link_rate=link, task_cost=task_us / 1e6)
+    night = replace(night, waves=((0.7, lost),), fault="silence")
+    nights = [replace(night, seed=seed) for seed in range(seeds)]
     with ProcessPoolExecutor(seeds) as pool:
-        for report in pool.map(play, [replace(night, seed=seed) for seed in range(seeds)]):
-            print(report, f"median wait {np.median(report.waits):.1f}s")
+        for report in pool.map(partial(play, total or _BYTES_PER_MACHINE * machines), nights):
+            print(report, f"tasks={report.tasks} median wait {np.median(report.waits):.1f}s")
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ _ACTIVITIES = {
     "zarr/": "Zarr",
 }
 _CALLS_TASKS = "tidegraph/graph/recipes/"
+_PORT = int(os.environ["BENCHMARK_STACKS"])  # read now, since a task has its script's variables
 _used = [0.0, 0.0]
 
 
@@ -52,7 +53,7 @@ def _sample(_: int, frame: FrameType | None) -> None:
     job = settings.get("benchmark", {}).get("job", "")
     report = json.dumps([os.getpid(), job, *_describe(frame), *seconds]).encode()
     with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as outlet:
-        outlet.sendto(report, ("127.0.0.1", int(os.environ["BENCHMARK_STACKS"])))
+        outlet.sendto(report, ("127.0.0.1", _PORT))
 
 
 def _begin() -> None:

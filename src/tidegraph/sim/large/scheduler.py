@@ -14,7 +14,7 @@ from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.control import Release
 from tidegraph.sim.large.world import Values, World
 
-_STEP, _FRAME, _MESSAGE, _TASK = 30e-6, 25e-6, 3e-6, 2e-6  # what each costs, in seconds
+_STEP, _FRAME, _MESSAGE = 30e-6, 25e-6, 3e-6  # what each costs, in seconds
 _BATCH_COST: Final = 3000  # tasks in the reports that one step takes
 _TIMER_GRAIN: Final = 1e-3
 _BUSY_INSTRUCTIONS: Final = 48
@@ -81,7 +81,7 @@ class Scheduler:
     def _charge(self, messages: list[Any], frames: str, counted: str) -> int:
         """Take the time for one frame. Returns how many tasks it is about."""
         tasks = sum([len(getattr(message, "tasks", ())) for message in messages])
-        self._free_at += _FRAME + _MESSAGE * len(messages) + _TASK * tasks
+        self._free_at += _FRAME + _MESSAGE * len(messages) + self.world.scenario.task_cost * tasks
         self.world.totals[frames] += 1
         self.world.totals[counted] += len(messages)
         return tasks

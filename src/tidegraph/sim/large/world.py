@@ -33,6 +33,7 @@ class Scenario:
     workers: int = 1000
     slots: int = 1
     memory: int = 2 << 30
+    task_cost: float = 2e-6  # to the scheduler, for each task that a message lists
     latency: float = 2e-4  # one way
     handshake: float = 3e-3  # on the first fetch from a peer
     meeting: float = 0.0  # for which that also keeps both ends from carrying anything
