@@ -59,7 +59,10 @@ says which it is killing, and whether the batch has leave to act. See ``outlets`
 """
 
 WOKEN: Final = 13
-"""One more, which the recorder sets at every call but a request. No path changes without one."""
+"""One more, which the recorder sets at each call that it stops, unless that is Tidegraph's own.
+
+No path changes without one, and none is missed.
+"""
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The time of cores and leases: the same in every process, and it counts while suspended."""

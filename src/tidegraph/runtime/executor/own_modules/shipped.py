@@ -93,23 +93,28 @@ def _unpack(archive: bytes | bytearray | memoryview, top: str, others: Iterable[
 
 
 def take_changes() -> list[str]:
-    """After a run. What it added is set aside, or a later one might skip it as done."""
-    changed = []
-    for paths in list(unguarded.values()):
-        for path in paths:
-            with contextlib.suppress(OSError):  # it has gone, which its folder has shown
-                if os.lstat(path).st_mtime != _DATE:
-                    changed.append(path)
-                    _set_aside(path, paths)
-                    os.utime(path, (_DATE, _DATE))
+    """After a run. What it added is set aside, or a later one might skip it as done.
+
+    These looks must not wake the recorder, or the next run would need them again.
+    """
+    changed: list[str] = []
+    if not unguarded:
+        return changed
+    with unwatched(), recording.unrecorded():
+        for paths in list(unguarded.values()):
+            for path in paths:
+                with contextlib.suppress(OSError):  # it has gone, which its folder has shown
+                    if os.lstat(path).st_mtime != _DATE:
+                        changed.append(path)
+                        _set_aside(path, paths)
+                        os.utime(path, (_DATE, _DATE))
     return changed
 
 
 def _set_aside(path: str, unpacked: list[str]) -> None:
     for name in os.listdir(path) if os.path.isdir(path) else ():
         if f"{path}/{name}" not in unpacked and not name.endswith((".py", "__pycache__")):
-            with unwatched():
-                os.rename(f"{path}/{name}", f"{tempfile.mkdtemp(dir=folder)}/{name}")
+            os.rename(f"{path}/{name}", f"{tempfile.mkdtemp(dir=folder)}/{name}")
 
 
 def refuse_write(path: str) -> None:

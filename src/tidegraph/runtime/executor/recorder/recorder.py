@@ -182,7 +182,7 @@ class _Recorder:
             is_writing = self._log.unclosed or self._log.updated or self._has_drafts()
             is_looking = is_writing and not self._is_stopping()
             stops = self._tracer.wait(max(due - time.monotonic(), 0) if is_looking else None)
-            if not (stops and all(map(self._only_asks, stops))):
+            if not (stops and all(map(self._is_ours, stops))):
                 self._words[WOKEN] = 1
             self._catch_up()
             if held := [(stop, call) for stop in stops if (call := self._consider(stop))]:
@@ -195,7 +195,9 @@ class _Recorder:
                 due = time.monotonic() + max(pause, 20 * (time.thread_time() - began))
                 pause = min(1.5 * pause, _LONGEST_PAUSE)
 
-    def _only_asks(self, stop: Stop) -> bool:
+    def _is_ours(self, stop: Stop) -> bool:
+        if stop.thread in self._exempt:
+            return True
         return stop.number == self._calls["unlinkat"] and recording.is_a_request(stop.arguments)
 
     def _catch_up(self) -> None:
