@@ -2071,3 +2071,9 @@ Since that reading, the test of undoing demands that each named file is an old o
 |---|---|---|
 | `test_one_that_is_dead_or_has_no_request_under_way_locks_nothing` | Its marker is written off the record, as its file's other markers are | The test reads a pid from it, and the rerun wrote another, which now rightly raises `DisputedFile`. The fault and the assertions are the same |
 | `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | Its worker has `--read-only /` | It is started by a traced task, so it cannot trace, and would run no analyst's code (N250). More is readable, and the file must still be hidden |
+
+## What CI found from a folder that workers cannot read
+
+| Check | The change | Why |
+|---|---|---|
+| `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_use_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |

@@ -39,6 +39,16 @@ In the simulator, a chain with 1.2 s of work shares one slot with tasks of 10, 2
 - That the unbilled third of the slots' time was the cause. It is the hand-over of short batches on full processors, and longer turns alone did not mend the job.
 - That every lane without large values could have a longer turn. A new graph's first batch then took more of its untimed tasks, and sixty simulated anomalies missed their bound by 1%. Only a lane whose last batch was of quick tasks has one now.
 
+## A third cause, which depended on where the repository lay
+
+Chaos then passed every run here, and failed in CI: two graphs of 100,000 trivial tasks were not half done after 106 s. The workers' logs had every task at 3 to 30 ms, also when its slot's last batch was of the same graph. So it was not the cost of switching, which was our first guess.
+
+CI's checkout was outside the workers' folders for data, as an analyst's laptop is. Confined tasks could not read chaos's modules there, and used the shipped copies. The recorder then judges every look at a path, and that included the second fix's own looks. They woke it, so they were needed again after the next task, for ever. The executor also asked the recorder after each task whether anything had been missed.
+
+Now the recorder is not woken by Tidegraph's own calls, and is asked only if it has been woken. From such a folder, on an idle cluster of six workers, that job took over 60 s before and 3.0 s after. It takes 3.6 s from a folder for data. Chaos, run from there, passed with a worst recovery of 25 s.
+
+The lesson is to run chaos from a copy of `chaos/` that workers cannot read, too.
+
 ## What is left
 
 - A graph of chains stays on the one or two workers where its chains began, since a theft weighs only the ready tasks and not what follows them.
