@@ -2076,4 +2076,4 @@ Since that reading, the test of undoing demands that each named file is an old o
 
 | Check | The change | Why |
 |---|---|---|
-| `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_use_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |
+| `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_change_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, which each one reads, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |

@@ -45,9 +45,24 @@ Chaos then passed every run here, and failed in CI: two graphs of 100,000 trivia
 
 CI's checkout was outside the workers' folders for data, as an analyst's laptop is. Confined tasks could not read chaos's modules there, and used the shipped copies. The recorder then judges every look at a path, and that included the second fix's own looks. They woke it, so they were needed again after the next task, for ever. The executor also asked the recorder after each task whether anything had been missed.
 
-Now the recorder is not woken by Tidegraph's own calls, and is asked only if it has been woken. From such a folder, on an idle cluster of six workers, that job took over 60 s before and 3.0 s after. It takes 3.6 s from a folder for data. Chaos, run from there, passed with a worst recovery of 25 s.
+Now only a run's own call that may change a path leads to those looks, and the recorder says in shared memory when it has a refusal. From such a folder, on an idle cluster of six workers, that job took over 60 s before and 3.0 s after. It takes 3.6 s from a folder for data. Chaos, run from there, passed with a worst recovery of 25 s.
 
 The lesson is to run chaos from a copy of `chaos/` that workers cannot read, too.
+
+We then looked for other such cliffs, with tiny tasks of one kind on two confined workers that ran as root. These are seconds, from one run each on a busy machine. 0.3.0 ran from the unreadable folder.
+
+| Tasks | 0.3.0 | Module readable | Module shipped | Shipped, while reads still led to the looks |
+|---|---|---|---|---|
+| 20,000 do nothing | 0.8 | 0.4 | 0.4 | 0.4 |
+| 5,000 read a small file | 0.5 | 0.5 | 2.1 | 5.2 |
+| 1,000 open a netCDF file | 1.1 | 2.0 | 1.9 | 2.3 |
+| 2,000 write a small file | 6.3 | 9.0 | 8.7 | 8.9 |
+| 1,000 use a temporary file | 0.3 | 5.3 | 5.4 | 5.3 |
+| 300 run a program | 0.4 | 0.8 | 0.8 | 0.8 |
+| 1,000 tiny Zarr chunks are read, by an own function | 2.9 | 3.8 | 5.2 | 5.8 |
+| ... and written | 3.8 | 6.4 | 10.2 | 9.9 |
+
+So the recorder costs tiny tasks that use files from 1.3 to 4 times, and those with a temporary file 17 times, or 10 ms each. Those costs remain.
 
 ## What is left
 

@@ -58,10 +58,9 @@ says which it is killing, and whether the batch has leave to act. See ``outlets`
 ``unseen_paths`` for the last two.
 """
 
-WOKEN: Final = 13
-"""One more, which the recorder sets at each call that it stops, unless that is Tidegraph's own.
-
-No path changes without one, and none is missed.
+WOKEN, MISSED = 10, 11
+"""Two more, which the recorder sets: at each call by which a run may change a path, and while it
+has a refusal for ``near_modules``.
 """
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)

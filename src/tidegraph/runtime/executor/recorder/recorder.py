@@ -55,6 +55,7 @@ from tidegraph.runtime.executor.journal import (
     CHANGING,
     GRAPH,
     LEAVE,
+    MISSED,
     NOTED,
     OUTLETS,
     RUNNING,
@@ -182,7 +183,7 @@ class _Recorder:
             is_writing = self._log.unclosed or self._log.updated or self._has_drafts()
             is_looking = is_writing and not self._is_stopping()
             stops = self._tracer.wait(max(due - time.monotonic(), 0) if is_looking else None)
-            if not (stops and all(map(self._is_ours, stops))):
+            if not (stops and all(map(self._changes_nothing, stops))):
                 self._words[WOKEN] = 1
             self._catch_up()
             if held := [(stop, call) for stop in stops if (call := self._consider(stop))]:
@@ -195,10 +196,16 @@ class _Recorder:
                 due = time.monotonic() + max(pause, 20 * (time.thread_time() - began))
                 pause = min(1.5 * pause, _LONGEST_PAUSE)
 
-    def _is_ours(self, stop: Stop) -> bool:
+    def _changes_nothing(self, stop: Stop) -> bool:
+        """For a run."""
         if stop.thread in self._exempt:
             return True
-        return stop.number == self._calls["unlinkat"] and recording.is_a_request(stop.arguments)
+        if stop.result is not None or (shape := self._shapes.get(stop.number)) is None:
+            return False
+        if shape.kind is Kind.OPEN:
+            return not stop.arguments[shape.flags] & WRITING
+        is_a_request = shape.kind is Kind.UNLINK and recording.is_a_request(stop.arguments)
+        return is_a_request or shape.kind is Kind.LOOK
 
     def _catch_up(self) -> None:
         """Between runs, what was known of the last is kept for the executor to ask about."""
@@ -376,6 +383,7 @@ class _Recorder:
             opens=opens,
             is_a_programs=lambda: not os.path.exists(f"/proc/{self._executor}/task/{stop.thread}"),
         )
+        self._words[MISSED] = bool(self._missed)
 
     def _meet(self, call: Call) -> None:
         """Raises if it would build on what is half written."""
@@ -617,7 +625,7 @@ class _Recorder:
                 self._words[UNSEEN] = bool(self._reads.noted)
                 return Account(unseen=unseen)
             case Missed():
-                missed, self._missed = self._missed, ""
+                missed, self._missed, self._words[MISSED] = self._missed, "", 0
                 return Account(misread=os.fsencode(missed))
             case HasOutlets():
                 self._words[OUTLETS] = has_outlets = self._outlets.are_open()
