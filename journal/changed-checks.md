@@ -2071,3 +2071,9 @@ Since that reading, the test of undoing demands that each named file is an old o
 |---|---|---|
 | `test_one_that_is_dead_or_has_no_request_under_way_locks_nothing` | Its marker is written off the record, as its file's other markers are | The test reads a pid from it, and the rerun wrote another, which now rightly raises `DisputedFile`. The fault and the assertions are the same |
 | `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | Its worker has `--read-only /` | It is started by a traced task, so it cannot trace, and would run no analyst's code (N250). More is readable, and the file must still be hidden |
+
+## Credentials that a library does not spell out
+
+| Check | The change | Why |
+|---|---|---|
+| `test_credentials_and_libraries_own_settings_are_the_workers` | Its library spells out the token for which it must get the worker's value. The old case, a token by a computed name, must now raise | [V290](bug-v290-analysts-token-is-the-workers.md): that case demanded a silent wrong answer |

@@ -11,9 +11,11 @@ from tests.support.shell import Shell, start_script
 WORKERS = {"LAB_DIFFERS": "2", "LAB_WORKERS": "2", "LAB_SAME": "2", "SORT_KEY": "2"}
 WORKERS |= {"STORE_KEY": "2", "LAB_TOKEN": "2", "AWS_PROFILE": "2", "NODE_DISK": "2"}
 WORKERS |= {"SET_WORKERS": "2", "SET_DIFFERS": "2", "JOBLIB_TEMP_FOLDER": "2"}
+WORKERS |= {"LAB_PASSWORD": "2", "STORE_TOKEN": "2", "PROJ_SCALE": "2"}
 CLIENTS = {"LAB_DIFFERS": "3", "LAB_CLIENTS": "3", "LAB_SAME": "2", "LAB_EMPTY": "", "LANG": "C"}
 CLIENTS |= {"STORE_KEY": "3", "LAB_TOKEN": "3", "NO_COLOR": "3", "NODE_DISK": "3"}
 CLIENTS |= {"SET_CLIENTS": "3", "SET_DIFFERS": "3", "SET_UNUSED": "stays-in-the-client"}
+CLIENTS |= {"TOP_STORE__PASSWORD": "3"}
 
 LIBRARY = """
 import os, subprocess
@@ -24,12 +26,14 @@ def caught(name):
     except Exception: return "default"
 def spelt(name):
     names = "LAB_DIFFERS", "LAB_CLIENTS", "LAB_WORKERS", "LAB_SAME", "STORE_KEY", "NO_COLOR"
+    names += ("STORE_TOKEN",)
     return get(next(x for x in names if x.lower() == name))
 def program(name): return subprocess.getoutput("true") + subprocess.run(
     ["printenv", name.upper()], env=os.environ.copy(), text=True, capture_output=True).stdout
 """
 SCRIPT = """
-import json, os, sys, click, joblib, pydantic_settings, tidegraph, installed
+import collections, json, os, sys, click, donfig, jinja2, joblib, pydantic, pydantic_settings
+import tidegraph
 from installed import caught, get, program, scan, spelt
 
 def by_click(name):
@@ -42,12 +46,30 @@ class Settings(pydantic_settings.BaseSettings, env_prefix="SET_", env_ignore_emp
     clients: int = 1
     differs: int = 1
 
+class Store(pydantic.BaseModel):
+    password: str = "1"
+
+class Nested(pydantic_settings.BaseSettings, env_prefix="TOP_", env_nested_delimiter="__"):
+    store: Store = Store()
+
+def nested(_):
+    return Nested().store.password
+
 def declared(_):
     return Settings().model_dump()
 
 def undeclared(name):
     body = {"__annotations__": {name: int}, name: 1}
     return type("Made", (pydantic_settings.BaseSettings,), body)().model_dump()
+
+def by_donfig(name):
+    return donfig.Config("proj").get(name[5:], 1)
+
+def chained(name):
+    return [v for k, v in collections.ChainMap({}, os.environ).items() if k.lower() == name]
+
+def rendered(name):
+    return jinja2.Template("{{ %s }}" % name.upper()).render(os.environ)
 
 def pool(_):
     return joblib.Parallel(2)(joblib.delayed(abs)(x) for x in (-1, -2))
@@ -67,10 +89,14 @@ print(json.dumps(found))
 """
 READERS = "get", "scan", "spelt", "by_click", "undeclared"
 SERIAL = [f"{x} {name}" for x in READERS for name in ("lab_workers", "lab_same")]
-SERIAL += "get lab_empty", "scan lab_empty", "get sort_key", "declared -", "pool -"
+SERIAL += "get lab_empty", "scan lab_empty", "get sort_key", "declared -", "nested -", "pool -"
 RAISING = [f"{x} {name}" for x in READERS for name in ("lab_differs", "lab_clients")]
 RAISING = [*(x for x in RAISING if "scan" not in x), "caught lab_differs", "caught lab_clients"]
-THE_WORKERS = {"spelt store_key": "2", "get lab_token": "2", "scan aws_profile": "2"}
+# V290: these look like a library's own, but the library does not spell them out.
+SERIAL += [f"{x} lab_password" for x in ("get", "scan", "by_click", "undeclared", "chained")]
+SERIAL += "undeclared proj_scale", "rendered lab_password", "by_donfig proj_scale"
+RAISING += [f"{x} lab_token" for x in ("get", "caught", "by_click", "undeclared")]
+THE_WORKERS = {"spelt store_key": "2", "spelt store_token": "2", "scan aws_profile": "2"}
 THE_WORKERS |= {"get node_disk": "2", "spelt no_color": "default", "usual -": "2"}
 THE_WORKERS |= {"program lab_differs": "2\n", "program lab_token": "2\n"}
 

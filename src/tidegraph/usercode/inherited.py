@@ -138,9 +138,12 @@ def _declared() -> Iterator[str]:
         kinds += kind.__subclasses__()
         if authors.is_analysts(kind):
             prefix = kind.model_config.get("env_prefix", "")
+            delimiter = kind.model_config.get("env_nested_delimiter")
             for name, field in kind.model_fields.items():
                 alias = field.validation_alias
-                yield (alias if type(alias) is str else prefix + name).upper()
+                yield (whole := (alias if type(alias) is str else prefix + name).upper())
+                parts = getattr(field.annotation, "model_fields", ()) if delimiter else ()
+                yield from (f"{whole}{delimiter}{x}".upper() for x in parts)
 
 
 @functools.lru_cache(maxsize=1)

@@ -18,17 +18,17 @@ from tidegraph.usercode import imports, usual_libraries
 from tidegraph.values import authors
 
 LIBRARIES_OWN: Final = (
-    "*_TOKEN *SECRET* *PASSWORD* *API_KEY *ACCESS_KEY* *CREDENTIAL* SSL_* *_CA_BUNDLE "
-    "AWS_* AZURE_* GOOGLE_* CLOUDSDK_* CDSAPI_* EARTHDATA_* HF_* "
-    "DASK_* FSSPEC_* GDAL_* GRPC_* HDF5_* NUMBA_* PREFECT_* PROJ_* ZARR_*"
+    "SSL_* *_CA_BUNDLE AWS_* AZURE_* GOOGLE_* CLOUDSDK_* CDSAPI_* EARTHDATA_* HF_* "
+    "DASK_* FSSPEC_* GDAL_* GRPC_* HDF5_* NUMBA_* PREFECT_* ZARR_*"
 )
 """Every library has the worker's. The manual lists these and the next too."""
 
 IF_SPELT_OUT: Final = (
-    "*KEY *_PASS *USERNAME *_USER CI COLORTERM NO_COLOR FORCE_COLOR CLICOLOR* LS_COLORS COLUMNS "
-    "LINES TERM_* EDITOR PAGER JPY_* VSCODE_* MPLBACKEND LANG LANGUAGE LC_* TZ"
+    "*_TOKEN *SECRET* *PASSWORD* *KEY *ACCESS_KEY* *CREDENTIAL* *_PASS *USERNAME *_USER PROJ_* "
+    "CI COLORTERM NO_COLOR FORCE_COLOR CLICOLOR* LS_COLORS COLUMNS LINES TERM_* EDITOR PAGER "
+    "JPY_* VSCODE_* MPLBACKEND LANG LANGUAGE LC_* TZ"
 )
-"""So has one whose own code names them. An analyst's settings may have a ``SORT_KEY``."""
+"""So has one whose own code names them. An analyst's settings may have an ``APP_TOKEN``."""
 
 _PARTS: Final = (
     "donfig aiobotocore s3transfer google azure adlfs icechunk grpc httpx opentelemetry blosc2 "
@@ -38,7 +38,7 @@ _PARTS: Final = (
 
 _HERE: Final = __name__.rpartition(".")[0]
 _GO_BETWEENS: Final = frozenset(
-    {"os", "collections.abc", "posixpath", "string", __name__, f"{_HERE}.inherited"}
+    {"os", "collections", "collections.abc", "posixpath", "string", __name__, f"{_HERE}.inherited"}
 )
 
 
@@ -56,7 +56,8 @@ def is_for_the_script(key: bytes, is_listed: bool) -> bool:
     top = module.partition(".")[0]
     is_usual = usual_libraries.is_known(package := top.lstrip("_")) or _matcher(_PARTS)(package)
     if is_usual and is_listed:
-        return package == "pydantic"  # whose first version has classes for settings
+        # These scan for a prefix that they are given: pydantic in its first version.
+        return package == "pydantic" or (package == "donfig" and _is_called_by_own_code(frame))
     if is_usual and name.startswith(f"{package.upper()}_"):
         return False
     may_be_its_own = is_usual or _matcher(IF_SPELT_OUT)(name)
@@ -88,13 +89,21 @@ def _texts_of(module: ModuleType) -> frozenset[str]:
     return frozenset(x for x in parts if type(x) is str and x.isidentifier())
 
 
+def _is_called_by_own_code(frame: FrameType) -> bool:
+    module = frame.f_globals
+    while frame.f_globals is module and frame.f_back:
+        frame = frame.f_back
+    return authors.are_analysts(frame.f_globals)
+
+
 def _is_given_the_variables(frame: FrameType) -> bool:
     """By own code as an argument, and not by a default or by its own code."""
     while (caller := frame.f_back) and not authors.are_analysts(caller.f_globals):
         frame = caller
     if not caller or "environ" not in caller.f_code.co_names or "environ" in frame.f_code.co_names:
         return False
-    names, _, keywords, values = inspect.getargvalues(frame)
+    names, others, keywords, values = inspect.getargvalues(frame)
     given = [values.get(x) for x in names]
+    given += rest if type(rest := values.get(others or "")) is tuple else ()
     given += rest.values() if type(rest := values.get(keywords or "")) is dict else ()
     return any(x is os.environ for x in given)
