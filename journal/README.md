@@ -193,6 +193,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## Measurements
 
 - [Where the time goes](where-the-time-goes.md)
+- [The night at full size](the-night-at-full-size.md)
 - [The nights that 0.3.0's manual reported](nights-of-0.3.0.md)
 - [One graph at a time, beside other systems](one-graph-at-a-time.md)
 - [The night on many machines, with units](night-on-units.md)
