@@ -6,3 +6,5 @@
 What does it cost to lose a fifth of the machines and the scheduler, while one link is slow? One machine cannot say, because this night waits for links and for slow hosts. The scripts are first tried on five machines, where they meet separate clients and real faults.
 
 **For 1,000 machines.** No graph has finished on so many. With a tenth destroyed and a tenth cut off, is a stencil of 2 million tasks right, within 1.25 times its work? Does a rechunk isolate healthy workers, now that failed tries of links do not count in a jam? That change has only had a simulated test.
+
+**Asked on the 500, after the stencil missed.** Its scheduler used 190 µs a task, against 120 on other machines before 0.3.0. Is that the host, or the code? Short calm stencils, in turns with 2cd11efb on the same machines, can tell.

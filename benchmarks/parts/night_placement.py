@@ -31,7 +31,6 @@ _MACHINES = Scenario(
     latency=1e-3,
     link_rate=4e8,
     connection_rate=1.3e8,
-    give_up=20,
 )
 _BYTES_PER_MACHINE = 25 * 10**9
 _MAP, _MAP_BYTES = (360, 720), 360 * 720 * 8
@@ -95,11 +94,18 @@ def play(total: int, scenario: Scenario) -> Report:
 @options.one("--task-us", float, "2", "The scheduler's cost for each task that a message lists.")
 @options.one("--seeds", int, "4", "Runs, all at once.")
 @options.one("--lost", float, "0", "The share of the machines that are destroyed midway.")
+@options.one("--give-up", float, "20", "After this many times the ideal, and a minute.")
 def main(
-    machines: int, total: int | None, link: int, task_us: float, seeds: int, lost: float
+    machines: int,
+    total: int | None,
+    link: int,
+    task_us: float,
+    seeds: int,
+    lost: float,
+    give_up: float,
 ) -> None:
     night = replace(_MACHINES, workers=machines, link_rate=link, task_cost=task_us / 1e6)
-    night = replace(night, waves=((0.7, lost),), fault="silence")
+    night = replace(night, waves=((0.7, lost),), fault="silence", give_up=give_up)
     nights = [replace(night, seed=seed) for seed in range(seeds)]
     with ProcessPoolExecutor(seeds) as pool:
         for report in pool.map(partial(play, total or _BYTES_PER_MACHINE * machines), nights):
