@@ -135,6 +135,8 @@ class Stage(enum.IntEnum):
     LOST = 2
     UNDOING = 3  # a later run has begun to move its files
     SETTLED = 4  # only its debts are left
+    RETURNED = 5  # but its result may yet be lost on its way to the scheduler
+    SPENT = 6  # that has come, and only what it kept is left to discard
 
 
 class ChangeLog(Record):
@@ -343,6 +345,7 @@ class Standing(Record):
     submitted_at: float = math.inf
     repeats: Repeats = Repeats.NO
     is_finishing: bool = False  # it has been cancelled, and may have been left to go on
+    has_finished: bool = False  # the scheduler has taken its result
 
     @property
     def may_write(self) -> bool:

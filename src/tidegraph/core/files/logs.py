@@ -1,6 +1,8 @@
-"""Keep what each run has changed, until it returns or its task will not be run again.
+"""Keep what each run has changed, until its result has come or its task will not be run again.
 
-    running --it returns, or keeps its files--> ended
+    running --it keeps its files--> ended
+       +--it returns--> returned --its result comes--> spent --a survey--> ended
+       |                   +--its task's next run--> lost
        +--it raises or is lost--> raised or lost --its task is over--> ended
                                      +--its task's next run--> undoing --> settled
     settled --a run of its task returns, or that task is over--> ended
@@ -57,6 +59,7 @@ class Logs:
         self.by_task: dict[tuple[int, int], dict[int, None]] = {}  # the oldest first
         self.calls: dict[int, str] = {}  # of those that have one: the user, by log
         self.discards: list[tuple[int, bytes]] = []  # folders, each with the worker that made it
+        self.unreported: dict[int, Run] = {}  # those that are ``RETURNED``, by log
         self._facts = facts
         self._by_path: dict[bytes, dict[int, dict[int, Change]]] = {}  # then by log and number
         self._taken: dict[bytes, int] = {}  # the log of each folder
@@ -142,17 +145,29 @@ class Logs:
             self._save(LogEnded(log))
         return True
 
-    def returned(self, run: Run) -> bool:
-        """False if a later run has taken over, and may need what this one kept."""
-        logs = self.of_task(run)
+    def returned(self, news: FileNews) -> bool:
+        """False if a later run may need what this one kept."""
+        logs, standing = self.of_task(run := news.run), self._facts.of(news.run)
         is_handed_on = any(x.run == run and x.may_grow and x.stage < Stage.SETTLED for x in logs)
-        if is_handed_on or self._facts.of(run).is_replaced:
+        if is_handed_on or standing.is_replaced:
+            return False
+        own = [x for x in logs if x.run == run and x.stage in (Stage.RUNNING, Stage.RETURNED)]
+        if own and standing.is_current and standing.is_due:
+            for log in own:
+                self._save(replace(log, stage=Stage.RETURNED, time=news.time))
             return False
         for log in logs:
-            if log.stage is not Stage.RUNNING:  # or else its recorder discards them
-                self.discards += [(log.worker, folder) for folder in log.discardable]
-            self._save(LogEnded(log.id))
+            self._end(log, discards=log.stage is not Stage.RUNNING)  # or else its recorder does
         return True
+
+    def take_results(self) -> None:
+        """Discarding needs an executor, so it waits for a survey, which gathers many."""
+        for run in dict.fromkeys(self.unreported.values()):
+            for log in self.of_task(run) if self._facts.of(run).has_finished else ():
+                if log.stage is Stage.RETURNED and log.kept:
+                    self._save(replace(log, stage=Stage.SPENT))
+                else:
+                    self._end(log)
 
     def stopped(self, news: FileNews, stage: Stage) -> None:
         for log in self.of_task(news.run):
@@ -174,6 +189,10 @@ class Logs:
         for log in self.of_task(news.run):
             if log.stage is Stage.RUNNING:
                 self._give_up(log)
+            elif log.stage is Stage.RETURNED:
+                self._save(replace(log, stage=Stage.LOST))
+            elif log.stage is Stage.SPENT:
+                self._end(log)
         logs = reversed(self.of_task(news.run))
         return [(log, list(self.changes[log.id].values())) for log in logs]
 
@@ -198,9 +217,8 @@ class Logs:
             if log.stage is Stage.RUNNING:
                 if not facts.worker(log.worker).is_member:
                     self._give_up(log)
-            elif not facts.may_be_retried(log.run, log.call):
-                self.discards += [(log.worker, folder) for folder in log.discardable]
-                self._save(LogEnded(log.id))
+            elif log.stage is Stage.SPENT or not facts.may_be_retried(log.run, log.call):
+                self._end(log)
 
     def restore(self, note: ChangeLog | Changed | LogEnded) -> None:
         if type(note) is Changed:
@@ -220,6 +238,8 @@ class Logs:
             self._taken |= dict.fromkeys(note.taken, note.id)
             if note.call:
                 self.calls[note.id] = note.user
+            if note.stage is Stage.RETURNED:
+                self.unreported[note.id] = note.run
         elif type(note) is LogEnded:
             self._unindex(note.log, None)
             del self.by_id[note.log], self.changes[note.log]
@@ -236,7 +256,7 @@ class Logs:
     def _unindex(self, log: int, successor: ChangeLog | None) -> None:
         if (old := self.by_id.get(log)) is None:
             return
-        if successor is None or successor.stage is Stage.SETTLED:
+        if successor is None or successor.stage in (Stage.SETTLED, Stage.SPENT):
             for number in list(self.changes[log]):
                 self._forget(log, number)
         if successor is None or successor.run[:2] != old.run[:2]:
@@ -249,6 +269,7 @@ class Logs:
         for folder in old.taken:
             self._taken.pop(folder, None)
         self.calls.pop(log, None)
+        self.unreported.pop(log, None)
 
     def _forget(self, log: int, number: int) -> None:
         if change := self.changes[log].pop(number, None):
@@ -262,6 +283,10 @@ class Logs:
     def _save(self, note: ChangeLog | Changed | LogEnded) -> None:
         self.restore(note)
         self._facts.instructions.append(note)
+
+    def _end(self, log: ChangeLog, *, discards: bool = True) -> None:
+        self.discards += [(log.worker, folder) for folder in log.discardable if discards]
+        self._save(LogEnded(log.id))
 
     def _give_up(self, log: ChangeLog) -> None:
         time = self._facts.end_of(log.time, log.since, log.worker)

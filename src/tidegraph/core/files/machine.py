@@ -119,6 +119,7 @@ class FilesCore:
 
     def _review(self) -> None:
         """One answer may end another's wait."""
+        self.logs.take_results()
         count = -1
         while count != (count := len(self.waiting)):
             waiting, self.waiting = self.waiting, []
@@ -181,7 +182,7 @@ class FilesCore:
             case Event.SETS_ASIDE, Aside() as about:
                 self._remember(replace(about, user=user))
             case Event.RETURNED, _:
-                is_last = logs.returned(run)
+                is_last = logs.returned(news)
                 begun.conclude(user, news)
                 return FileNewsHeard(0, is_superseded=not is_last)
             case Event.RAISED | Event.DIED, _:

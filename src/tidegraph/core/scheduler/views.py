@@ -159,6 +159,11 @@ def holder_of(s: Cluster, graph: int, task: int, assignment: int) -> int | None:
     return next(iter(s.sources(g, task)), NO_WORKER)
 
 
+def has_finished(g: Graph, task: int, assignment: int) -> bool:
+    """Even if its value has gone since."""
+    return g.state[task] >= DONE and g.assignment[task] == assignment
+
+
 def age(s: Cluster, graph: int) -> float:
     return s.now - g.submitted_at if (g := s.graphs.get(graph)) else 0.0
 

@@ -116,6 +116,8 @@ class BegunFiles:
         has_lost, self._members = len(self._core.workers) < self._members, len(self._core.workers)
         if self._log is None and (has_lost or not self._files.is_idle):
             self._step(self._all_news())
+        elif self._files.logs.unreported:
+            self._step(self._news(self._files.logs.unreported.values(), []))
 
     def left_by_all(self) -> list[BegunFile]:
         """For when the whole cluster ends."""
@@ -123,7 +125,7 @@ class BegunFiles:
         return [x.file._replace(time=time.time()) if x.is_running else x.file for x in entries]
 
     def kept_by_all(self) -> list[bytes]:
-        """Likewise: the folders with what runs that had ended unfinished were about to destroy."""
+        """Likewise: the folders with what runs have kept of the files that they destroyed."""
         return [folder for log in self._files.logs.by_id.values() for folder in log.discardable]
 
     def close(self) -> None:
@@ -197,6 +199,7 @@ class BegunFiles:
             submitted_at=float(g.submitted_at),
             repeats=Repeats.ALL if is_harmless or (repeats and not retries) else repeats,
             is_finishing=not is_replaced and bool(g.repairs.stopping or g.repairs.stops),
+            has_finished=views.has_finished(g, task, run.assignment),
         )
 
     def _is_in_touch(self, worker: int) -> bool:

@@ -165,7 +165,7 @@ class Ledger(msgspec.Struct):
                 self.files.pop(entry.key, None)
             case ChangeLog():
                 self.logs[entry.id] = entry
-                if entry.stage is Stage.SETTLED:
+                if entry.stage in (Stage.SETTLED, Stage.SPENT):
                     self.changes.pop(entry.id, None)
             case Changed():
                 changes = self.changes.setdefault(entry.log, {})
