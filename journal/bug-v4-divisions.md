@@ -63,3 +63,27 @@ No imitation of Dask's tokens became needless. Each part that is left spares a r
 **What then still differed** ([V143](bug-v143-steps-that-see-unknown-ends.md) has today's rule). Files are written one for each partition. The last bits of a sum follow the partitions, and so does the order of ties, since pandas' sort is not stable. A `head` that is complete here could have run short serially. `tests/client/test_unknown_ends.py` has 21 steps that must raise and 20 that must give the serial answer, after each kind of doubt.
 
 **Open again for those.** They were written as a limit, but are silent differences from a serial run. On a cluster, four Parquet files had 716, 602, 783 and 899 rows, and serially 613, 784, 775 and 828. A sum of floats differed in its last bit. To raise would refuse every `to_parquet` and `mean` after such a sort, nearly all of which are right for their purpose. `test_each_file_has_the_serial_rows_or_writing_is_refused` is expected to fail.
+
+## Why the rest is neither mended nor refused
+
+**The divisions cannot simply be the serial ones.** They are a function of a seed, which is the frame's name, which is a digest of all the bytes of each Arrow buffer that the serial process would hold. That includes other partitions' rows, if a result is a slice.
+
+| Way to them | Why not |
+|---|---|
+| Seed the sample otherwise, or take exact quantiles | Ours would then be steady, but a serial run does not import Tidegraph, and keeps Dask's. Every frame that matches today would stop matching |
+| Seal all text, as graphs that persist a frame do, and read the seals only to choose divisions | It would mend computed text, the likeliest doubt. But at `compute` nobody knows that the result will be sorted, so every graph with text would digest what it slices and shuffle by Dask's route. That took 0.85 s for 0.66 above. The other doubts would stay. Not built |
+| Run the frame's steps again in the client | It was the first fix, and caused H33 and N48 |
+| Bound the divisions, as is done for sizes | A sample is partly random, so the bounds meet only for tiny partitions. Not built |
+
+**To raise would mostly refuse right programs.** A doubt says that the name may differ, and often it does not. We sorted 18 frames that are in doubt, of 40,000 rows, on a `LocalCluster` with the refusals off and serially, with Dask 2027.1 and pandas 3.1:
+
+| The frame | Frames | Serial divisions | Serial mean, to the bit | Serial order of groups |
+|---|---|---|---|---|
+| Merged with its computed means, counts, distinct or largest values | 8 | 8 | 8 | 8 |
+| `from_pandas` of a computed filter, whole, head or shuffle | 8 | 3 | 7 | 8 |
+| From a persisted bag and persisted, or from a persisted frame's delayeds | 2 | 0 | 2 | 2 |
+
+The first row is the ordinary program, and is exactly right. The client cannot tell it from the second, since it sees only that the text came from the cluster. So raising at files would refuse 11 right programs to stop 7, at sums 17 to stop 1, and at groups 18 to stop none. The one mean differed by 1.1e-16.
+Raising at files only for the last row's origins would refuse few right programs, but would leave the bug open for the likeliest origin. It was not done, since those files hold the serial rows in the serial order, and 0.3.0 allowed them.
+
+The switch is the `False` in `unknown_divisions._of_sample`, for anybody who weighs this otherwise.
