@@ -35,3 +35,21 @@ By reading. None of this was built or measured.
 **I do see a way to make it right,** so I cannot say that the attempt failed. The spike that gives executors the script's secret reached all five forms, and was left for its cost. That cost assumes that every script whose modules make a set needs it. A set whose only uses are `in`, `len` and `sorted` lends no order, and the source can acquit those. If it cannot, the script gets the slower executors, so a needless doubt costs 3 s an executor and never an answer. Where tracing is refused, the remainder would stay. Whether that is bearable depends on how many scripts are left, which nobody has counted. Sets that hash by address would still need the lending.
 
 **The edited file can be told now.** `set_orders.following` knows when the source no longer compiles to the function, and then silently sends it as it is. It could refuse that function, and ask for a reload. That would refuse some right programs, but only those that are edited and not reloaded, and that make a set.
+
+## The attempt that followed
+
+Commit 23ba03f6 built that design, and its `journal/hash-secret.md` has the measurements. The client acquitted a script whose own source is blind to sets' orders, and any other's executors got its hash secret from a fork server of their own.
+
+It mended the forms in which own source has the set, but not an order that only a library sees. With the secret for every script, a small night took 20.7 s for 8.7. Chaos gave right answers in three runs, but broke promise 4 in each, with recoveries of 58 to 89 s. The likely cause is a server for each client on each worker, though no run had a control. It was not merged.
+
+## The edited file
+
+This part of the tester's verdict is built. It needs no secret.
+
+- A function that an edit has only moved is found in the new text, and follows the script's order.
+- Every text of a file that has been read is kept, and the file is read again if none has the function. Before, a stale `linecache` also hid a module that had been edited *and* reloaded.
+- A function that uses a set, and was itself edited before any graph read it, raises and asks for a reload. That is only so if some module has lent an order.
+
+The refusal also demands that the file has changed since the script began. A decorator such as typeguard's compiles a function otherwise than its file says, and so does `%autoreload`, and to refuse those would refuse ordinary programs. Such a function is sent as it is, and so is one whose file was removed, or the script's own if that was edited. They stay in the known issue.
+
+**Test.** `test_a_set_pairs_after_an_edit_or_its_function_asks_for_a_reload`.

@@ -242,11 +242,10 @@ class _Images:
         self._sets = frozenset(k for k, x in held if issubclass(type(x), set | frozenset))
         for (name, _), part in self._parts.items():
             for x in part.definitions:
-                is_own = (
-                    type(x) is types.FunctionType and x.__globals__.get("__name__") in self._own
-                )
-                if is_own and (code := set_orders.following(x.__code__, self._sets)) != x.__code__:
-                    found.setdefault(name, []).append((loading.assign_code, x, code))
+                if type(x) is types.FunctionType and x.__globals__.get("__name__") in self._own:
+                    code = set_orders.following(x.__code__, self._sets, x.__globals__)
+                    if code != x.__code__:
+                        found.setdefault(name, []).append((loading.assign_code, x, code))
         return found
 
     def code_for_tasks(self, code: types.CodeType) -> types.CodeType:
@@ -258,7 +257,7 @@ class _Images:
                 self._find_modules()
                 if self._own.keys() != self._modules.keys():  # its graph has yet to take an image
                     self.capture()
-            return code if self._sets is None else set_orders.following(code, self._sets)
+            return code if self._sets is None else set_orders.following(code, self._sets, {})
 
     def _references(self) -> dict[int, Reference]:
         """Pickles forget which numbers are one object, as a default and the global that it was."""

@@ -11,10 +11,12 @@ import dis
 import functools
 import linecache
 import numbers
+import os
 import re
 import sys
 import warnings
 from collections.abc import Iterable, Iterator
+from inspect import CO_GENERATOR
 from types import CodeType
 from typing import Any, Final
 
@@ -31,6 +33,8 @@ _OPERATORS: Final = ast.BitOr, ast.BitAnd, ast.BitXor, ast.Sub
 _METHODS: Final = frozenset(
     {"union", "intersection", "difference", "symmetric_difference", "copy", "deepcopy"}
 )
+
+_versions: Final[dict[str, dict[str, None]]] = {}  # of each file's text
 
 
 def hashes_as_tasks_do() -> bool:
@@ -95,15 +99,59 @@ def _sorted_share(order: Order) -> float:
     return best / len(hashes)
 
 
-def following(code: CodeType, sets: frozenset[str]) -> CodeType:
-    """With each set that it makes given to ``follow``, if its source is still as it was compiled.
+def following(code: CodeType, sets: frozenset[str], module: dict[str, Any]) -> CodeType:
+    """With each set that it makes given to ``follow``, if its source can still be had.
 
-    ``sets`` are the names of globals that are sets.
+    ``sets`` are the names of globals that are sets. If it has been edited in the file of the module
+    that has these globals, the code only raises.
     """
-    if not any(makes_a_set(x, sets) for x in unsent.codes_in(code)):
+    codes = unsent.codes_in(code)
+    has_been = any(lent_orders.__name__ in x.co_consts for x in codes)  # a task returned it
+    if has_been or not any(makes_a_set(x, sets) for x in codes):
         return code
-    source = "".join(linecache.getlines(code.co_filename))
-    return _recompiled(source, code.co_filename, sets).get(code, code)
+    for source in _versions_of(code.co_filename):
+        found = _recompiled(source, code.co_filename, sets)
+        if again := found.get(code) or found.get(_unplaced(code)):
+            return again
+    is_edited = module.get("__file__") == code.co_filename and _is_edited(code.co_filename)
+    return _refusing(code, module["__name__"]) if is_edited else code
+
+
+def _is_edited(file: str) -> bool:
+    """Code may also differ from its file because a decorator or ``%autoreload`` compiled it."""
+    import psutil
+
+    if "IPython.extensions.autoreload" not in sys.modules:
+        with contextlib.suppress(OSError):
+            return bool(os.path.getmtime(file) > psutil.Process().create_time())
+    return False
+
+
+def _versions_of(file: str) -> Iterator[str]:
+    """Those that have been seen, the newest first, and then the file as it is now."""
+    seen = _versions.setdefault(file, {"".join(linecache.getlines(file)): None})
+    yield from reversed(list(seen))
+    linecache.checkcache(file)
+    seen[now := "".join(linecache.getlines(file))] = None
+    yield now
+
+
+def _unplaced(code: CodeType) -> CodeType:
+    """An edit elsewhere in its file only moves it."""
+    constants = tuple(_unplaced(x) if type(x) is CodeType else x for x in code.co_consts)
+    return code.replace(co_firstlineno=1, co_linetable=b"", co_consts=constants)
+
+
+def _refusing(code: CodeType, module: str) -> CodeType:
+    reason = (
+        f"{module}.{code.co_qualname} uses a set, which may need your script's order, but it has "
+        f"been edited since it was imported. Call importlib.reload({module})"
+    )
+    refusal = f"__import__({unsent.__name__!r}, fromlist=['_']).refuse_run({reason!r})"
+    # A function's new code must have as many free variables, and be of the same kind.
+    free, kind = ", ".join(code.co_freevars), "(yield)," * bool(code.co_flags & CO_GENERATOR)
+    text = f"lambda {free}: lambda *_a, **_k: [{refusal}, {kind} {free}]"
+    return unsent.codes_in(compile(text, "<refused>", "eval"))[2]
 
 
 @functools.lru_cache(256)
@@ -119,7 +167,8 @@ def _recompiled(source: str, file: str, sets: frozenset[str]) -> dict[CodeType, 
                     _Following(sets).visit(node)
                     lines = lines[bisect.bisect(lines, node.end_lineno or 0) :]
             new = unsent.codes_in(compile(tree, file, "exec", dont_inherit=True))
-        return dict(zip(old, new, strict=True))
+        pairs = dict(zip(old, new, strict=True))
+        return {_unplaced(x): y for x, y in pairs.items()} | pairs
     except (SyntaxError, ValueError, RecursionError):
         return {}
 
