@@ -50,3 +50,27 @@ answer was right.
 
 The sandbox first stopped its daemons with SIGTERM and waited. Once, with a job still ending, `slurmd`
 never exited and a test's teardown timed out. They now end with their process namespace instead.
+
+## Two nights by an independent tester, on 0.4.0
+
+Both ran in the sandbox, on three cores of a busy machine, from `pip install .` under Python 3.11. Each task slept for 1 or 2 s. The notebooks ran in a real kernel through `nbclient`, and their HTML was read as text, not in a browser.
+
+| | A shared scheduler, with `tidegraph slurm` | `SLURMCluster.adapt` in a notebook |
+|---|---|---|
+| Work | One analyst persists an anomaly of four netCDF files, and saves Zarr and netCDF. Another's notebook has 80 tasks that skip existing files and write through a shell, 40 futures and a `performance_report` | The same anomaly and unseeded random chunks are persisted, and one is saved as netCDF |
+| Jobs | From none to 4 | From none to 2, of two workers each |
+| Faults | `scancel`, a killed step, preemption of two jobs, SIGKILL and restart of the scheduler, and `scancel` of all four at once | `scancel`, a killed step, `scale(0)` and back, and SIGKILL of the kernel |
+| Answers | All equal to a serial run's, after 3 min 30 s. Three half-written files were set aside | Equal to a serial run's, with 311 tasks recomputed. The random chunks were unchanged after `scale(0)` |
+| The queue was empty | 17 s after the work, with `--idle-seconds 15` | 30 s after `scale(0)`, and at the first look after the kernel's death |
+
+When all four jobs were cancelled together, they held the node for their whole 30 s of grace, and their successors waited for it. An unknown partition, a misspelt option, a walltime of a minute and too many cores were each refused before any job.
+
+The first night was run twice. In the first run the tester changed the modes of the installed libraries under a running job, which failed with "has changed since this job was submitted". Its tasks were also so short that the scheduler's restart came at the end.
+
+What was wrong, and has been mended:
+
+- The manual's two commands failed at a first start, since `tidegraph slurm` found no cluster file yet.
+- A job that saved netCDF was named `→ .tidegraph/std.nc`, after its draft's folder.
+- In a notebook that had imported a module of its own, each executor printed "a log's handler is left out". The handler was the kernel's.
+
+Not tried: several nodes, cgroup limits, reaching the walltime, and analysts with Unix accounts of their own.

@@ -2,6 +2,7 @@
 
 import re
 
+import xarray as xr
 from jupyter_client.manager import run_kernel
 
 from tidegraph.client.naming import job_name
@@ -83,3 +84,27 @@ def test_a_jobs_name_has_no_password_of_a_url():
 
 def test_a_job_that_saves_netcdf_is_named_by_its_file_and_not_its_draft():
     assert job_name([folder_beside("/out/a.nc") + "/a.nc"]).endswith(" → out/a.nc")
+
+
+def test_nor_by_the_folder_that_really_holds_its_draft(client, tmp_path):
+    data = xr.Dataset({"v": ("t", [1, 2])}).chunk(t=1)
+    job = client.submit(data.to_netcdf(tmp_path / "a.nc", compute=False))
+    job.result()
+    assert re.search(r"test_notebook.py:\d+ → ([^./]+/)?a.nc<", job._repr_html_())
+
+
+LOGGING = """
+import logging
+from tidegraph.values.imaging import image_logs
+logging.getLogger("pipeline").addHandler(logging.StreamHandler())
+print([x.logger.name for x in image_logs.read(())[1:] if x.handlers])
+"""
+
+
+def test_the_kernels_own_log_is_not_sent_to_tasks(tmp_path, monkeypatch):
+    """Each executor would say that it cannot write there."""
+    monkeypatch.setenv("IPYTHONDIR", str(tmp_path))
+    messages = []
+    with run_kernel() as kernel:
+        kernel.execute_interactive(LOGGING, output_hook=messages.append, timeout=90)
+    assert "".join(x["content"].get("text", "") for x in messages) == "['pipeline']\n"

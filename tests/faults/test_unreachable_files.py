@@ -17,10 +17,18 @@ import pytest
 from tests.bugs.marks import expect, open_bug
 from tests.client.test_emptied_folders import empty_once_written, table
 from tests.faults.rig import AMPLE, PATIENCE
-from tests.faults.test_compared_mounts import count, fill, in_its_namespace, mounting, note_of
+from tests.faults.test_compared_mounts import (
+    AS_IF_REMOTE,
+    count,
+    fill,
+    in_its_namespace,
+    mounting,
+    note_of,
+)
 from tests.faults.test_undoing_machines import WITHOUT_PTRACE
 from tests.support.tasks import waits_for
-from tidegraph import at_most_once
+from tests.support.waiting import eventually
+from tidegraph import TaskError, at_most_once
 from tidegraph.client import own_disks
 from tidegraph.filesystem import views
 
@@ -232,6 +240,76 @@ def test_nor_is_what_lies_in_its_working_folder(rig):
     command = [*within, sys.executable, "-c", script, rig.cluster_file]
     shown = subprocess.check_output(command, text=True, timeout=PATIENCE)
     assert shown.split() == ["True"] * 3 + ["right"] * 3
+
+
+@pytest.mark.parametrize("is_serving", [False, True], ids=["a laptop", "the file server"])
+def test_nor_if_the_worker_has_a_networks_folder_of_that_name(rig, monkeypatch, is_serving):
+    home = fill(rig.folder / "data")
+    if is_serving:
+        (exports := rig.folder / "etab").write_text(f"{home}\t*(rw,sync)\n")
+        monkeypatch.setattr(own_disks, "_EXPORTS", str(exports))
+    view = views.own() | {"who": f"{uuid.uuid4().hex[:8]} mnt:[1]"}
+    monkeypatch.setattr(views, "own", lambda: view)
+    monkeypatch.chdir(home / "days")
+    rig.start()
+    filled = f"mkdir {home}/days && touch {home}/days/7.npy"
+    rig.add_worker(within=with_a_networks(f"none {home} && {filled}"))
+    assert run(rig.client, lambda: os.path.exists("7.npy") and not glob.glob("*.csv"))
+    if is_serving:  # so this is the script's own folder, from which a task may have removed it
+        assert not run(rig.client, lambda: os.path.exists("a.nc"))
+        return
+    for look in (
+        lambda: os.path.exists("a.nc"),
+        lambda: glob.glob("*.nc"),
+        lambda: subprocess.getoutput("cat a.n? 2>&-"),
+    ):
+        with pytest.raises(Exception, match=f"cannot see {home}/days"):
+            run(rig.client, look)
+
+
+@open_bug("T311: nothing follows a file that a task leaves on its own machine's disk")
+def test_nor_is_what_an_earlier_task_left_on_its_machine(rig):
+    (local := rig.folder / "local").mkdir()
+    (kernel := rig.folder / "kernel").write_text(str(uuid.uuid4()))
+    elsewhere = f"mount --bind {kernel} /proc/sys/kernel/random/boot_id"
+    rig.start()
+    rig.add_worker("--resources=A=1", within=mounting(f"-t tmpfs none {local} && {elsewhere}"))
+    rig.add_worker("--resources=B=1")
+    with dask.annotate(resources={"A": 1}):
+        written = dask.delayed(lambda: (local / "part").write_text("1"))()
+    with dask.annotate(resources={"B": 1}):
+        found = dask.delayed(lambda _: os.listdir(local))(written)
+    with contextlib.suppress(TaskError):
+        expect(rig.client.submit(found).result(PATIENCE) == ["part"], "it found nothing")
+
+
+def with_a_networks(arguments):
+    return *mounting(f"-t ramfs {arguments}"), sys.executable, "-P", "-c", AS_IF_REMOTE
+
+
+@open_bug("T313: mounts are compared by place and kind, and not by what they show")
+def test_nor_what_another_network_mount_of_that_place_has(rig):
+    (data := rig.folder / "data").mkdir()
+    rig.start()
+    rig.add_worker(within=with_a_networks(f"new:/data {data} && touch {data}/a"))
+    other = rig.add_worker("--resources=B=1", within=with_a_networks(f"old:/data {data}"))
+    with dask.annotate(resources={"B": 1}):
+        job = rig.client.submit(dask.delayed(os.listdir)(data))
+    eventually(lambda: job.done() or rig.view(other).state == "paused", PATIENCE)
+    with contextlib.suppress(TaskError):
+        expect(not job.done() or job.result() == ["a"], "it found nothing")
+
+
+@open_bug("N312: a mount that has become read-only counts as there", varies=True)
+def test_a_worker_with_a_read_only_mount_leaves_writes_to_others(rig):
+    (data := rig.folder / "data").mkdir()
+    rig.start()
+    rig.add_worker(within=mounting(f"--bind -o ro {data} {data}"))
+    rig.add_worker()
+    calls = rig.client.map(lambda day: (data / str(day)).touch(), range(16))
+    errors = [str(error) for call in calls if (error := call.exception(PATIENCE))]
+    assert all("Read-only" in x for x in errors)
+    expect(not errors, str(errors[:1]))
 
 
 @pytest.mark.parametrize("kind", ["disk", "export"])

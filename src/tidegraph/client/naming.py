@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from types import FrameType
 from urllib.parse import urlsplit
 
+from tidegraph.filesystem.anchors import HOME
 from tidegraph.values import authors
 
 
@@ -28,7 +29,8 @@ def job_name(written: Iterable[str]) -> str:
         frame = frame.f_back
     place = script_name() if frame is None else _place(frame)
     paths = [(urlsplit(x).path if "://" in x else x).lstrip("/") for x in written]
-    steps = posixpath.commonpath(paths or [""]).split("/")
+    shared = posixpath.commonpath(paths or [""])
+    steps = f"/{shared}/".rpartition(f"/{HOME}/")[2].strip("/").split("/")  # drafts lie far off
     output = "/".join([x for x in steps if ".tidegraph-" not in x][-2:])  # not a draft's folder
     return f"{place} → {output}" if output else place
 

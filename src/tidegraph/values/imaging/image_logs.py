@@ -10,6 +10,7 @@ from typing import Any, Final, NamedTuple
 from tidegraph.values.imaging.image_loading import is_refused
 
 _NEVER_SENT: Final = "tidegraph", "_pytest"
+_KERNELS: Final = "IPKernelApp"  # Jupyter's own logger, which is not named after its package
 _LOG_WARNING: Final = vars(logging)["_showwarning"]
 
 
@@ -42,7 +43,8 @@ def read(own: Collection[str]) -> list[Any]:
         if isinstance(x, logging.Logger) and (
             x.handlers or x.level or x.filters or x.disabled or not x.propagate
         ):
-            is_librarys = (top := x.name.partition(".")[0]) in sys.modules and top not in own
+            top = "ipykernel" if x.name == _KERNELS else x.name.partition(".")[0]
+            is_librarys = top in sys.modules and top not in own
             handlers = tuple(each for each in x.handlers if _is_sent(each, own, is_librarys))
             filters = () if is_librarys else tuple(x.filters)
             if handlers or x.level or not is_librarys:

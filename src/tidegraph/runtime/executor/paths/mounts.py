@@ -56,11 +56,15 @@ def lacked_disks(
     Then those of them that were surely meant to be mounted here.
     """
     theirs, lacked, meant = dict(client.mounts), {}, []
+    is_far = bool(ours and theirs) and views.kernel_of(ours) != views.kernel_of(theirs)
+    is_apart = is_far and all(x.kind != "served" for x in client.disks)  # as a laptop is
     for folder, names, kind in client.disks:
-        if kind == "folder":
-            may_lack = views.is_elsewhere(ours, theirs) and views.is_local(ours, folder)
-            if may_lack and not os.path.lexists(folder):
+        if kind == "folder" and views.is_local(ours, folder):
+            if views.is_elsewhere(ours, theirs) and not os.path.lexists(folder):
                 lacked[folder] = set(names)
+        elif kind == "folder":  # we have a network's storage there, and the client its own disk
+            if is_apart and (absent := _missing(folder, names)):
+                lacked[folder] = absent
         elif views.may_lack(ours, theirs, folder) and (absent := _absent(ours, folder, names)):
             if (has_place := os.path.isdir(folder)) or kind == "served":
                 lacked[folder] = absent
@@ -75,6 +79,10 @@ def _absent(ours: views.View, folder: str, names: tuple[bytes, ...]) -> set[byte
     """On a network's storage, only a whole further disk can be. It may come on being entered."""
     if views.storage_at(ours, folder)[0] and (not _is_bare(folder) or os.path.ismount(folder)):
         return set()
+    return _missing(folder, names)
+
+
+def _missing(folder: str, names: tuple[bytes, ...]) -> set[bytes]:
     return {x for x in names if x == AND_MORE or not os.path.lexists(f"{folder}/{os.fsdecode(x)}")}
 
 
