@@ -73,4 +73,6 @@ What was wrong, and has been mended:
 - A job that saved netCDF was named `→ .tidegraph/std.nc`, after its draft's folder.
 - In a notebook that had imported a module of its own, each executor printed "a log's handler is left out". The handler was the kernel's.
 
-Not tried: several nodes, cgroup limits, reaching the walltime, and analysts with Unix accounts of their own.
+With those mended, a lone job with a walltime of two minutes was replaced twice. Persisted chunks, random ones too, came through unchanged, and the queue was empty 2 s after `close`.
+
+Not tried: several nodes, cgroup limits, and analysts with Unix accounts of their own.

@@ -2,7 +2,6 @@
 
 import re
 
-import xarray as xr
 from jupyter_client.manager import run_kernel
 
 from tidegraph.client.naming import job_name
@@ -86,11 +85,9 @@ def test_a_job_that_saves_netcdf_is_named_by_its_file_and_not_its_draft():
     assert job_name([folder_beside("/out/a.nc") + "/a.nc"]).endswith(" → out/a.nc")
 
 
-def test_nor_by_the_folder_that_really_holds_its_draft(client, tmp_path):
-    data = xr.Dataset({"v": ("t", [1, 2])}).chunk(t=1)
-    job = client.submit(data.to_netcdf(tmp_path / "a.nc", compute=False))
-    job.result()
-    assert re.search(r"test_notebook.py:\d+ → ([^./]+/)?a.nc<", job._repr_html_())
+def test_nor_by_the_folder_at_the_top_of_its_disk():
+    fence = "/scratch/.tidegraph/ae712668ac9bfab4.tidegraph-8da58872d0e82d98"
+    assert job_name([folder_beside(f"{fence}/a.nc") + "/a.nc"]).endswith(" → a.nc")
 
 
 LOGGING = """
