@@ -27,3 +27,6 @@ The script's 30 additions took 3.6 s on a crowded machine, where each link had t
 **Test.** `tests/sim/test_insurance.py`, which also kills the holder before the copy is made, and `tests/bugs/liveness/one_late_worker_slows_every_future.py`.
 
 **Cost.** Such a pack stays for as long as its graph, and counts against the half of `--drain-space` that is not kept for a drain's irreplaceable values. Once that half is full, or on a cluster with neither a state nor storage, values wait as before.
+
+**Still open** in those two cases. With `--no-state`, and with `--drain-space=100kB`, the script's additions took 64.5 and 64.3 s. `test_nor_does_it_wait_where_nothing_can_be_saved` is the expected failure.
+With nowhere to save, only the first table's options are left. Deleting such a pack once the late copy is confirmed would keep the space from filling. That was not built, since a drain may have come to rely on the same pack.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.bugs.marks import expect
+from tests.bugs.marks import expect, open_bug
 from tidegraph.core.scheduler.policy.copies import cuts
 from tidegraph.core.scheduler.policy.copies.replication import _buddy
 from tidegraph.protocol import scheduler_io as io
@@ -44,6 +44,17 @@ def test_a_death_costs_a_chain_of_inner_values_no_more_than_was_said_to_be_at_ri
     busy.kill()
     world.run_for(60.0)
     assert job.outcome == "answered" and 0.1 * (sum(job.starts) - 400) < said + 2
+
+
+@pytest.mark.parametrize(("seconds", "too_costly"), [(0.0005, True), (0.02, False)])
+def test_values_are_too_costly_to_copy_only_if_they_were_quick_to_make(seconds, too_costly):
+    world, count = cluster(2), 500
+    inputs = [[]] * count + [list(range(count))]
+    shape = inputs, [seconds] * count + [100.0], [30_000] * count + [8], [0] * len(inputs)
+    job = world.add_client().submit(Plan("held", *shape, speculate=False))
+    world.run_for(60.0)
+    g = world.scheduler.core.graphs[job.graph]
+    assert g.cuts.too_costly == too_costly == (cuts.exposed_seconds(g) > 0)
 
 
 @pytest.mark.parametrize("workers", [1, 2])
@@ -106,9 +117,7 @@ def test_a_copy_goes_to_a_prompt_worker_if_there_is_one():
     assert {_buddy(core, holder, LARGE, LARGE, n, 1) for n in range(6)} == {prompt}
 
 
-@pytest.mark.parametrize("place", [{"storage": True}, {"refuge": 4 * LARGE}, {"refuge": LARGE}])
-def test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy(place):
-    """Unless it would take the half of the refuge that drains may need."""
+def persisted_beside_a_late_worker(place):
     world = cluster(2, **place)
     world.run_for(0.1)
     holder, late = world.living_workers()
@@ -120,11 +129,26 @@ def test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy(place):
     core = world.scheduler.core
     core.touched[late.id], core.workers[late.id].lag = core.workers[late.id], 2.0
     world.run_for(1.0)
-    assert core.graphs[job.graph].reported == (place != {"refuge": LARGE})
+    return world, job, holder, late
+
+
+@pytest.mark.parametrize("place", [{"storage": True}, {"refuge": 4 * LARGE}, {"refuge": LARGE}])
+def test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy(place):
+    """Unless it would take the half of the refuge that drains may need."""
+    world, job, holder, late = persisted_beside_a_late_worker(place)
+    assert world.scheduler.core.graphs[job.graph].reported == (place != {"refuge": LARGE})
     holder.kill()
     late.down.release()
     world.run_for(10.0)
     assert job.starts == [2 if place == {"refuge": LARGE} else 1]
+
+
+@open_bug("H27: only the late worker's copy can make it safe")
+def test_nor_does_it_wait_where_nothing_can_be_saved():
+    world, job, _, _ = persisted_beside_a_late_worker({})
+    g = world.scheduler.core.graphs[job.graph]
+    assert g.tally.done == 1
+    expect(g.reported, "a finished value waits for the late worker")
 
 
 EFFECTS = [{}, {"writes": {5}}, {"at_most_once": {9}}, {"harmless": False}]
