@@ -219,6 +219,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Taking three designs through CI, and what is left of them](three-designs-through-ci.md)
 - [What CI showed on bde75636](ci-on-bde75636.md)
 - [Two scripts that failed together](two-scripts-that-failed-together.md)
+- [Three tests that failed on a crowded machine](tests-on-a-crowded-machine.md)
 - [Eased checks, tried again](eased-checks-again.md)
 - [Two refusals by CI, and a history that was lost](landing.md)
 

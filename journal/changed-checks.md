@@ -2077,3 +2077,17 @@ Since that reading, the test of undoing demands that each named file is an old o
 | Check | The change | Why |
 |---|---|---|
 | `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_use_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |
+
+## Tests that failed on a crowded machine
+
+[The causes](tests-on-a-crowded-machine.md) were in the tests.
+
+| Check | The change | Why |
+|---|---|---|
+| `test_status_says_when_a_graph_cannot_be_insured` | Its scheduler prices a copy 200 times higher. The graph, the limits and the assertions are the same. A new simulated test has that graph at the usual price, with quick and with slow tasks | Once the tasks are slowed threefold, the copies are rightly made |
+| T18's `store_to_own_target_plans_for_minutes.py` | It allowed the call 20 s. It now allows 5 s of the client's processor time, and 30 s of the cluster's, which has two workers | It timed the machine. Stricter for planning, which was the bug. **A wait that uses no processor is now bounded only by the scripts' 600 s** |
+| H73's `test_a_submission_outlasts_a_write_that_hangs_for_under_six_seconds` | The client submits once before the fault. The hang and the demand are the same | A slow first submission could miss most of the hang, so the expected failure passed |
+| N193's `test_a_write_may_be_submitted_before_a_confined_worker_joins` | Only a `TaskError` is the expected failure | Stricter: a job that wrote nothing and raised nothing counted too |
+| `test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy` | Its set-up is a function, which H27's new expected failure shares | The same steps and assertions |
+
+The three facts that had gone from the manual still hold, and are back. The two on datasets and retries have tests in `test_scripts_classes.py` and `test_retry.py`, and what a dataset's reader gets was tried in a script. The one on added slots was read from `interrupting.py`.

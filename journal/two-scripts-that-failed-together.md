@@ -21,3 +21,5 @@
 A script's output and its cluster's logs are now printed when it fails, so the next failure will name its cause. H63's one failure was its script's, [which is mended](bug-h63-dropped-persist-keeps-its-turn.md).
 
 **Found on the way.** H52's script had come to take 156 s in place of 56. A closing client now waits 22 s for a scheduler that has gone, if one of its tasks may be running, and this script has four. The kit now tells its clients that it has killed their cluster, as `LocalCluster` does.
+
+**A second try.** Each was run nine more times on three cores, three at once beside two or three busy loops. Six of those were from a checkout outside the workers' folders for data, which is [what failed chaos](changed-checks.md#what-ci-found-from-a-folder-that-workers-cannot-read). All passed: H11 in 46.4 to 47.5 s, and H52 in 0.4 to 0.8 s. Those runs were of the present code, not of 0.3.0. The cause is still unknown, and neither script has been changed.

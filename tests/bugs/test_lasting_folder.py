@@ -138,9 +138,11 @@ def test_a_write_may_be_submitted_before_a_confined_worker_joins(rig):
     rig.add_worker("--data", data, "--read-only", data.parent)
     if "Not confined: tasks can reach all" in rig.messages():
         pytest.skip("this machine cannot confine tasks")
-    with suppress(TaskError):
+    try:
         job.result(PATIENCE)
-    expect(sorted(os.listdir(out)) == ["0.csv", "1.csv"], "nothing was written")
+    except TaskError as error:
+        expect(False, str(error))
+    assert sorted(os.listdir(out)) == ["0.csv", "1.csv"]
 
 
 def test_a_folder_that_is_emptied_before_a_retry_is_not_filled_in_part(client, tmp_path):

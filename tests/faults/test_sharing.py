@@ -15,6 +15,7 @@ from tests.faults.gated_writes import gated_writes
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually, is_running
 from tidegraph import ClusterError, at_most_once
+from tidegraph.core.scheduler import tuning
 
 PROMISED_SECONDS = 30
 SMALL = {("small", i): (abs, -i) for i in range(10)}
@@ -140,8 +141,19 @@ def test_one_analysts_persist_does_not_push_a_smaller_one_to_disk(rig):
     ada.close(), bob.close()
 
 
-def test_status_says_when_a_graph_cannot_be_insured(rig, diary):
-    rig.start(2)
+WITH_DEAR_COPIES = """
+import runpy, sys
+from tidegraph.core.scheduler import tuning
+tuning.NETWORK_RATE = 1
+del sys.argv[1:4]
+runpy.run_module("tidegraph", run_name="__main__")
+"""
+
+
+def test_status_says_when_a_graph_cannot_be_insured(monkeypatch, rig, diary):
+    """At the usual price, the copies are worth making once a crowded machine slows the tasks."""
+    monkeypatch.setattr(tuning, "NETWORK_RATE", 1)  # for the audit's replay
+    rig.start(2, within=(sys.executable, "-c", WITH_DEAR_COPIES))
     graph = {("large", i): (os.urandom, 30_000) for i in range(500)}
     job = rig.client.submit(graph | {"end": (diary.wait, "gate", 1, *graph)}, "end")
     eventually(lambda: any(graph.cuts_too_costly for graph in rig.client.status().cluster.graphs))

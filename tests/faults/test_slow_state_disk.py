@@ -123,6 +123,8 @@ def test_nobody_is_refused_while_a_sync_is_slow(rig):
 @open_bug("H73: the scheduler answers nobody while a write to its log waits")
 def test_a_submission_outlasts_a_write_that_hangs_for_under_six_seconds(rig):
     start(rig)
+    # A first submission has imports to make, which could use up the hang on a crowded machine.
+    assert rig.client.submit({"first": (abs, -1)}, "first").result(PATIENCE) == 1
     (freeze := rig.folder / "freeze").touch()
     eventually(lambda: not freeze.exists(), PATIENCE)
     try:

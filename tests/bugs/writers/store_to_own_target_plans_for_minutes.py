@@ -2,17 +2,20 @@
 
 The target is an analyst's own object with an index of 20,000 names, and there are 2,000 chunks. At b0425c1
 the call took about 4 s. The control's target has an empty index.
+
+The limits are on processor time, so a crowded machine does not count. With two workers they come to 20 s.
 """
 
 import signal
-import sys
 import time
 
 import dask.array as da
 import kit
+import psutil
+from kit.processes import family
 from kit.writers import Cluster, main
 
-LIMIT = 20
+CLIENT_LIMIT, CLUSTER_LIMIT = 5, 30
 
 
 class Tiles:
@@ -23,6 +26,18 @@ class Tiles:
         pass
 
 
+def processor_seconds(cluster):
+    pids = [pid for process in cluster.processes for pid in family(process.pid)]
+    return sum(map(used_by, pids))
+
+
+def used_by(pid):
+    try:
+        return sum(psutil.Process(pid).cpu_times()[:4])  # with its ended children's
+    except psutil.NoSuchProcess:
+        return 0
+
+
 def check(folder):
     def stop(_, frame):
         while frame.f_back and "tidegraph" not in frame.f_code.co_filename:
@@ -30,16 +45,18 @@ def check(folder):
         raise TimeoutError(f"{frame.f_code.co_filename}:{frame.f_lineno}")
 
     with Cluster(folder, 2) as cluster, cluster.client():
-        signal.signal(signal.SIGALRM, stop)
-        signal.alarm(LIMIT)
-        start = time.monotonic()
+        signal.signal(signal.SIGPROF, stop)
+        signal.setitimer(signal.ITIMER_PROF, CLIENT_LIMIT)
+        start, own = processor_seconds(cluster), time.process_time()
         try:
             da.store(da.ones(2000, chunks=1), Tiles(0 if kit.CONTROL else 20_000), lock=False)
         except TimeoutError as error:
-            return f"after {LIMIT} s the client was still at {error}"
+            return f"after {CLIENT_LIMIT} s of its own the client was still at {error}"
         finally:
-            signal.alarm(0)
-        print(f"it took {time.monotonic() - start:.1f} s")
+            signal.setitimer(signal.ITIMER_PROF, 0)
+        used = processor_seconds(cluster) - start
+        print(f"it took the client {time.process_time() - own:.1f} s, and the cluster {used:.1f} s")
+        return used > CLUSTER_LIMIT and f"the cluster used over {CLUSTER_LIMIT} s"
 
 
 main(check)
