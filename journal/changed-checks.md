@@ -2082,7 +2082,7 @@ Since that reading, the test of undoing demands that each named file is an old o
 
 | Check | The change | Why |
 |---|---|---|
-| `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_use_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |
+| `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_change_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, which each one reads, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |
 
 ## Tests that failed on a crowded machine
 
@@ -2097,7 +2097,3 @@ Since that reading, the test of undoing demands that each named file is an old o
 | `test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy` | Its set-up is a function, which H27's new expected failure shares | The same steps and assertions |
 
 The three facts that had gone from the manual still hold, and are back. The two on datasets and retries have tests in `test_scripts_classes.py` and `test_retry.py`, and what a dataset's reader gets was tried in a script. The one on added slots was read from `interrupting.py`.
-||||||| 58d37095
-| `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_use_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |
-
-| `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_change_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, which each one reads, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |
