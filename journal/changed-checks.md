@@ -2097,3 +2097,9 @@ Since that reading, the test of undoing demands that each named file is an old o
 | `test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy` | Its set-up is a function, which H27's new expected failure shares | The same steps and assertions |
 
 The three facts that had gone from the manual still hold, and are back. The two on datasets and retries have tests in `test_scripts_classes.py` and `test_retry.py`, and what a dataset's reader gets was tried in a script. The one on added slots was read from `interrupting.py`.
+
+## A loop of cancellations
+
+| Check | The change | Why |
+|---|---|---|
+| `test_a_loop_of_cancellations_does_not_start_each_call_in_turn` | It demanded that every `cancel` found its call pending. Now one may not have, but only if that call had run to its end, and every future must be cancelled afterwards. The bound of 100 started calls is the same | Each cancellation waits for its running call, and meanwhile the other slot's call finishes. `cancel` rightly returns `False` for that one. The test had passed in CI, we think by a race, and then failed over 40 times running, also on the code that had passed |

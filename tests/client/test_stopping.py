@@ -149,9 +149,11 @@ def test_a_loop_of_cancellations_does_not_start_each_call_in_turn(client, tmp_pa
     futures = client.map(occupy, [tmp_path / str(n) for n in range(3000)])
     await_file(tmp_path / "0")
     bystander = client.submit(abs, -1, priority=-1)
-    assert all(future.cancel() for future in futures[::step])
-    started = [path.read_text() for path in tmp_path.iterdir()]
-    assert set(started) == {"finished"} and len(started) < 100
+    too_late = {str(n) for n in range(3000)[::step] if not futures[n].cancel()}
+    started = {path.name: path.read_text() for path in tmp_path.iterdir()}
+    assert set(started.values()) == {"finished"} and len(started) < 100
+    assert too_late <= started.keys()  # they ended while another's cancellation waited
+    assert all(future.cancelled() for future in futures)
     assert bystander.result(60) == 1
 
 

@@ -1,9 +1,12 @@
 """What a real Jupyter kernel sends to a notebook."""
 
 import re
+import sys
+import types
 
 from jupyter_client.manager import run_kernel
 
+from tidegraph import Client
 from tidegraph.client.naming import job_name
 from tidegraph.writes.staging import folder_beside
 
@@ -75,6 +78,12 @@ def test_a_client_a_job_and_a_future_show_themselves(cluster, tmp_path, monkeypa
 
 def test_a_cluster_shows_itself(cluster):
     assert f'href="{cluster.dashboard_link}"' in cluster._repr_html_()
+
+
+def test_a_job_is_submitted_while_another_thread_imports_ipython(cluster, monkeypatch):
+    monkeypatch.setitem(sys.modules, "IPython", types.ModuleType("IPython"))  # as that begins
+    with Client(cluster) as client:
+        assert client.get({"x": (abs, -1)}, "x") == 1
 
 
 def test_a_jobs_name_has_no_password_of_a_url():

@@ -365,6 +365,20 @@ def test_an_archive_may_not_be_made_again_without_its_inputs(
         assert tree(Path(f"{tmp_path}/back{tmp_path}")) == {"a.in": b"a"}
 
 
+def test_nor_may_one_that_was_still_open_as_they_were_removed(client, tmp_path, crash, in_place):
+    def archive():
+        with open(tmp_path / "all", "w") as out:
+            for path in sorted(tmp_path.glob("*.in")):
+                out.write(path.read_text()), out.flush(), path.unlink(), crash()
+
+    for name in "ab":
+        (tmp_path / f"{name}.in").write_text(name)
+    with pytest.raises(TaskError, match=f"did without {tmp_path}/a.in, so"):
+        client.submit(in_place, archive).result(PATIENCE)
+    client.recover_aside(latest_aside(client, tmp_path).id, tmp_path / "back")
+    assert tree(Path(f"{tmp_path}/back{tmp_path}"))["a.in"] == b"a"
+
+
 def in_hdf5(path, day):
     with __import__("h5py").File(path, "a") as file:
         file[day] = ord(day)

@@ -1,5 +1,6 @@
 """Undoing on confined workers, when machines, the scheduler, the disk or tracing itself fail."""
 
+import contextlib
 import errno
 import os
 import re
@@ -13,10 +14,12 @@ from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.half_writers import by_a_program, is_named, text, tree, unless_there, values
 from tests.faults.rig import AMPLE, PATIENCE
+from tests.support.tasks import Gate
 from tests.support.waiting import eventually
-from tidegraph import TaskError
+from tidegraph import TaskError, wait
 from tidegraph.eventlog.reader import find_logs
-from tidegraph.eventlog.replay import check
+from tidegraph.eventlog.replay import Replay, check
+from tidegraph.protocol.begun import ChangeLog, Stage
 from tidegraph.runtime.executor.files import system_calls
 from tidegraph.runtime.executor.files.recording import unrecorded
 
@@ -178,9 +181,83 @@ def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not
     assert values(write, first) == values(write, second) == [1, 1]
 
 
+def archive(folder, then):
+    parts = sorted(folder.glob("*.part"))
+    (folder / "all").write_text("".join(map(Path.read_text, parts)))
+    for part in parts:
+        part.unlink()
+    return then()
+
+
+@pytest.fixture
+def parts(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("parts")
+    for name in "ab":
+        (folder / f"{name}.part").write_text(name)
+    return folder
+
+
+def stages_in(rig):
+    """Of every log that the scheduler has saved."""
+    logs = [x for x in find_logs(rig.folder, of_files_too=True) if x.kind == "files"]
+    steps = (step for log in logs for step in Replay(log))
+    return {x.stage for step in steps for x in step.instructions if type(x) is ChangeLog}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_run_that_is_lost_as_it_returns_is_undone(rig, parts, tmp_path_factory, restarts):
+    gate = Gate(tmp_path_factory.mktemp("gate"))
+    rig.start()
+    worker = rig.add_worker(link=True)
+    future = rig.client.submit(archive, parts, gate)
+    gate.executor()
+    worker.link.down.allowance = 0  # so the scheduler hears, and the worker does not
+    gate.open()
+    eventually(lambda: Stage.RETURNED in stages_in(rig), PATIENCE)
+    worker.kill()
+    worker.link.heal()
+    if restarts:
+        rig.restart()
+    rig.add_worker()
+    future.result(PATIENCE)
+    assert tree(parts) == {"all": b"ab"}
+
+
+@pytest.mark.slow
+def test_what_a_run_has_kept_goes_once_its_result_has_come(rig, parts):
+    witness = os.open(parts / "a.part", os.O_RDONLY)
+    rig.start(1)
+    future = rig.client.submit(archive, parts, int)
+    assert future.result(PATIENCE) == 0
+    eventually(lambda: not os.fstat(witness).st_nlink, PATIENCE)
+    os.close(witness)
+
+
+@pytest.mark.slow
+@open_bug("V261: a finished run is not undone when its result has to be made again")
+def test_a_run_whose_result_is_lost_is_undone_or_not_repeated(rig, parts):
+    rig.start()
+    worker = rig.add_worker()
+    future = rig.client.submit(archive, parts, lambda: bytes(1 << 20))
+    wait([future], PATIENCE)
+    worker.kill()
+    rig.add_worker()
+    with contextlib.suppress(TaskError):
+        rig.client.submit(len, future).result(PATIENCE)
+        expect(tree(parts) == {"all": b"ab"}, "the archive is empty, and its parts have gone")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("lack", ["size=1m", "nr_inodes=200"])
-def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack):
+@pytest.mark.parametrize("only_appends", [False, True])
+def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack, only_appends):
+    def append():
+        with open(disk / "ledger", "a") as ledger:
+            ledger.write("1")
+        if not (disk / "ballast0").exists():
+            fill_and_crash()
+
     def fill_and_crash():
         with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
             for number in range(999):
@@ -196,6 +273,11 @@ def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack)
     (disk := rig.folder / "disk").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", lack, "tmpfs", disk], check=True)
     rig.start(1)
+    if only_appends:
+        (disk / "ledger").write_text("0")
+        assert is_named("ledger", rig.client.submit(append).exception(PATIENCE))
+        assert (disk / "ledger").read_text() == "01"
+        return
     error = rig.client.submit(night, top := prepared(disk / "data"), fill_and_crash).exception(
         PATIENCE
     )

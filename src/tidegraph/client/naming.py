@@ -9,6 +9,7 @@ import posixpath
 import sys
 from collections.abc import Iterable
 from types import FrameType
+from typing import Any
 from urllib.parse import urlsplit
 
 from tidegraph.filesystem.anchors import HOME
@@ -35,9 +36,13 @@ def job_name(written: Iterable[str]) -> str:
     return f"{place} → {output}" if output else place
 
 
+def ipython() -> Any:
+    """The running shell, or None. Another thread may be half way through importing it."""
+    return getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
+
+
 def _place(frame: FrameType) -> str:
     file = frame.f_code.co_filename
-    shell = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
-    if shell is not None and (cell := shell.compile.format_code_name(file)):
+    if (shell := ipython()) is not None and (cell := shell.compile.format_code_name(file)):
         return f"{script_name()} {cell[1]}:{frame.f_lineno}"
     return f"{os.path.basename(file)}:{frame.f_lineno}"

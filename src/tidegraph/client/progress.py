@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, Protocol
 
+from tidegraph.client.naming import ipython
+
 
 @dataclass(frozen=True)
 class Progress:
@@ -49,8 +51,7 @@ def open_bar(wanted: bool | None) -> Bar | None:
     # Bars drawn by several threads would overwrite each other.
     if wanted is False or threading.current_thread() is not threading.main_thread():
         return None
-    shell = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
-    if hasattr(shell, "kernel"):
+    if hasattr(ipython(), "kernel"):
         return _NotebookBar()
     if wanted or (sys.stderr is not None and sys.stderr.isatty()):
         return _TerminalBar()

@@ -48,7 +48,7 @@ _GIVING_UP_SECONDS: Final = 0.1  # by which a worker's executors may outlast its
 
 
 class Unmended(Exception):
-    """The files are neither as the run left them nor as it found them."""
+    """The run could have been undone, but the disk has refused, perhaps half way."""
 
 
 class _Impossible(Exception):
@@ -199,7 +199,7 @@ class Undoing:
         return Settlement(self._log.id, False, debts, [], self._unseen)
 
     def _carry_out(self) -> None:
-        """Raises ``OSError`` if the disk refuses the first step, as when it is full."""
+        """Raises ``Unmended`` if the disk refuses a step, as when it is full."""
         count = len(self._aside.paths)
         with self._opened:
             try:
@@ -210,8 +210,6 @@ class Undoing:
                     self._await_lease()
                     step()
             except OSError as error:
-                if not (self._ways_back or self._has_rewritten or self._weaver.holding.folders):
-                    raise
                 with contextlib.suppress(OSError):
                     for step in () if self._has_rewritten else reversed(self._ways_back):
                         step()
@@ -469,12 +467,9 @@ class Undoing:
             yield debt._replace(left_as=half_files.sight_at(path), is_afresh=change.is_afresh)
 
     def _save_inputs(self) -> Iterator[Debt]:
-        """What it removed after finishing a file may be in that, which is to be written afresh."""
-        has_finished = False
-        for change in [x for x in self._changes if not x.is_cache]:
-            if change.how in (How.MAKE, How.EMPTY) and (change.is_afresh or change.source):
-                has_finished |= bool(change.after and change.after.size)
-            elif has_finished and change.how in (How.REMOVE, How.MOVE):
+        """What it removed may have been an input, which the next run would do without."""
+        for change in self._changes:
+            if change.how in (How.REMOVE, How.MOVE) and not change.is_cache:
                 path, size = change.source or change.path, change.before and change.before.size
                 if size and stat.S_ISREG(change.mode) and not os.path.lexists(path):
                     with contextlib.suppress(OSError):
