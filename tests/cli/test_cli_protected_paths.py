@@ -102,6 +102,7 @@ def test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden(confi
         (shell.folder / "cluster.json.private/shown").unlink()  # as before any worker had joined
         shell.succeed("user", "add", "bob", "-o", file := folder / "bob.json")
         eventually(lambda: not call(client, attacks.read_files, [str(file)]))
+        assert call(client, attacks.read_files, [str(folder / "worker.txt")])  # its neighbour
 
 
 def test_no_library_can_be_planted_above_python(shell):

@@ -46,8 +46,10 @@ CASES = {
     "datasets-4-killed": ("2cd11efb", []),
     "datasets-4-saved": ("2cd11efb", ["--checkpoint-dir=checkpoints"]),
     "midway-4": ("2cd11efb", []),
+    "writing-4": ("2cd11efb", []),
+    "survey-4": ("2cd11efb", []),
 }
-SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py"
+SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py", "surveyor.py"
 PYTHON = "{}.{}".format(*sys.version_info)
 
 
@@ -133,6 +135,21 @@ def _stop_midway(worker: subprocess.Popen) -> dict[str, str]:
     return {"midway": job.id}
 
 
+def _leave_writers() -> dict[str, str]:
+    """That release conceals the fences of a graph with the analyst's own code."""
+    x = da.arange(8, chunks=4)
+    with Client("ada.json", progress=False) as client:
+        broken = x.map_blocks(lambda block: block[9], meta=x._meta)
+        jobs = {"failed": client.submit(broken.to_zarr("failed", compute=False), detach=True)}
+        while not jobs["failed"].done():
+            time.sleep(0.1)
+        for name, array in {"plain": x, "long": x.map_blocks(lambda block: block)}.items():
+            write = array.to_zarr(name, compute=False)
+            with dask.annotate(resources={"GPU": 1}):
+                jobs[name] = client.submit(write, detach=True)
+        return {name: job.id for name, job in jobs.items()}
+
+
 def write_state(case: str) -> None:
     """This runs on the earlier release."""
     ClusterFile("127.0.0.1:0", KEY).write("cluster.json")
@@ -156,6 +173,10 @@ def write_state(case: str) -> None:
             subprocess.run([sys.executable, HERE / SCRIPTS[2], "ada.json"], check=True)
         elif case == "midway-4":
             jobs = _stop_midway(worker)
+        elif case == "survey-4":
+            subprocess.run([sys.executable, HERE / "surveyor.py"], check=True)
+        elif case == "writing-4":
+            jobs = _leave_writers()
         elif case == "killed":  # so that some jobs are in its snapshot, and some only in its log
             scheduler.terminate()
             scheduler.wait()

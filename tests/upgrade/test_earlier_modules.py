@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE
-from tests.upgrade import modeller
+from tests.upgrade import modeller, surveyor
 from tests.upgrade.make_states import CASES, HERE
 from tests.upgrade.test_earlier_datasets import connect
 from tests.upgrade.test_earlier_states import for_this_python, restart_with_todays_libraries, unpack
@@ -47,6 +47,30 @@ def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
     rig.add_worker()
     assert script("modeller.py", "read", rig.folder / "ada", *serial) == serial
     assert "Traceback" not in rig.messages()
+
+
+@pytest.mark.parametrize("case", for_this_python("survey-4"))
+def test_a_modules_sets_and_containers_are_as_they_were(rig, case):
+    """The dataset's only worker has gone, so it must be made again, with the same fingerprint."""
+    unpack(case, rig.folder)
+    jobs = json.loads((rig.folder / "module-jobs.json").read_text())
+    surveyor.place_module()
+    rig.start(0, AMPLE)
+    restart_with_todays_libraries(rig)
+    rig.add_worker("--resources=GPU=1")
+    ada = connect(rig, "ada", {"ada": 2})
+    serial = {
+        "in order": [True] * 3,
+        "gains": {"rain": 2, "snow": 10},
+        "counts": [("rain", 2), ("snow", 1), "rain", "snow"],
+        "settings": {"step": "2"},
+        "view": [[1, 2], True],
+        "heights": [(7,)],
+        "lone": json.loads((rig.folder / "survey.json").read_text())["lone"],
+    }
+    assert ada.job(jobs["survey"]).result(PATIENCE) == serial
+    assert ada.job(jobs["has_spare"]).result(PATIENCE) is False
+    assert ada.submit(ada.get_dataset("survey")).result(PATIENCE) == serial
 
 
 @pytest.mark.parametrize("case", for_this_python("midway-4"))

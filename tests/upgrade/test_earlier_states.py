@@ -140,7 +140,7 @@ def test_an_inherited_job_whose_results_are_damaged_fails_and_never_runs(rig):
         as_ada(rig).job(jobs["array"]).result(PATIENCE)
 
 
-@pytest.mark.parametrize("case", ["unfinished", "unfinished-killed", "format-1"])
+@pytest.mark.parametrize("case", ["unfinished", "unfinished-killed", "format-1", "writing-4"])
 def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
     def contents() -> dict:
         found = (rig.folder / "cluster.json.private").rglob("*")

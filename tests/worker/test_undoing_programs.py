@@ -8,6 +8,7 @@ import ctypes
 import os
 import random
 import time
+from unittest import mock
 
 import pytest
 
@@ -18,7 +19,7 @@ from tidegraph.runtime.executor.files.owed_files import Payments
 from tidegraph.runtime.executor.files.system_calls import Kind
 from tidegraph.runtime.executor.files.undoing import SetAside, Undoing
 from tidegraph.runtime.executor.files.veils import Veil
-from tidegraph.runtime.executor.files.weaving import Unveilable
+from tidegraph.runtime.executor.files.weaving import Unveilable, Weaver
 from tidegraph.runtime.executor.recorder import run_log, tracing
 from tidegraph.runtime.executor.recorder.run_log import Call, RunLog
 
@@ -35,6 +36,7 @@ class Program:
     def __init__(self, top, chance):
         self.top, self.chance, self.log = top, chance, RunLog(Payments(), b"")
         self.recorded, self.left = {}, chance.randrange(1, 80)
+        self.written = set()  # inodes
 
     def step(self):
         if news := self.log.take_news():
@@ -55,9 +57,13 @@ class Program:
         self.step()
         return plan, result
 
+    def open(self, path, flags):
+        self.written.add(os.fstat(file := os.open(path, flags)).st_ino)
+        return file
+
     def write(self, path):
         flags = os.O_WRONLY | os.O_CREAT | self.chance.choice(FLAGS)
-        plan, file = self.call(Kind.OPEN, lambda x: os.open(x, flags), path, flags=flags)
+        plan, file = self.call(Kind.OPEN, lambda x: self.open(x, flags), path, flags=flags)
         if file is not False:
             size = os.write(file, self.chance.randbytes(self.chance.randrange(1, 9)))
             os.close(file)
@@ -90,7 +96,7 @@ class Program:
 
 
 def play(top, seed):
-    """Gives whether it was undone, or None if it is left for an old file of two names."""
+    """Gives whether it was undone, and whether that had to be without a veil (N222)."""
     chance = random.Random(seed)
     top.mkdir()
     for name in (x for x in FOLDERS + FILES if chance.random() < 0.4):
@@ -105,12 +111,14 @@ def play(top, seed):
     kept = program.log.kept.folders
     log = ChangeLog(1, "ada", Run(1, 0, 1), 1, time.time(), stage=Stage.LOST, kept=kept)
     changes = [change for change in program.recorded.values() if change.how is not How.VOID]
+    is_refused = False
     try:
         settled = Undoing(log, changes, aside, bool).settle()
     except Unveilable as error:
         assert tree(top) == left and all(os.stat(x).st_nlink > 1 for x in error.args)
-        assert all(os.stat(x).st_ino in old for x in error.args)
-        return None
+        assert {os.stat(x).st_ino for x in error.args} <= old & program.written
+        with mock.patch.object(Weaver, "weave", return_value=[]):
+            is_refused, settled = True, Undoing(log, changes, aside, bool).settle()
     finished = {x: y for x, y in tree(top).items() if left.get(x) == y}
     veil = Veil(settled.veils)
     assert all(
@@ -132,7 +140,7 @@ def play(top, seed):
         assert any(
             content == old + new for old in before.values() if old is not True for new in contents
         )
-    return settled.is_undone
+    return settled.is_undone, is_refused
 
 
 @pytest.mark.parametrize("listed_from", [2, 32])
@@ -152,9 +160,9 @@ def test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost(
         except Exception as error:
             error.add_note(f"seed {seed}")
             raise
-    failures = [seed for seed, is_undone in outcomes.items() if is_undone is False]
+    failures = [seed for seed, (is_undone, _) in outcomes.items() if not is_undone]
     assert len(failures) < len(seeds) / 100, failures
-    assert [*outcomes.values()].count(None) < len(seeds) / 10
+    assert sum(is_refused for _, is_refused in outcomes.values()) < len(seeds) / 10
 
 
 def test_a_call_whose_thread_is_killed_as_it_returns_is_not_taken_to_have_failed():

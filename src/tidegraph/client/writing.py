@@ -94,7 +94,8 @@ class WritingJob(Job):
             look()  # the marks show that too
             raise
         if files.claims.fences != self._plan.claims.fences:
-            raise CannotRetry(f"{refusal}: its folders' rights have changed. Submit it again")
+            why = "its folders' rights have changed, or an earlier release submitted it"
+            raise CannotRetry(f"{refusal}: {why}. Submit it again")
         self._suspension()  # which another's turn would have ended
         yield files
 

@@ -4,6 +4,8 @@ The module is imported again, and then given the values that the job describes. 
 it calls a function that has been edited, or if the import would now remove or overwrite a file.
 """
 
+import collections
+import configparser
 import contextlib
 import functools
 import gc
@@ -24,12 +26,12 @@ from xxhash import xxh3_64
 from tidegraph.errors import GraphError
 from tidegraph.runtime.executor.own_modules.image_copy import Pull
 from tidegraph.usercode.environment import VALUES_BLOB, ModuleState
-from tidegraph.values import decode, definitions, moved, unsent
+from tidegraph.values import decode, definitions, lent_orders, moved, sets, unsent
 from tidegraph.values.codec import ATOMS
 
 # A value is described by itself, or by a tuple that starts with one of these and may end in its id.
 _COPY, _LARGE, _LOCAL, _HOLDER, _CODE, _ABOVE = range(6)
-_DESCRIBED, _APART = 3, 9  # among the fields of ``ModuleState.packed``
+_DESCRIBED, _BOUND, _NEW, _APART, _LENDERS = 3, 4, 8, 9, 14  # fields of ``ModuleState.packed``
 _DESTROYING: Final = frozenset(
     {"os.remove", "os.rename", "os.rmdir", "os.truncate", "os.system", "subprocess.Popen"}
 )
@@ -51,8 +53,11 @@ def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
         fields = moved.loads(zlib.decompress(state.packed))
         made: dict[int, Any] = {}
         for name, described in fields[_DESCRIBED].items():
-            restorer = _Restorer(state, name, fields[_APART].get(name, {}), pull, made)
+            restorer = _Restorer(state, name, fields, pull, made)
             vars(module)[name] = restorer.restored(described, vars(module).get(name, _ABSENT))
+        for name in fields[_BOUND].keys() - fields[_DESCRIBED].keys():  # the script deleted it
+            if not (name.startswith("__") or inspect.ismodule(vars(module).get(name))):
+                vars(module).pop(name, None)
         return None
 
     loader.exec_module = execute_and_restore
@@ -85,16 +90,16 @@ def _watch() -> None:
 
 
 class _Restorer:
-    """Of one global. What it changes in place stays shared with whatever else holds that."""
+    """Of one global. What it changes in place stays shared with whatever else holds that.
 
-    def __init__(self, state: ModuleState, name: str, apart: Any, pull: Pull, made: Any) -> None:
-        self._state, self._name, self._apart, self._pull, self._made = (
-            state,
-            name,
-            apart,
-            pull,
-            made,
-        )
+    What is equal already is kept, since a result's fingerprint shows which objects are shared.
+    """
+
+    def __init__(self, state: ModuleState, name: str, fields: Any, pull: Pull, made: Any) -> None:
+        self._state, self._name, self._pull, self._made = state, name, pull, made
+        self._apart = fields[_APART].get(name, {})
+        self._new = fields[_NEW]  # the identities of what the import did not put in its place
+        self._lends = name in fields[_LENDERS]  # another value may have its order from its sets
 
     def restored(self, described: Any, own: Any) -> Any:
         try:
@@ -105,10 +110,14 @@ class _Restorer:
 
     def _restore(self, described: Any, own: Any) -> Any:
         if type(described) is not tuple:
-            return described
+            return (
+                own if type(own) is type(described) and repr(own) == repr(described) else described
+            )
         kind, identity = described[0], described[-1]
         if kind == _COPY and len(described) == 2:
-            return _load(described[1])
+            return (
+                own if own is not _ABSENT and _pickled(own) == described[1] else _load(described[1])
+            )
         if identity in self._made or kind == _ABOVE:
             return self._made[identity]
         if kind == _HOLDER:
@@ -121,9 +130,9 @@ class _Restorer:
     def _whole(self, kind: int, detail: Any, identity: int, own: Any) -> Any:
         if identity in self._apart:
             blob = memoryview(self._pull(VALUES_BLOB))[self._state.offset :]
-            return decode(bytearray(blob[self._apart[identity]]))
+            return self._poured(decode(bytearray(blob[self._apart[identity]])), identity, own)
         if kind == _COPY:
-            return own if _pickled(own) == detail else _load(detail)
+            return own if _pickled(own) == detail else self._poured(_load(detail), identity, own)
         if own is _ABSENT or (kind == _LOCAL and type(own).__qualname__ not in detail):
             raise LookupError
         is_array = kind == _LARGE and type(own).__name__ == "ndarray"
@@ -131,7 +140,27 @@ class _Restorer:
             raise LookupError
         return own
 
+    def _poured(self, value: Any, identity: int, own: Any) -> Any:
+        """Into the import's own object, if the script changed that in place."""
+        if identity in self._new:
+            return value
+        kind = f"{type(own).__module__}.{type(own).__name__}"
+        if kind == "sqlite3.Connection" and type(value) is bytes:
+            own.commit()
+            own.deserialize(value)
+            return own
+        is_array = kind == "numpy.ndarray" and type(value) is type(own) and own.flags.writeable
+        if is_array and (own.shape, own.dtype) == (value.shape, value.dtype):
+            own[...] = value  # it may have views
+            return own
+        return value
+
     def _holder(self, kind: Any, items: Any, attributes: Any, identity: int, own: Any) -> Any:
+        if kind in (set, frozenset):
+            olds = dict(enumerate(own)) if type(own) is kind else {}
+            members = [self._restore(x, olds.get(at, _ABSENT)) for at, x in items]
+            self._made[identity] = self._set(kind, members, own)
+            return self._made[identity]
         if issubclass(kind, tuple | frozenset):
             olds = dict(enumerate(own)) if type(own) is kind and issubclass(kind, tuple) else {}
             contents = [self._restore(x, olds.get(at, _ABSENT)) for at, x in items]
@@ -140,17 +169,39 @@ class _Restorer:
             own = kind.__new__(kind)
         self._made[identity] = own
         if issubclass(kind, dict):
-            olds, keys = dict(own), [self._restore(key, _ABSENT) for key, _ in items]
-            own.clear()
+            olds, places = dict(dict.items(own)), dict(enumerate(dict.keys(own)))
+            keys = [
+                self._restore(key, places.get(at, _ABSENT)) for at, (key, _) in enumerate(items)
+            ]
+            base: Any = (
+                collections.OrderedDict if isinstance(own, collections.OrderedDict) else dict
+            )
+            base.clear(own)
             for key, (_, x) in zip(keys, items, strict=True):
-                own[key] = self._restore(x, olds.get(key, _ABSENT))
+                base.__setitem__(own, key, self._restore(x, olds.get(key, _ABSENT)))
         elif issubclass(kind, list | set):
             olds = dict(enumerate(own)) if issubclass(kind, list) else {}
             contents = [self._restore(x, olds.get(at, _ABSENT)) for at, x in items]
             (list if issubclass(kind, list) else set).__init__(own, contents)
         for name, x in attributes.items():
             object.__setattr__(own, name, self._restore(x, getattr(own, name, _ABSENT)))
+        if issubclass(kind, configparser.RawConfigParser):
+            own._proxies |= {x: configparser.SectionProxy(own, x) for x in own._sections}
         return own
+
+    def _set(self, kind: Any, members: list[Any], own: Any) -> Any:
+        """In the order that 0.3.0 gave it, or a dataset would not come out the same."""
+        is_usable = type(own) is kind and not any(own is x for x in self._made.values())
+        refilled = own if is_usable and kind is set else None
+        if self._lends:
+            lent_orders.note(members)
+            return sets.with_order(kind, members, refilled)
+        if is_usable and own == set(members):
+            return own
+        if refilled is None:
+            return kind(members)
+        set.__init__(refilled, members)
+        return refilled
 
     def _definition(self, label: str, whole: Any, attributes: Any, identity: int, own: Any) -> Any:
         inner = (

@@ -59,6 +59,7 @@ RECORDS: Final[dict[str, Callable[..., object]]] = {}
 It makes today's record. This covers the core's, and the ledger's entries.
 """
 
+_FENCES, _CONCEALED = 5, 8  # among the fields of an ``Environment``, and of its ``Fences``
 _T = TypeVar("_T")
 
 
@@ -108,6 +109,12 @@ def user_data(
     """What is only in the logs. It is read as it is, so its records only ever gain fields."""
     for graph, payloads in files.logged_data(state, ledger, logs).items():
         yield ledger.graphs[graph], list(map(msgspec.Raw, payloads))
+
+
+def conceals_fences(preamble: bytes) -> bool:
+    """Whether a graph's fences began as extended attributes, which no executor reads now."""
+    fences = msgspec.msgpack.decode(preamble.partition(b"\n")[2])[1][_FENCES]
+    return bool(fences and fences[_CONCEALED])
 
 
 def _with_records(old: Any) -> Any:

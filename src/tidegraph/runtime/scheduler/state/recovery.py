@@ -8,7 +8,7 @@ import contextlib
 import logging
 import shutil
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from typing import Any, Final
@@ -19,8 +19,9 @@ from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.frames import FrameReader, LogError
 from tidegraph.eventlog.writer import digest
+from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
-from tidegraph.protocol.wire import Mark
+from tidegraph.protocol.wire import Description, Mark, Preamble
 from tidegraph.runtime.scheduler.state import changes, files, format_2, stakes, upgrade
 from tidegraph.runtime.scheduler.state.files import About, LogFile
 from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, StateError, StateFolder, sync_path
@@ -135,7 +136,26 @@ def _require_readable(folder: StateFolder, mirror: NoMirror, ours: About) -> Non
     about = files.read_about(path, ours) if path else None
     if path and about and about.earlier and about.cluster == ours.cluster:
         with contextlib.suppress(LogError):
-            _read(path, about)
+            _refuse_stranded_writers(_read(path, about)[0])
+
+
+def _refuse_stranded_writers(state: Recovered) -> None:
+    """An earlier release's detached jobs that are still writing, and could not go on."""
+    ledger, jobs = state.ledger, stakes.detached_jobs(state.core)
+    graphs = {n: ledger.graphs[n] for n in jobs if stakes.is_unfinished(state.core, n)}
+    writing, concealing = set(), set()
+    for data in replace(state, ledger=msgspec.structs.replace(ledger, graphs=graphs)).user_data():
+        if isinstance(data, Description) and data.turn in ledger.turns:
+            writing.add(data.graph)
+        elif isinstance(data, Preamble) and not data.retried and changes.conceals_fences(data.data):
+            concealing.add(data.graph)
+    if names := ", ".join(format_job_id(ledger.origin, n) for n in sorted(writing & concealing)):
+        raise StateError(
+            f"cannot upgrade the state in {state.path.parent}: some jobs are still writing, with "
+            f"fences that this release cannot use ({names}). Nothing has been changed. Run the "
+            "release that wrote it until those are done or cancelled, stop it with SIGTERM, and "
+            "then start this one"
+        )
 
 
 def _change_places(folder: StateFolder, ours: About) -> None:
