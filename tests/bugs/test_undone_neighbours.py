@@ -308,12 +308,25 @@ def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
 
 
-UNCONFINED = pytest.param(
-    False, marks=open_bug("V190: the access time may be the task's own doing")
-)
+@open_bug("V190: nothing tells this read from none, or a draw from a time stamp")
+@pytest.mark.parametrize("how", ["with no access time", "written anyway"])
+def test_nor_is_any_other_file_that_was_read_drawn_again_unsaid(client, tmp_path, gate, how):
+    def draw():
+        if how == "written anyway" or not split.exists():
+            split.write_bytes(os.urandom(8))
+        gate()
+
+    split, flags = tmp_path / "split", os.O_NOATIME * (how == "with no access time")
+    future = client.submit(draw)
+    gate.executor()
+    time.sleep(0.05)  # for the file system's clock
+    with open(os.open(split, os.O_RDONLY | flags), "rb") as file:
+        read = file.read()
+    kill_at(gate)
+    expect(future.exception(PATIENCE) or split.read_bytes() == read, "another has been drawn")
 
 
-@pytest.mark.parametrize("is_confined", [True, UNCONFINED])
+@pytest.mark.parametrize("is_confined", [True, False])
 def test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid(request, is_confined):
     def draw():
         if not split.exists():

@@ -1,6 +1,7 @@
 """A lost run's finished files stay for everybody else, while its rerun finds them missing."""
 
 import fcntl
+import io
 import os
 import shutil
 import signal
@@ -287,6 +288,86 @@ def test_so_is_a_result_that_does_not_come_again(client, tmp_path, stage, is_rea
     error = stage.play(future, read)
     assert f"taken {first[0]} as an" in str(error) if is_read else not error
     assert first[0].exists() == is_read
+
+
+def draws(path):
+    """Each gives the file other contents every time, and then reads it."""
+
+    def write(own=path, mode="w"):
+        with open(own, mode) as file:
+            file.write(os.urandom(8).hex())
+
+    def renamed():
+        write(draft := path.with_suffix(".tmp"))
+        draft.rename(path)
+        time.sleep(0.05)  # for the file system's clock
+        path.read_text()
+
+    def by_a_program():
+        subprocess.run(["sh", "-c", 'echo $$ >"$0"', path], check=True)
+        time.sleep(0.05)
+        path.read_text()
+
+    def all_by_programs():
+        os.system(f"echo $$ >{path}; sleep 0.05; cat {path} >/dev/null")
+
+    def in_two_steps():
+        write()
+        write(mode="a")
+        time.sleep(0.05)
+        with io.FileIO(path) as file:
+            file.read()
+
+    def by_sqlite():
+        with closing(sqlite3.connect(path, isolation_level=None)) as base:
+            base.execute("create table t as select random()")
+            time.sleep(0.05)
+            base.execute("select * from t").fetchall()
+
+    def over_an_old_one():
+        write()
+        time.sleep(0.05)
+        path.read_text()
+
+    return {x: y for x, y in locals().items() if callable(y) and x != "write"}
+
+
+@pytest.mark.parametrize("reader", ["nobody", "before the loss", "after it"])
+@pytest.mark.parametrize("way", ["renamed", *slow(*sorted({*draws(Path())} - {"renamed"}))])
+def test_a_tasks_own_reads_neither_hide_nor_pass_for_anothers(client, tmp_path, stage, way, reader):
+    def read(when):
+        if when == reader:
+            path.read_bytes()
+
+    def lose():
+        time.sleep(0.6)  # once it is seen to have closed
+        read("before the loss")
+        stage.kill()
+
+    draw, step = draws(path := tmp_path / "split")[way], stage.step
+    if way == "over_an_old_one":
+        path.write_text("-")
+    is_drawn = lambda: path.exists() and path.stat().st_size > 1  # noqa: E731
+    future = client.submit(lambda: (step(), is_drawn() or draw(), step()))
+    error = stage.play(future, bool, lose, lambda: (time.sleep(0.05), read("after it")))
+    assert not error if reader == "nobody" else f"taken {path} as an" in str(error)
+
+
+@pytest.mark.parametrize("has_header", [False, True])
+def test_a_log_with_times_may_be_read_as_it_grows(client, tmp_path, stage, has_header):
+    def work():
+        if has_header and not log.exists():
+            log.write_text("time")
+        for _ in range(1 + has_header):
+            (tmp_path / "out").exists() or (tmp_path / "out").write_text("1")
+            with log.open("a") as file:
+                print(time.time(), file=file)
+            step()
+
+    log, step = tmp_path / "log", stage.step
+    future = client.submit(work)
+    assert stage.play(future, lambda: (time.sleep(0.05), log.read_text(), stage.kill())) is None
+    assert log.read_text().count("\n") == 1 + has_header
 
 
 def test_a_status_that_is_written_anyway_may_be_read_and_differ(client, tmp_path, stage):

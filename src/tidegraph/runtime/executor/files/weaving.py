@@ -108,6 +108,9 @@ class Weaver:
             how = veils.copy if file.is_in_place and path in files else veils.duplicate
             place = self.holding.put(path, BASE[1:] + path, how if file.sight else _nothing)
             self._places[path] = place
+            with contextlib.suppress(OSError):
+                if file.is_in_place:  # only the first read since a change sets the access time
+                    os.chown(path, -1, -1)
             with contextlib.suppress(FileNotFoundError):
                 file.accessed = os.lstat(path).st_atime_ns
             lists[place.removesuffix(BASE + path)] += [file] * (path in files)

@@ -13,6 +13,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any, Final
 
+from tidegraph.runtime.executor.files import own_reads
 from tidegraph.runtime.executor.files.system_calls import JUDGED, JUDGED_FROM
 
 
@@ -38,9 +39,6 @@ _GO_BETWEENS: Final = sys.stdlib_module_names | {"tidegraph", "zipp"}
 _LISTDIR, _OPEN = posix.listdir, posix.open
 
 _busy: Final = threading.local()
-
-marks_reads = False
-"""The recorder stops at each ``open`` that is not marked as one that the watcher hears of."""
 
 
 def watch(watcher: Watcher) -> None:
@@ -90,12 +88,14 @@ def _wrapped(original: Any, watcher: Watcher, writes: Callable[..., object] | No
             return original(*args, **named)
         if writes and writes(*args[1:], **named):
             _tell(watcher, path, Outcome.MADE)
-            return original(*args, **named)
+            result = original(*args, **named)
+            own_reads.mind()
+            return result
         if lists:
             _tell(watcher, path, Outcome.LISTED)
-        elif marks_reads and takes_opener and len(args) < 8:
+        elif takes_opener and own_reads.mind() and len(args) < 8:
             named.setdefault("opener", _open_marked)
-        elif marks_reads and original is _OPEN and args[1:]:
+        elif original is _OPEN and own_reads.mind() and args[1:]:
             args = path, args[1] | JUDGED, *args[2:]
         try:
             result = original(*args, **named)

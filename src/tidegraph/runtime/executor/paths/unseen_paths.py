@@ -18,9 +18,9 @@ from typing import Final
 from tidegraph.filesystem.anchors import HOME
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.confinement.paths import is_within
-from tidegraph.runtime.executor.files import recording
+from tidegraph.runtime.executor.files import own_reads, recording
 from tidegraph.runtime.executor.files.file_watch import unwatched
-from tidegraph.runtime.executor.files.system_calls import JUDGED, stop_at_reads
+from tidegraph.runtime.executor.files.system_calls import JUDGED
 from tidegraph.runtime.executor.journal import UNSEEN
 from tidegraph.runtime.executor.paths import due_mounts, path_uses
 from tidegraph.runtime.executor.paths.path_uses import Outcome
@@ -44,6 +44,7 @@ class UnseenPaths:
         self._due: list[str] = []
         self.empty: list[str] = []  # of those
         self._words, self._lacking_cwd = words, lacking_cwd
+        own_reads.watch(words)
         path_uses.watch(self._judge)
         os.register_at_fork(after_in_child=self._disown)
 
@@ -54,10 +55,10 @@ class UnseenPaths:
         if self._due and not self._is_watching_closely:
             self._is_watching_closely = True
             path_uses.watch_closely(self._judge)
-        if not (is_known or path_uses.marks_reads) and recording.is_on and refusals.are_possible():
-            path_uses.marks_reads = True
+        own_reads.may_stop = recording.is_on and not is_known
+        if own_reads.may_stop and refusals.are_possible():
             path_uses.watch_imports(self._judge)
-            stop_at_reads()
+            own_reads.stop()
 
     def require_sight(self) -> None:
         """Before a batch's first run."""
@@ -73,7 +74,7 @@ class UnseenPaths:
 
     def _disown(self) -> None:
         """Only the recorder can report on a task's fork."""
-        self._due, path_uses.marks_reads = [], False
+        self._due = []
 
     def take(self) -> str:
         """After a run: why it must not succeed, if it must not."""

@@ -6,7 +6,7 @@ rerun never makes is taken away only as it succeeds.
 
 A file is *disputed*, and the task fails, if somebody else has changed it under its draft, has
 taken what the rerun delivers again, or has read what the rerun then made otherwise. Only a file's
-access time can say that. So a run reads its own files without setting it, where it can.
+access time can say that. So no run sets that of a file which it has written: see ``own_reads``.
 """
 
 import contextlib
@@ -21,6 +21,7 @@ from typing import Final
 
 from tidegraph.core.files.records import upwards
 from tidegraph.filesystem import access
+from tidegraph.protocol.begun import Sight
 from tidegraph.runtime.executor.files import half_files, programs
 from tidegraph.runtime.executor.files.owed_files import Payments
 from tidegraph.runtime.executor.files.veils import Veil, Veiled
@@ -54,16 +55,11 @@ class Drafts:
     ) -> None:
         self.by_path: dict[bytes, Draft] = {}
         self.has_asked = False  # after a veiled path, so the veil may have changed what it does
+        self.asked: set[bytes] = set()  # those that it has named in doing so
         self.touched: set[bytes] = set()  # veiled paths in which it has made or removed a name
         self.veil, self.payments, self.log = veil, payments, log
         self._processes, self._send = processes, send
-        self._altered: set[bytes] = set()  # and read: by somebody else, unless it reads them too
-        self._reads_back = False  # any of its own files
-
-    def note_read(self, path: bytes) -> None:
-        """In a way that leaves an access time, as the lost run may then have done too."""
-        self._altered.discard(path)
-        self._reads_back |= self.log().is_own(path) and os.path.isfile(path)
+        self._altered: dict[bytes, Sight | None] = {}  # disputed, unless it adds to them again
 
     def check(self, path: bytes, *, is_update: bool = False) -> None:
         """What somebody else has changed is theirs, unless they have only added to it."""
@@ -128,7 +124,8 @@ class Drafts:
         for path in list(self.by_path):
             with contextlib.suppress(OSError):
                 self._publish(path)
-        for path in sorted(self._altered | {*filter(self.log().is_own, veil.taken)}):
+        finished = (x for x, sight in self._altered.items() if half_files.is_as(x, sight))
+        for path in sorted({*finished, *filter(self.log().is_own, veil.taken)}):
             veil.dispute(path)
         for path in [x for x, file in veil.files.items() if stat.S_ISREG(file.mode)]:
             is_mended = os.path.lexists(path) and not veil.is_unchanged(path)  # as by its user
@@ -161,10 +158,8 @@ class Drafts:
         file = self.veil.files[path]
         if not (file.is_a_result and stat.S_ISREG(file.mode) and self.veil.is_unchanged(path)):
             return False
-        is_read = os.lstat(path).st_atime_ns != file.accessed
-        is_read |= file.was_read and not self._reads_back
         is_omitted = path not in self.by_path and not os.path.lexists(self.veil.at(path))
-        return is_read and is_omitted and not self.payments.is_temporary(path)
+        return is_omitted and _is_read(file) and not self.payments.is_temporary(path)
 
     def _publish(self, path: bytes) -> None:
         veil, draft, log = self.veil, self.by_path[path], self.log()
@@ -182,7 +177,12 @@ class Drafts:
             veil.dispute(path)
             return
         elif not is_one_file(place, path):
+            differs = self._is_doubted(file) and not _is_same(place, file)
+            if differs and not file.adds:
+                veil.dispute(path)
             self._replace(file, place, is_open=is_open)
+            if differs and draft.writes <= file.writes:
+                self._altered[path] = half_files.sight_at(path)
         with contextlib.suppress(FileNotFoundError):
             os.unlink(place)
         veil.lift(path)
@@ -193,18 +193,21 @@ class Drafts:
         else:
             log.took_over(draft.file, draft.writes, is_open=is_open, is_shared=is_shared)
 
+    def _is_doubted(self, file: Veiled) -> bool:
+        """Somebody else has read a result that the run might have skipped, but for the veil.
+
+        One that is added to may be a log, which the run writes whatever else it finds.
+        """
+        has_asked = file.path in self.asked if file.adds else self.has_asked
+        return has_asked and file.is_a_result and stat.S_ISREG(file.mode) and _is_read(file)
+
     def _replace(self, file: Veiled, place: bytes, *, is_open: bool) -> None:
         path, made = file.path, os.lstat(place)
         if not (stat.S_ISREG(file.mode) and stat.S_ISREG(made.st_mode)):
             os.rename(place, path)
             return
-        is_read = os.lstat(path).st_atime_ns != file.accessed
-        is_doubted = file.is_a_result and self.has_asked and (is_read or file.was_read)
-        is_alike = (is_doubted or file.is_in_place) and _begin_alike(place, path, file.size)
-        if is_doubted and not (file.adds or (is_alike and made.st_size == file.size)):
-            self.veil.dispute(path) if is_read else self._altered.add(path)
         if file.is_in_place and not is_open:
-            if is_alike:
+            if _begin_alike(place, path, file.size):
                 _append(place, file.size, path)
             else:
                 with open(place, "rb") as draft, open(path, "r+b") as shared:
@@ -224,6 +227,23 @@ def is_one_file(one: bytes, other: bytes) -> bool:
     with contextlib.suppress(OSError):
         return os.path.samestat(os.lstat(one), os.lstat(other))
     return False
+
+
+def can_hide(path: bytes) -> bool:
+    """Whether ``O_NOATIME`` is allowed. A server may give a new file to another account."""
+    try:
+        return stat.S_ISREG((found := os.lstat(path)).st_mode) and found.st_uid == os.geteuid()
+    except OSError:
+        return bool(half_files.place_of(os.fsdecode(path)).disk)
+
+
+def _is_read(file: Veiled) -> bool:
+    return file.was_read or os.lstat(file.path).st_atime_ns != file.accessed
+
+
+def _is_same(place: bytes, file: Veiled) -> bool:
+    is_as_long = os.path.isfile(place) and os.path.getsize(place) == file.size
+    return is_as_long and _begin_alike(place, file.path, file.size)
 
 
 def _has_grown(file: Veiled) -> bool:

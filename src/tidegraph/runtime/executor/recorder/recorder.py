@@ -68,7 +68,7 @@ from tidegraph.runtime.executor.journal import (
 from tidegraph.runtime.executor.messages import Descriptors
 from tidegraph.runtime.executor.own_modules import near_modules
 from tidegraph.runtime.executor.paths.unseen_paths import Reads
-from tidegraph.runtime.executor.recorder.drafts import Drafts
+from tidegraph.runtime.executor.recorder.drafts import Drafts, can_hide
 from tidegraph.runtime.executor.recorder.outlets import NETWORK, Outlets, is_a_named_pipe
 from tidegraph.runtime.executor.recorder.rerouting import Rerouting
 from tidegraph.runtime.executor.recorder.run_log import Call, Plan, RunLog, Written, is_a_draft
@@ -146,12 +146,6 @@ def _follow_lifeline(lifeline: int) -> int:
     fcntl.fcntl(own, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(own, fcntl.F_SETFL, os.O_ASYNC)
     return own
-
-
-def _is_owned_file(path: bytes) -> bool:
-    with contextlib.suppress(OSError):
-        return stat.S_ISREG((found := os.lstat(path)).st_mode) and found.st_uid == os.geteuid()
-    return False
 
 
 class _Recorder:
@@ -285,7 +279,9 @@ class _Recorder:
             how = {Kind.CREAT: os.O_CREAT | os.O_TRUNC, Kind.MKNOD: os.O_CREAT | os.O_EXCL}
             kind, flags = Kind.OPEN, os.O_WRONLY | how.get(kind, 0 if flags else os.O_TRUNC)
         is_minded = kind is Kind.OPEN and not flags & WRITING and self._reads.minds(flags)
-        routed = Call(kind, b"", b"", flags & 0xFFFFFFFF | os.O_NOATIME * is_minded, mode & 0o7777)
+        if kind is Kind.OPEN and self._reads_its_own(stop, shape, flags):
+            self._tracer.alter(stop, {shape.flags: (flags := flags | os.O_NOATIME)})
+        routed = Call(kind, b"", b"", flags & 0xFFFFFFFF, mode & 0o7777)
         if self._rerouting:
             if (rerouted := self._reroute(self._rerouting, stop, shape, routed)) is None:
                 return None
@@ -296,8 +292,6 @@ class _Recorder:
         if is_minded:
             opened = self._tracer.path(stop, *shape.path, _SOFTWARE)
             self._words[UNSEEN] |= self._reads.note(stop.thread, opened, flags)
-            if opened and self._log.is_own(opened) and _is_owned_file(opened):
-                self._tracer.alter(stop, {shape.flags: flags | os.O_NOATIME})  # see ``drafts``
         if is_a_look and self._near and not self._missed:
             self._judge(self._near, stop, shape)
         if is_a_look and not (self._left.watched or self._minds_news or self._sights.folders):
@@ -330,6 +324,22 @@ class _Recorder:
         if is_a_look and self._sights.folders and not (is_ours or self._log.is_own(path)):
             self._sights.note(path)
         return None if is_a_look or is_ours or path.startswith(_NO_FILES) else call
+
+    def _reads_its_own(self, stop: Stop, shape: system_calls.Shape, flags: int) -> bool:
+        """And may leave no access time, so that one is always another's. See ``drafts``."""
+        log, veil = self._log, self._rerouting and self._rerouting.veil
+        may_be_own = flags & os.O_RDWR or self._words[CHANGING] == self._run.assignment
+        if not may_be_own or flags & (os.O_WRONLY | os.O_PATH | os.O_DIRECTORY):
+            return False
+        try:
+            path = self._tracer.path(stop, *shape.path, _SOFTWARE)
+        except PermissionError:
+            return False
+        if not path or (veil and veil.has_links and veil.resolve(path, follows=True)):
+            return False
+        path = os.path.realpath(path) if os.path.islink(path) else path
+        is_own = flags & os.O_RDWR or path in log.files or log.is_own(path)
+        return bool(is_own) and all(map(can_hide, {path, veil.at(path) if veil else path}))
 
     def _paths(
         self, stop: Stop, shape: system_calls.Shape, is_a_look: bool

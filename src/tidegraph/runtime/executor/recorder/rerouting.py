@@ -48,8 +48,6 @@ class Rerouting:
         The kernel would take its path and its source for those that are ``given``.
         """
         veil, drafts = self.veil, self.drafts
-        if call.kind is Kind.OPEN and not call.flags & (os.O_WRONLY | os.O_NOATIME | os.O_PATH):
-            drafts.note_read(call.path)
         if drafts.by_path and not call.is_a_look:
             drafts.publish_ready()
         for path in filter(None, (call.path, call.source)):
@@ -61,7 +59,9 @@ class Rerouting:
             call = self._change(stop, shape, call)
         path, source = veil.at(call.path), call.source and veil.at(call.source)
         is_a_question = call.only_makes or (call.is_a_look and call.follows)
-        drafts.has_asked |= is_a_question and path != call.path
+        if is_a_question and path != call.path:
+            drafts.has_asked = True
+            drafts.asked.update([call.path] * (call.path in veil.files))
         places = {shape.path[1]: path} if path != given[0] else {}
         places |= {shape.source[1]: source} if shape.source and source != given[1] else {}
         if places:

@@ -20,7 +20,7 @@ from typing import Any, Final
 
 from tidegraph.integrations.in_executor import early_reads
 from tidegraph.library_hooks import Hook, Hooks
-from tidegraph.runtime.executor.files import file_watch, recording, scratch_files
+from tidegraph.runtime.executor.files import file_watch, own_reads, recording, scratch_files
 from tidegraph.runtime.executor.files.file_watch import Finish, Use, report
 from tidegraph.runtime.executor.files.system_calls import JUDGED_FROM
 from tidegraph.runtime.executor.journal import RUNNING
@@ -32,7 +32,6 @@ _WORD: Final = re.compile(r"""[^\s'"<>|;&=()]+""")
 _NO_PATH: Final = re.compile(r"-.*|[\d\W]*")
 
 _read: Final[dict[str, int]] = {}  # the run that last read each name
-_written: Final[dict[str, int]] = {}  # likewise
 _words: Sequence[int] = ()  # as in ``Journal.run``
 
 
@@ -52,6 +51,7 @@ def watch(
     for name, alias in (("bz2", "_builtin_open"), ("tarfile", "bltn_open")):
         if name in sys.modules:
             setattr(sys.modules[name], alias, watched)
+    _replace(os, "system", _system)
     for hooks in (_HOOKS, store_uses.HOOKS, uploads.HOOKS):
         Hooks(hooks, everywhere=False).activate(True)
 
@@ -73,8 +73,6 @@ def mind_looks() -> None:
     _replace(os, "lstat", _passes)
     if hasattr(globber := getattr(glob, "_StringGlobber", None), "lstat"):
         globber.lstat = os.lstat  # type: ignore[union-attr]
-    _replace(os, "system", _system)
-    Hooks({"subprocess": {"Popen.__init__": _starts}}, everywhere=False).activate(True)
 
 
 def _disown() -> None:
@@ -129,26 +127,16 @@ def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) 
     name = os.fspath(file) if isinstance(file, str | os.PathLike) else None
     if use is Use.WRITE and name and recording.is_on and _read.get(name) == _words[RUNNING]:
         recording.ask(recording.Updates(os.fsencode(os.path.realpath(name))))
-    if use is Use.READ and name and _written.get(name) == _words[RUNNING] and len(args) < 6:
-        named["opener"] = named.get("opener") or _open_unnoticed
     if near_modules.told and use is Use.READ:
         with near_modules.unseen(file, is_judged=False):
             opened = original(file, mode, *args, **named)
     else:
         opened = original(file, mode, *args, **named)
-    if name:
-        if len(names := _read if use is Use.READ else _written) > _MOST_READ:
-            names.clear()
-        names[name] = _words[RUNNING]
+    if name and use is Use.READ:
+        if len(_read) > _MOST_READ:
+            _read.clear()
+        _read[name] = _words[RUNNING]
     return opened
-
-
-def _open_unnoticed(name: str, flags: int) -> int:
-    """So that the access time of a run's own file says whether another has read it."""
-    try:
-        return os.open(name, flags | os.O_NOATIME)
-    except PermissionError:  # it is another account's
-        return os.open(name, flags)
 
 
 def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:
@@ -181,6 +169,12 @@ def _starts(original: Any, own: Any, *args: Any, **named: Any) -> None:
     original(own, *args, **named)
 
 
+def _spawns(original: Any, *args: Any) -> Any:
+    """As pools of processes do."""
+    own_reads.stop()
+    return original(*args)
+
+
 def _system(original: Any, command: Any) -> Any:
     _report_words(command, None)
     return original(command)
@@ -188,6 +182,7 @@ def _system(original: Any, command: Any) -> Any:
 
 def _report_words(command: Any, folder: Any) -> None:
     """A program cannot be made to raise, so each argument, and each word of one, is a look."""
+    own_reads.stop()
     paths = []
     with contextlib.suppress(TypeError):  # the library will say what is wrong with it
         parts = command[1:] if isinstance(command, list | tuple) else [command]
@@ -208,6 +203,7 @@ def _lists(original: Any, path: Any = None) -> Any:
 
 def _report_handle(args: tuple[Any, ...], named: dict[str, Any], parameter: str) -> None:
     mode = args[1] if args[1:] and isinstance(args[1], str) else named.get("mode")
+    own_reads.mind()
     _report_opening(args[0] if args else named.get(parameter), mode)
 
 
@@ -270,6 +266,8 @@ _HOOKS: Final[dict[str, dict[str, Hook]]] = {
         "RotatingFileHandler.doRollover": _logs_to,
         "TimedRotatingFileHandler.doRollover": _logs_to,
     },
+    "_posixsubprocess": {"fork_exec": _spawns},
+    "subprocess": {"Popen.__init__": _starts},
     "netCDF4": {"Dataset": _stand_in("netCDF4", "filename")},
     "h5py": {"File.__init__": _opens_hdf5},
     "tables": {"File.__init__": _handle("filename")},
