@@ -2071,3 +2071,10 @@ Since that reading, the test of undoing demands that each named file is an old o
 |---|---|---|
 | `test_one_that_is_dead_or_has_no_request_under_way_locks_nothing` | Its marker is written off the record, as its file's other markers are | The test reads a pid from it, and the rerun wrote another, which now rightly raises `DisputedFile`. The fault and the assertions are the same |
 | `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | Its worker has `--read-only /` | It is started by a traced task, so it cannot trace, and would run no analyst's code (N250). More is readable, and the file must still be hidden |
+
+## Narrowing V190 and V220
+
+| Check | The change | Why |
+|---|---|---|
+| `test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid` | Its unconfined case must now pass. A new test has V190's expected failures | That case is fixed |
+| `test_where_tracing_is_refused_no_later_job_skips_a_half_written_file` | Its case with a program must now pass. A new case, which skips by a listing, is V220's expected failure | Likewise |

@@ -21,7 +21,7 @@ None of the rejected ones was built. They fell by reasoning.
 | How to hide | Rewrite the call's path, below the caller's stack | Answering `ENOENT`, and letting the rerun write in place: others then read a short file. An overlay, which needs a user namespace |
 | When to replace | As the rerun catches up | At its end: a script that waits for the task's status file would wait for ever, and a counter under a lock would lose updates |
 | Other contents | Raise if the access time shows a reader, and the rerun had asked after a hidden path | Always raising, which refuses `cdo`, gzip and HDF5, since they write the time. Keeping the first, which the rerun's other results may contradict |
-| A task's own reads | Python's `open` reads a file that the run wrote with `O_NOATIME`. So do all reads on a confined worker. Any other read by the rerun voids the evidence ([V190](bug-v190-other-contents-unsaid.md)) | Stopping every read of every first run |
+| A task's own reads | The recorder adds `O_NOATIME` to each read of a file that the run wrote | Stopping every read of every first run. Letting the rerun's reads void the evidence, which was built, and was silent ([V190](bug-v190-other-contents-unsaid.md)) |
 | Empty files and folders | The rerun takes them over as they are | Drafts, which as locks would exclude nobody |
 | Others' appends meanwhile | The lost run's lines stand for the rerun's, and the rest is appended | Raising, which refuses every shared manifest |
 | A database's journal | One that is made beside an open draft is a draft too | Leaving it public: whoever opened the lost run's database would roll that back |

@@ -349,6 +349,20 @@ def test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid(request, is_
     expect(future.exception(PATIENCE) or split.read_text() == read, "another has been drawn")
 
 
+@open_bug("N280: the kernel reads a program with no call that could be altered")
+def test_a_task_may_run_a_script_that_has_the_time_in_it(client, tmp_path, crash):
+    def run():
+        if not script.exists():
+            script.write_text(f"#!/bin/sh\n# made at {time.time()}")
+            script.chmod(0o700)
+        time.sleep(0.6)  # once it is seen to have closed
+        subprocess.run([script], check=True)
+        crash()
+
+    script = tmp_path / "job"
+    expect(not (error := client.submit(run).exception(PATIENCE)), str(error))
+
+
 def test_a_link_to_a_folder_stays_for_others(client, tmp_path, gate, tmp_path_factory):
     def link():
         if (tmp_path / "lost").exists():

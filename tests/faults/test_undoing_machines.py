@@ -144,14 +144,24 @@ def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, 
             rig.client.get({"a": (once,)}, "a")
 
 
+def unless_listed(write, path, midway):
+    if path.name not in os.listdir(path.parent):
+        write(path, midway)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "write", [text, pytest.param(by_a_program, marks=open_bug("V220: nothing watches programs"))]
+    ("unless", "write"),
+    [
+        (unless_there, text),
+        (unless_there, by_a_program),
+        pytest.param(unless_listed, by_a_program, marks=open_bug("V220: nothing watches programs")),
+    ],
 )
-def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash, write):
+def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash, unless, write):
     rig.start()
     rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
-    arguments = unless_there, write, rig.folder / "day", crash
+    arguments = unless, write, rig.folder / "day", crash
     assert "cannot watch files" in str(rig.client.submit(*arguments).exception(PATIENCE))
     error = rig.client.submit(*arguments).exception(PATIENCE)
     is_right = is_named(rig.folder / "day", error) or values(text, rig.folder / "day") == [1, 1]
@@ -159,7 +169,7 @@ def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, cr
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("write", [text, half_writers.by_netcdf4])
+@pytest.mark.parametrize("write", [text, half_writers.by_netcdf4, by_a_program])
 def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not(rig, crash, write):
     rig.start()
     rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
@@ -175,7 +185,21 @@ def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not
     submit(first.read_bytes).result(PATIENCE)
     submit(write, second, int).result(PATIENCE)
     submit(both).result(PATIENCE)
-    assert values(write, first) == values(write, second) == [1, 1]
+    kind = text if write is by_a_program else write
+    assert values(kind, first) == values(kind, second) == [1, 1]
+
+
+@pytest.mark.slow
+def test_where_tracing_is_refused_a_programs_renamed_file_may_be_skipped(rig, crash):
+    def renamed(path, then):
+        by_a_program(draft := path.with_suffix(".tmp"), int)
+        draft.rename(path)
+        then()
+
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    rig.client.submit(unless_there, renamed, rig.folder / "day", crash, retries=1).result(PATIENCE)
+    assert values(text, rig.folder / "day") == [1, 1]
 
 
 @pytest.mark.slow

@@ -197,6 +197,14 @@ def test_what_only_the_scripts_machine_has_is_not_found_missing(rig, monkeypatch
     assert all(run(rig.client, look) for look in looks)
 
 
+def test_nor_is_a_disk_for_which_the_worker_has_no_folder(rig, monkeypatch):
+    as_a_file_server(rig, monkeypatch, data := fill(rig.folder / "data"), "disk")
+    rig.start(1)
+    with pytest.raises(Exception, match=f"lacks the mount {data}"):
+        run(rig.client, lambda: glob.glob(f"{data}/days/*"))
+    assert not run(rig.client, (data / "optional").exists)
+
+
 @open_bug("T240: the graph names no other folder of the script's machine")
 def test_nor_is_any_other_folder_of_it(rig, monkeypatch):
     as_a_file_server(rig, monkeypatch, data := fill(rig.folder / "data"), "plain")

@@ -24,7 +24,7 @@ class Start(enum.IntEnum):
     EMPTIED = 1  # it was there before, and what it held is gone
     PARTIAL = 2  # it was new, but may hold finished work, or other runs'
     LIKELY = 3  # only in stored records of 0.2.0: a program was to make it
-    POSSIBLE = 4  # likewise: the run found it missing, or gave its name to a program
+    POSSIBLE = 4  # a run that nothing watches found it missing, and then started a program
     MADE = 5  # nothing was there, and it was being written from its start
     FOLDER = 6  # it was being filled. The files in it have records of their own
 

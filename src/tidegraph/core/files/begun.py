@@ -234,7 +234,7 @@ class Begun:
 
     def _begin(self, entry: FileEntry) -> None:
         """Whoever empties a file answers for it from then on."""
-        if other := self._in_place_of(entry.file):
+        if not entry.file.start.is_guess and (other := self._in_place_of(entry.file)):
             if other.run != entry.run or entry.file.is_remote:
                 entry = replace(entry, file=entry.file._replace(before=None))
             is_raced = other.run != entry.run and other.is_running

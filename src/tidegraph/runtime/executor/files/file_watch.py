@@ -23,6 +23,7 @@ class Use(enum.Enum):
     ROOT = enum.auto()  # create a store's folder, whose parts have records of their own
     SCRATCH = enum.auto()  # write what needs no record of its own
     MISS = enum.auto()  # find that it is not there
+    EXPECT = enum.auto()  # start a program that nothing watches, having found it missing
 
 
 class Closing(NamedTuple):

@@ -41,6 +41,8 @@ class OwnFiles:
         return any(x.file.is_remote and not x.is_closed for x in self._open.values())
 
     def begin(self, path: str, use: Use) -> Finish | None:
+        if use is Use.EXPECT:  # what is seen to be written there has a record of its own
+            return self._begin(path, Start.POSSIBLE, f"{path}\0")
         if use not in _BEGINNINGS:
             return None
         if (known := self._open.get(path)) and known.is_closed:

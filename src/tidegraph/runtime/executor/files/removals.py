@@ -14,7 +14,7 @@ from tidegraph.filesystem import witnesses
 from tidegraph.runtime.executor.files import recording
 
 _FOLDER_AT: Final = {"os.remove": 1, "os.rename": 2, "os.rmdir": 1}  # among an event's arguments
-_STARTS: Final = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
+STARTS: Final = frozenset({"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"})
 
 lent: Final[dict[str, str]] = {}  # those fences that the run under way has borrowed
 
@@ -52,6 +52,6 @@ def _heard(event: str, arguments: tuple[Any, ...]) -> None:
             folder, name = os.path.split(os.fsdecode(arguments[0]).rstrip("/"))
             folder = os.path.join(f"/proc/self/fd/{within}" if within >= 0 else ".", folder)
             _excuses.allow_for(os.path.join(os.path.realpath(folder), name))
-    elif event in _STARTS:
+    elif event in STARTS:
         for folder in _fences.keys() - lent.keys():
             witnesses.lend(lent.setdefault(folder, _fences[folder]))

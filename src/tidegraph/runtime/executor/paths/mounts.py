@@ -62,9 +62,8 @@ def lacked_disks(
             if may_lack and not os.path.lexists(folder):
                 lacked[folder] = set(names)
         elif views.may_lack(ours, theirs, folder) and (absent := _absent(ours, folder, names)):
-            if (has_place := os.path.isdir(folder)) or kind == "served":
-                lacked[folder] = absent
-            meant += [folder] * (has_place and kind == "served" and _is_bare(folder))
+            lacked[folder] = absent
+            meant += [folder] * (kind == "served" and os.path.isdir(folder) and _is_bare(folder))
     if client.cwd in lacked and not os.path.lexists(client.cwd):  # so relative paths start there
         lacked[os.path.realpath(NOWHERE)] = lacked[client.cwd]
     gone = [x for x in gone if views.is_elsewhere(ours, theirs) and _is_bare(x)]

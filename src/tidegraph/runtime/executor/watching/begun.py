@@ -126,6 +126,8 @@ class BegunFiles:
                 self.left.inherit(self._inheritance.receive(call))
             if not (recording.is_on or self._is_known):
                 self._inheritance.admit_blindness(run)
+                file_uses.mind_looks()
+                blind_writes.start_run()
             elif recording.is_on and (inherits or self._told != self._to_tell()):
                 self._tell_recorder(run)
             if self.left.watched:

@@ -122,6 +122,8 @@ def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) 
     use = Use.READ if mode in ("r", "rb") else _use_in(mode)
     if use is Use.READ and scratch_files.drawn and isinstance(file, str | os.PathLike):
         scratch_files.note_read(os.fspath(file))
+    if use is Use.READ and blind_writes.is_on:
+        original = functools.partial(blind_writes.look, original)
     if use is Use.WRITE or file_watch.minds_reads():
         _report_opening(file, mode)
     name = os.fspath(file) if isinstance(file, str | os.PathLike) else None
@@ -142,6 +144,8 @@ def _opens(original: Any, file: Any, mode: Any = "r", *args: Any, **named: Any) 
 def _looks(original: Any, path: Any, *args: Any, **named: Any) -> Any:
     if named.get("dir_fd") is None:
         report(path, Use.LOOK)
+        if blind_writes.is_on:
+            return blind_writes.look(original, path, *args, **named)
         if near_modules.told and file_watch.minds_reads() and _can_mark(original, path):
             return original(path, *args, **{**named, "dir_fd": JUDGED_FROM})
     return _passes(original, path, *args, **named)
