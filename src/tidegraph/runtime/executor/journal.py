@@ -58,8 +58,10 @@ says which it is killing, and whether the batch has leave to act. See ``outlets`
 ``unseen_paths`` for the last two.
 """
 
-WOKEN: Final = 13
-"""One more, which the recorder sets at every call but a request. No path changes without one."""
+WOKEN, MISSED = 10, 11
+"""Two more, which the recorder sets: at each call by which a run may change a path, and while it
+has a refusal for ``near_modules``.
+"""
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The time of cores and leases: the same in every process, and it counts while suspended."""
