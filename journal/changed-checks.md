@@ -2078,8 +2078,6 @@ Since that reading, the test of undoing demands that each named file is an old o
 |---|---|---|
 | `test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid` | Its unconfined case must now pass. A new test has V190's expected failures | That case is fixed |
 | `test_where_tracing_is_refused_no_later_job_skips_a_half_written_file` | Its case with a program must now pass. A new case, which skips by a listing, is V220's expected failure | Likewise |
-||||||| 59d9a2ec
-
 
 ## Credentials that a library does not spell out
 
