@@ -1,6 +1,6 @@
 # Where the time goes
 
-The main job is [the lab's night](../benchmarks/README.md#the-labs-night): sixty users, twelve kinds of analysis, and data that compress 1.6 times. That page says how each figure is counted. `python -m benchmarks lab-night --profile` prints them again.
+[Later runs](the-night-at-full-size.md) have the present figures. The main job is [the lab's night](../benchmarks/README.md#the-labs-night): sixty users, twelve kinds of analysis, and data that compress 1.6 times. That page says how each figure is counted. `python -m benchmarks lab-night --profile` prints them again.
 
 **On one machine the slots are busy, and the night takes 10 times its limit. On 100 machines they compute for a third of the time, and it takes 14 to 15 times.**
 
