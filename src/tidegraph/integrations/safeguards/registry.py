@@ -328,7 +328,7 @@ PUBLIC: Final = (
     *_each("os.", "listdir scandir system"),
     *_each("", "genericpath.exists genericpath.isfile pathlib.Path.exists pathlib.Path.is_file"),
     *_each("", "subprocess.Popen.__init__ sqlite3.connect"),
-    *_each("", "os.posix_spawn os.posix_spawnp os.execve"),
+    *_each("", "os.posix_spawn os.posix_spawnp os.execve _posixsubprocess.fork_exec"),
     # What a task's own writes pass through.
     *_each("pyarrow.", "OSFile write_to_dataset"),
     *_each("", "netCDF4.Dataset tables.File.__init__ zarr.save zarr.save_array"),
