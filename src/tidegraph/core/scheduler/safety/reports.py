@@ -1,5 +1,7 @@
 """Every report about tasks other than that they finished."""
 
+from typing import NamedTuple
+
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
@@ -101,12 +103,13 @@ def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
     for returned in report.returned:
         g = s.graphs[returned.graph]
         on_returned(s, w, g, returned)
+        known: dict[object, _Useless] = {}
         for task, assignment in zip(returned.tasks, returned.assignments, strict=True):
             excused = assignment <= s.last_before_stall and s.now <= s.excusing_until
             if w.id in report.peers:
                 _count_own_fault(s, w, g, task)
             elif answering and not excused:
-                _count_bounce(s, w, g, task, answering)
+                _count_bounce(s, w, g, task, answering, known)
 
 
 def _count_own_fault(s: Cluster, w: Worker, g: Graph, task: int) -> None:
@@ -119,7 +122,16 @@ def _count_own_fault(s: Cluster, w: Worker, g: Graph, task: int) -> None:
         s.fail(g, Ending.UNFETCHABLE, task, amount=w.id)
 
 
-def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -> None:
+class _Useless(NamedTuple):
+    """The copies of a task's inputs that are at peers which did not deliver."""
+
+    copies: list[tuple[Graph, int, int]]  # each with its owner and its peer
+    peers: list[int]
+    precious: set[int]  # of those peers
+    accusers: set[int]  # the tasks that have accusations
+
+
+def _find_useless(s: Cluster, g: Graph, task: int, peers: set[int]) -> _Useless:
     own = dict.fromkeys([*g.inputs_of(task), *exchanges.splits_at(g, task, peers)])
     inputs = [(g, x) for x in own] + g.imported_inputs(task)
     useless = [
@@ -129,9 +141,24 @@ def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -
         for peer in s.sources(owner, x)
         if peer in peers
     ]
+    return _Useless(
+        useless,
+        list(dict.fromkeys(peer for _, _, peer in useless)),
+        {peer for owner, x, peer in useless if keeping.is_precious(s, owner, x)},
+        {accuser for accuser, _, _ in g.attempts.accusations},
+    )
+
+
+def _count_bounce(
+    s: Cluster, w: Worker, g: Graph, task: int, peers: set[int], known: dict[object, _Useless]
+) -> None:
+    """Hundreds of merges may share one barrier's splits, so ``known`` has those by the inputs."""
+    inputs = *g.inputs_of(task), *((owner.id, x) for owner, x in g.imported_inputs(task))
+    if inputs not in known:
+        known[inputs] = _find_useless(s, g, task, peers)
+    useless, holders, precious, accusers = known[inputs]
     bounces, bounced_at, condemned = g.attempts.bounces, g.attempts.bounced_at, set()
-    precious = {peer for owner, x, peer in useless if keeping.is_precious(s, owner, x)}
-    for peer in dict.fromkeys(peer for _, _, peer in useless):
+    for peer in holders:
         if peer in precious and (w.lag or s.workers[peer].lag):
             continue  # a fetch times out on a late link, through no fault of the holder's
         bounces[task, peer] = strikes = bounces.get((task, peer), 0) + 1
@@ -139,8 +166,10 @@ def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -
         if keeping.may_condemn(s, peer in precious, strikes, seconds):
             del bounces[task, peer], bounced_at[task, peer]
             condemned.add(peer)
+    if condemned:
+        known.clear()
     accusations = g.attempts.accusations
-    for owner, x, peer in useless:
+    for owner, x, peer in useless if condemned or task in accusers else ():
         if (about := (task, owner.id, x)) in accusations and accusations[about][0] != w.id:
             del accusations[about]  # another reader bears it out, whoever gives the last strike
         if peer in condemned and owner.state[x] == DONE and owner.is_at(x, peer):
