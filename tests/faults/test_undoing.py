@@ -379,6 +379,29 @@ def test_nor_may_one_that_was_still_open_as_they_were_removed(client, tmp_path, 
     assert tree(Path(f"{tmp_path}/back{tmp_path}"))["a.in"] == b"a"
 
 
+@pytest.mark.parametrize("make", [Path.mkdir, Path.touch, lambda path: path.symlink_to("/")])
+def test_nor_may_inputs_that_have_no_contents_be_missed(client, tmp_path, crash, in_place, make):
+    def take():
+        inputs = sorted(tmp_path.glob("*.in"))
+        for path in inputs:
+            path.rename(f"{path}.done"), crash()
+        return inputs
+
+    make(tmp_path / "a.in"), make(tmp_path / "b.in")
+    with pytest.raises(TaskError, match=f"did without {tmp_path}/a.in, so"):
+        client.submit(in_place, take).result(PATIENCE)
+
+
+def test_a_folder_that_the_run_had_made_is_no_input(client, tmp_path, crash, in_place):
+    def deliver():
+        Path(tempfile.mkdtemp(dir=tmp_path)).rename(tmp_path / "draft")
+        shutil.rmtree(tmp_path / "out", ignore_errors=True)
+        (tmp_path / "draft").rename(tmp_path / "out"), crash()
+
+    client.submit(in_place, deliver).result(PATIENCE)
+    assert os.listdir(tmp_path) == ["out"]
+
+
 def in_hdf5(path, day):
     with __import__("h5py").File(path, "a") as file:
         file[day] = ord(day)

@@ -152,7 +152,7 @@ class Logs:
         if is_handed_on or standing.is_replaced:
             return False
         own = [x for x in logs if x.run == run and x.stage in (Stage.RUNNING, Stage.RETURNED)]
-        if own and standing.is_current and standing.is_due:
+        if own and standing.is_current and standing.is_due and not standing.is_finishing:
             for log in own:
                 self._save(replace(log, stage=Stage.RETURNED, time=news.time))
             return False

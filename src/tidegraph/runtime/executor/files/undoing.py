@@ -468,14 +468,19 @@ class Undoing:
 
     def _save_inputs(self) -> Iterator[Debt]:
         """What it removed may have been an input, which the next run would do without."""
-        for change in self._changes:
-            if change.how in (How.REMOVE, How.MOVE) and not change.is_cache:
-                path, size = change.source or change.path, change.before and change.before.size
-                if size and stat.S_ISREG(change.mode) and not os.path.lexists(path):
-                    with contextlib.suppress(OSError):
-                        if change.kept:
-                            self._aside.put(path, partial(_link_from, change.kept))
-                    yield Debt(path, 0, False, was_removed=True)
+        made: set[bytes] = set()
+        for change in [x for x in self._changes if not x.is_cache]:
+            path = change.source or change.path
+            is_own_folder = stat.S_ISDIR(change.mode) and path in made
+            if change.how is How.MAKE:
+                made.add(change.path)
+            elif change.how is How.MOVE and is_own_folder:
+                made |= {change.path + x[len(path) :] for x in made if path in upwards(x)}
+            elif change.how in (How.REMOVE, How.MOVE) and not os.path.lexists(path):
+                with contextlib.suppress(OSError):
+                    if change.kept:
+                        self._aside.put(path, partial(_link_from, change.kept))
+                yield Debt(path, 0, False, was_removed=True)
 
     def _put_aside(self, path: bytes, how: Callable[[bytes, bytes], object] = os.rename) -> bytes:
         return self._aside.put(path, lambda _, to: how(self._at(path), to), self._weaver.top(path))
