@@ -17,6 +17,7 @@
 | Keep only logs of runs that look unsafe to repeat | That is a guess: C code's read of a counter is not seen |
 
 **Fix.** The log stays until the scheduler's core has taken that run's result. Until then the run counts as lost.
+That is not so for a run that returns while its graph is stopping runs, as in a rollback. Its result is not wanted, and undoing it made a right rerun fail in CI. It counts as finished, as in [V261](bug-v261-finished-runs-are-not-undone.md).
 
 **Cost.** The recorder can no longer discard what the run had kept. An errand does that, which needs a new executor, so they are gathered into one a second for each worker.
 

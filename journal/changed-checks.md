@@ -2105,8 +2105,9 @@ Since that reading, the test of undoing demands that each named file is an old o
 
 The three facts that had gone from the manual still hold, and are back. The two on datasets and retries have tests in `test_scripts_classes.py` and `test_retry.py`, and what a dataset's reader gets was tried in a script. The one on added slots was read from `interrupting.py`.
 
-## A loop of cancellations
+## Two tests that raced
 
 | Check | The change | Why |
 |---|---|---|
 | `test_a_loop_of_cancellations_does_not_start_each_call_in_turn` | It demanded that every `cancel` found its call pending. Now one may not have, but only if that call had run to its end, and every future must be cancelled afterwards. The bound of 100 started calls is the same | Each cancellation waits for its running call, and meanwhile the other slot's call finishes. `cancel` rightly returns `False` for that one. The test had passed in CI, we think by a race, and then failed over 40 times running, also on the code that had passed |
+| `test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed` | It removes the folder until that has gone, and not just once | In one run of CI the removal never ended. The scheduler had made the job's folder in it 2 ms after the task's sign, so we take it that `rmtree` found it not empty. The assertion is the same |

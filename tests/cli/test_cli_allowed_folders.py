@@ -251,7 +251,8 @@ def test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed
     with connect(shell.cluster_file) as client:
         job = client.submit({"pry": (pry,)}, "pry")
         eventually((signs / "ready0").exists)
-        shutil.rmtree(root)
+        # The scheduler may be making this job's folder in it.
+        eventually(lambda: shutil.rmtree(root, ignore_errors=True) or not root.exists())
         (signs / "go0").touch()
         eventually((signs / "ready1").exists)
         root.mkdir(exist_ok=True)
