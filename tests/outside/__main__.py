@@ -4,6 +4,8 @@
     python -m tests.outside --faults kill_worker pause_worker --workloads publish read_dataset
     python -m tests.outside --standby --mirror --storage --disks 2000 --spill-disks 300
     python -m tests.outside --spill-disks 300 --memory-limit 700MB --workloads publish_large
+    python -m tests.outside --bucket --mirror --data-disk 500
+    python -m tests.outside --clients 60 --threads 1 --workloads night
     python -m tests.outside --check FOLDER      # judge a record again
 
 It uses only the public commands and client. It needs root, ``unshare``, ``nsenter``, ``ip`` and
@@ -23,7 +25,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
-from tests.outside import faults, record, workloads
+from tests.outside import faults, features, night, record, workloads  # noqa: F401 - adds workloads
 from tests.outside.checker import PROMISE_SECONDS, check
 from tests.outside.cluster import USERS, Cluster, send, until
 from tests.outside.excuses import keys_to_explain
@@ -44,7 +46,7 @@ def parse() -> argparse.Namespace:
     add("--gap", type=float, default=3, help="the mean seconds between faults")
     add("--overlap", type=int, default=2, help="the most faults at once")
     add("--workloads", nargs="+", choices=workloads.WEIGHTS, default=workloads.usual())
-    add("--clients", type=int, default=3)
+    add("--clients", type=int, default=3, help="each is another user's")
     add("--threads", type=int, default=3, help="in each client")
     add("--workers", type=int, default=4)
     add("--slots", type=int, default=2)
@@ -56,13 +58,15 @@ def parse() -> argparse.Namespace:
     add("--mirror", action="store_true", help="give it a --state-mirror")
     add("--disks", type=int, metavar="MB", help="give each of those folders a disk, with faults")
     add("--spill-disks", type=int, metavar="MB", help="the same for each worker's --spill-dir")
+    add("--data-disk", type=int, metavar="MB", help="and for the folder that tasks write")
+    add("--bucket", action="store_true", help="a mock of S3, for checkpoints and for data")
     return parser.parse_args()
 
 
 def start_clients(cluster: Cluster, machines: list, threads: int) -> None:
     options = cluster.options
     for number, machine in enumerate(machines):
-        words = cluster.folder, USERS[number % len(USERS)], options.seed, threads
+        words = cluster.folder, cluster.users[number], options.seed, threads
         machine.start(sys.executable, "-m", "tests.outside.analyst", *words, *options.workloads)
 
 
@@ -98,11 +102,14 @@ def record_story(cluster: Cluster, op: str, key: str) -> None:
 def run(folder: Path, options: argparse.Namespace) -> None:
     cluster = Cluster(folder, options)
     try:
+        if "night" in options.workloads:
+            night.prepare()
         cluster.start()
         workloads.make_arrays(folder / "data")
         cluster.note("begin", **vars(options))
         start_clients(cluster, cluster.clients, options.threads)
-        time.sleep(5)
+        until(lambda: len(list((folder / "record").glob("c*.1"))) == options.clients, 300)
+        time.sleep(3)
         nemesis = faults.Faults(cluster, options.seed)
         nemesis.run(options.faults, options.seconds, options.gap, options.overlap)
         (folder / "stop").touch()

@@ -15,7 +15,7 @@ import warnings
 from pathlib import Path
 
 import tidegraph
-from tests.outside import tasks, workloads
+from tests.outside import features, night, tasks, workloads  # noqa: F401 - they add workloads
 from tests.outside.record import Recorder
 
 
@@ -24,7 +24,7 @@ class Operation:
 
     def __init__(self, analyst: "Analyst", name: str, chance: random.Random):
         self.client, self.user, self.name = analyst.client, analyst.user, name
-        self.random, self._analyst = chance, analyst
+        self.random, self._analyst, self.folder = chance, analyst, analyst.folder
 
     def note(self, event: str, **fields) -> None:
         self._analyst.note(event, **{"op": self.name} | fields)
@@ -109,7 +109,7 @@ class Analyst:
         op = Operation(self, name, random.Random(f"{self.seed}/{name}"))
         op.note("invoke", kind=kind, process=self.process)
         try:
-            getattr(workloads, kind)(op, *arguments)
+            workloads.FUNCTIONS[kind](op, *arguments)
         except BaseException as error:
             op.raised(error)
         op.note("return")
@@ -125,6 +125,7 @@ class Analyst:
     def audit(self) -> None:
         """Read once more all that was confirmed to this user."""
         kinds = {"job": "collect", "dataset": "read_dataset", "file": "read_file"}
+        kinds |= {"settings": "read_settings"}
         for path in sorted(self.board.glob("[!.]*")):
             if (post := json.loads(path.read_text()))["owner"] == self.user:
                 self.do(kinds[path.name.split(".")[0].split("-")[0]], post)

@@ -40,7 +40,7 @@ def check(record: list[dict]) -> Verdict:
     )
     verdict.counts.update(f"operation: {op.kind}" for op in timeline.ops.values())
     for op in timeline.ops.values():
-        for judge in _answers, _errors, _deadlines, _refusals, _runs, _stops:
+        for judge in _answers, _errors, _deadlines, _refusals, _runs, _stops, _files:
             judge(timeline, op, verdict)
     for judge in _draws, _registers, _ledger, _processes:
         judge(timeline, verdict)
@@ -146,6 +146,18 @@ def _stops(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
         if not timeline.on([start["machine"], op.machine, "s"], op.start, max(due, last)):
             how = f"{start['task']} ran {last - due:.1f} s too long"
             verdict.require(promise, last <= due + SLACK_SECONDS, how)
+
+
+def _files(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
+    for x in op["files"]:
+        how = f"{op.name} left {x['got']} in {x['folder']}, and not {x['wanted']}"
+        verdict.require("files end as after one run", x["got"] == x["wanted"], how)
+    for x in op["after cancelling"]:
+        how = f"{op.name} had {x['left']}, and then {x['later']}"
+        verdict.require("nothing changes after a cancellation", x["left"] == x["later"], how)
+    for x in op["cancelled files"]:
+        how = f"{op.name} left {x['got']} in {x['folder']}"
+        verdict.require("cancelling interrupts no writer", x["got"] in x["ends"], how)
 
 
 def _draws(timeline: Timeline, verdict: Verdict) -> None:

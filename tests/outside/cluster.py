@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -21,6 +22,7 @@ from tests.outside.record import Recorder
 ROOT = Path(__file__).resolve().parents[2]
 TIDEGRAPH = [sys.executable, "-P", "-m", "tidegraph"]
 USERS = "ada", "bob", "cy"
+BUCKET = "lab"
 
 
 def shell(command: str, prefix=(), text: str | None = None) -> None:
@@ -64,6 +66,7 @@ class Machine:
         self.command, self.lives = list(map(str, command)) or self.command, self.lives + 1
         own = {"OUTSIDE_PROCESS": f"{self.name}.{self.lives}", "PYTHONPATH": str(ROOT)}
         own |= {"TMPDIR": str(self.folder / "tmp"), "OMP_NUM_THREADS": "1"}
+        own |= {"OUTSIDE_SHELL": f"{self.name}'s", f"OUTSIDE_ONLY_{self.name[0].upper()}": "1"}
         with self.output.open("a") as output:
             self._said_before = output.tell()
             self.process = subprocess.Popen(
@@ -112,7 +115,7 @@ class Cluster:
     """Make one only in a network namespace of its own."""
 
     def __init__(self, folder: Path, options):
-        for name in "record", "output", "data", "tmp", "private", "board":
+        for name in "record", "output", "tmp", "private", "board":
             (folder / name).mkdir(parents=True)
         self.folder, self.options, self.note = folder, options, Recorder(folder, "cluster")
         self.file, self.logs = folder / "private" / "cluster.json", folder / "private" / "logs"
@@ -125,6 +128,12 @@ class Cluster:
         self.disks: dict[str, list[Disk]] = defaultdict(list)
         self.workers = [self._machine(f"w{i}") for i in range(options.workers)]
         self.clients = [self._machine(f"c{i}") for i in range(options.clients)]
+        self.bucket = self._machine("bucket") if options.bucket else None
+        self.users = [*USERS, *[f"analyst-{i}" for i in range(len(USERS), options.clients)]]
+        if options.data_disk:
+            (folder / "data").symlink_to(self._folder("data", "data", options.data_disk))
+        else:
+            (folder / "data").mkdir()
 
     def _machine(self, name: str) -> Machine:
         self.machines.append(Machine(self.folder, name, 2 + len(self.machines)))
@@ -142,6 +151,19 @@ class Cluster:
         command += [] if words[0] == "replay" else ["--cluster-file", str(self.file)]
         return subprocess.run(command, capture_output=True, text=True, timeout=300)
 
+    def _start_bucket(self) -> None:
+        """A mock of S3, which every process that is started later will use."""
+        url = f"http://{self.bucket.ip}:9000"
+        os.environ.update(FSSPEC_S3_KEY="any", FSSPEC_S3_SECRET="any", FSSPEC_S3_ENDPOINT_URL=url)
+        self.bucket.start(sys.executable, "-m", "moto.server", "-H", self.bucket.ip, "-p", 9000)
+        assert until(lambda: "Running on" in self.bucket.said(), 60)
+        make = f"import fsspec; fsspec.filesystem('s3').mkdir({BUCKET!r})"
+        subprocess.run([sys.executable, "-c", make], check=True)
+
+    def _add_user(self, user: str) -> None:
+        file = self.file.with_name(f"{user}.json")
+        self.command("user", "add", user, "-o", file).check_returncode()
+
     def start(self) -> None:
         options, for_workers = self.options, self.file.with_name("worker.json")
         flags = ["--lease", options.lease]
@@ -151,6 +173,9 @@ class Cluster:
             ("--checkpoint-dir", "checkpoints", options.storage),
         ]:
             flags += [flag, self._folder(role, role, options.disks)] if is_given else []
+        if self.bucket:
+            self._start_bucket()
+            flags += ["--checkpoint-bucket", f"s3://{BUCKET}/checkpoints"]
         flags += ["--standby"] * options.standby
         flags += ["--direct-connections", 0] * options.multiplexer
         flags += ["--cluster-file", self.file, "--log-dir", self.logs]
@@ -159,9 +184,8 @@ class Cluster:
             machine.start(*TIDEGRAPH, "scheduler", "--listen", f"{machine.ip}:7786", *flags)
             assert until(lambda: self.starts() and self.file.exists(), 60)
         self.command("worker-file", "-o", for_workers).check_returncode()
-        for user in USERS:
-            file = self.file.with_name(f"{user}.json")
-            self.command("user", "add", user, "-o", file).check_returncode()
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(self._add_user, self.users))
         for worker in self.workers:
             flags = ["--slots", options.slots, "--memory-limit", options.memory_limit]
             flags += ["--machine", worker.name, "--no-share-memory", "--read-only", ROOT]

@@ -1,4 +1,4 @@
-"""Small disks that can be filled, slowed and hung: ext4 in a file, in our own mount namespace."""
+"""Small disks that can be filled, slowed, hung and broken: ext4 in a file, in our mount namespace."""
 
 import contextlib
 import fcntl
@@ -27,6 +27,7 @@ class Disk:
         self._mount()
         self.folder = self.path / "own"
         self.folder.mkdir()
+        os.fsync(self._root)
 
     def _mount(self) -> None:
         subprocess.run(["mount", "-o", "loop", self._image, self.path], check=True)
@@ -37,9 +38,13 @@ class Disk:
         self.thaw()
         self._image.unlink()
 
+    def fail(self) -> None:
+        """Calls raise EIO until ``lose_power``, and those on open files for good."""
+        fcntl.ioctl(self._root, _SHUTDOWN, _WITHOUT_FLUSH)
+
     def lose_power(self) -> None:
         """What was not synced is lost. We mount a copy, since executors keep the old mount."""
-        fcntl.ioctl(self._root, _SHUTDOWN, _WITHOUT_FLUSH)
+        self.fail()
         subprocess.run(["cp", self._image, copy := self.path.with_suffix(".copy")], check=True)
         os.close(self._root)
         subprocess.run(["umount", "--lazy", self.path], check=True)

@@ -23,6 +23,10 @@ WEIGHTS = {
     "isolate_worker": 2,  # from all but the scheduler
     "orphan_worker": 1,  # cut off from the scheduler alone
     "drain_worker": 3,
+    "drain_pool": 1,  # every worker at once
+    "kill_pool": 0.3,
+    "pause_bucket": 1,
+    "cut_bucket": 1,
     "kill_scheduler": 2,
     "unplug_scheduler": 2,  # a kill, in which its state's disk loses what was not synced
     "wipe_scheduler": 1,  # or comes back empty
@@ -35,7 +39,8 @@ WEIGHTS = {
     "cut_client": 1,
 }
 for _disk, _weight in {"state": 1, "mirror": 1, "checkpoints": 1, "spill": 2}.items():
-    WEIGHTS |= {f"{verb}_{_disk}": _weight for verb in ("fill", "slow", "hang")}
+    WEIGHTS |= {f"{verb}_{_disk}": _weight for verb in ("fill", "slow", "hang", "fail")}
+WEIGHTS |= {"fill_data": 2, "slow_data": 1, "hang_data": 1}
 _KILLS = "unplug", "wipe", "rewind"
 _LEASES = 0.07, 0.17, 0.3, 0.3, 0.5, 0.8, 0.97, 1.07, 1.3  # how long a silence lasts
 
@@ -49,6 +54,7 @@ class Faults:
         """Returns once all are over, and every process has been started again."""
         cluster, acting, deadline = self.cluster, [], time.monotonic() + seconds
         roles = {"worker": cluster.workers, "client": cluster.clients, **cluster.disks}
+        roles |= {"pool": cluster.workers} | ({"bucket": [cluster.bucket]} if cluster.bucket else {})
         kinds = [kind for kind in kinds if kind.split("_")[1] in ("scheduler", *roles)]
         kinds = [kind for kind in kinds if self._is_survivable(kind, kinds)]
         try:
@@ -59,10 +65,11 @@ class Faults:
                     continue
                 (kind,) = self.random.choices(kinds, [WEIGHTS[kind] for kind in kinds])
                 verb, role = kind.split("_")
-                machine = self.random.choice(roles.get(role, [cluster.scheduler]))
-                if not machine.has_ended() and machine.busy.acquire(blocking=False):
-                    acting.append(threading.Thread(target=self._inflict, args=(verb, machine)))
-                    acting[-1].start()
+                machines = roles.get(role, [cluster.scheduler])
+                for machine in machines if role == "pool" else [self.random.choice(machines)]:
+                    if not machine.has_ended() and machine.busy.acquire(blocking=False):
+                        acting.append(threading.Thread(target=self._inflict, args=(verb, machine)))
+                        acting[-1].start()
         finally:
             self._ending.set()
             for thread in acting:
@@ -191,6 +198,11 @@ class Faults:
             disk.freeze()
             self._ending.wait(seconds)
             disk.thaw()
+
+    def _fail(self, disk: Disk) -> None:
+        disk.fail()
+        self._last()
+        disk.lose_power()
 
     def _hang(self, disk: Disk) -> None:
         disk.freeze()

@@ -95,6 +95,10 @@ def slowly(x, seconds: float):
     return x
 
 
+def add_computed(number: int, lazy) -> int:
+    return number + int(lazy.sum().compute())
+
+
 def tag_block(block):
     """Adds one unseeded draw to the upper half of each number."""
     return block + (int.from_bytes(os.urandom(3)) << 32)

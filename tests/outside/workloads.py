@@ -6,6 +6,7 @@ import hashlib
 import io
 import operator
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 import dask
@@ -23,6 +24,7 @@ from tests.outside.cluster import USERS
 from tests.outside.tasks import Step
 
 WEIGHTS: dict[str, float] = {}
+FUNCTIONS: dict[str, Callable] = {}
 REGISTERS = 6  # arrays that all overwrite, and names that each user publishes over
 _SIZES = 0, 0, 320, 6400, 64_000, 640_000, 1_920_000
 _LARGE = 3_200_000, 9_600_000, 24_000_000
@@ -30,7 +32,7 @@ _LARGE = 3_200_000, 9_600_000, 24_000_000
 
 def workload(weight: float):
     def register(function):
-        WEIGHTS[function.__name__] = weight
+        WEIGHTS[function.__name__], FUNCTIONS[function.__name__] = weight, function
         return function
 
     return register
@@ -38,7 +40,7 @@ def workload(weight: float):
 
 def usual() -> list[str]:
     """All but those that are there to fill the cluster."""
-    return [kind for kind in WEIGHTS if not kind.endswith("_large")]
+    return [kind for kind in WEIGHTS if not kind.endswith(("_large", "night"))]
 
 
 class Graph:
@@ -611,3 +613,6 @@ def read_ledger(op):
 
 def close(op):
     op.client.close()
+
+
+FUNCTIONS["close"] = close
