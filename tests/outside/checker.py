@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from tests.outside.excuses import REFUSAL_SECONDS, excuse
-from tests.outside.timeline import SILENCES, Operation, Timeline
+from tests.outside.timeline import ENDINGS, SILENCES, Operation, Timeline
 
 PROMISE_SECONDS = 60.0
 SLACK_SECONDS = 2.0  # on the short deadlines, for a busy machine. Promise 4 gets none
@@ -23,6 +23,10 @@ class Verdict:
         self.counts[f"checked: {promise}"] += 1
         if not is_kept:
             self.breaches.append((promise, how))
+
+    def excuse(self, what: str, kind: str, why: str) -> None:
+        self.counts[f"excused: {kind}, {why.split(':')[0]}"] += 1
+        self.excuses.append(f"{what}, {kind}: {why}")
 
     def __str__(self) -> str:
         lines = [f"{count:7}  {what}" for what, count in sorted(self.counts.items())]
@@ -55,12 +59,11 @@ def _answers(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
 
 def _errors(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
     for x in op["raised"]:
-        what = f"{op.name} ({op.kind}) at {x['t'] - timeline.start:.1f} s, {x['types'][0]}"
+        what, kind = f"{op.name} ({op.kind}) at {x['t'] - timeline.start:.1f} s", x["types"][0]
         why = excuse(timeline, op, x)
-        verdict.require("only a documented error", why, f"{what}: {x['text']}")
+        verdict.require("only a documented error", why, f"{what}, {kind}: {x['text']}")
         if why:
-            verdict.counts[f"excused: {x['types'][0]}, {why.split(':')[0]}"] += 1
-            verdict.excuses.append(f"{what}: {why}")
+            verdict.excuse(what, kind, why)
 
 
 def _deadlines(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
@@ -152,12 +155,21 @@ def _files(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
     for x in op["files"]:
         how = f"{op.name} left {x['got']} in {x['folder']}, and not {x['wanted']}"
         verdict.require("files end as after one run", x["got"] == x["wanted"], how)
+    for x in op["failed once"]:
+        if not timeline.on(["disk-data"], op.start, x["t"], ["fill"]):  # which a task raises for
+            verdict.require("a fault uses no retry", not x["retries"], op.name)
     for x in op["after cancelling"]:
         how = f"{op.name} had {x['left']}, and then {x['later']}"
         verdict.require("nothing changes after a cancellation", x["left"] == x["later"], how)
     for x in op["cancelled files"]:
-        how = f"{op.name} left {x['got']} in {x['folder']}"
-        verdict.require("cancelling interrupts no writer", x["got"] in x["ends"], how)
+        how, is_whole = f"{op.name} left {x['got']} in {x['folder']}", x["got"] in x["ends"]
+        verbs = *ENDINGS, *SILENCES, "crash", "fill"
+        faults = timeline.on([*timeline.workers, "disk-data"], op.start, op.when("stopped"), verbs)
+        faults = [y for y in faults if y.verb != "drain"]
+        verdict.require("cancelling interrupts no writer", is_whole or faults, how)
+        if faults and not is_whole:
+            why = f"a fault hit a run that was not to be repeated: {timeline.tell(*faults)}"
+            verdict.excuse(f"{op.name} ({op.kind})", "half-done files", why)
 
 
 def _draws(timeline: Timeline, verdict: Verdict) -> None:
@@ -202,7 +214,7 @@ def _blames_a_full_disk(said: str) -> bool:
     """It may refuse to start. Once it has, it stops only if it cannot mark its state as old."""
     if "scheduler at " in said:
         return "nor even mark it as out of date" in said
-    return "No space left on device" in said
+    return "No space left on device" in said or "Input/output error" in said
 
 
 def _processes(timeline: Timeline, verdict: Verdict) -> None:
@@ -211,9 +223,9 @@ def _processes(timeline: Timeline, verdict: Verdict) -> None:
         how = f"worker {x['worker']} at {x['t'] - timeline.start:.1f} s: {x['reason']}"
         verdict.require("a worker is given up for cause", timeline.cause_of_death(x["worker"]), how)
     for x in events["exited"]:
-        is_full = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill"])
+        is_full = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill", "fail"])
         is_refused = is_full and _blames_a_full_disk(x.get("said", ""))
-        leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"]]
+        leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"] + SLACK_SECONDS]
         is_superseded = x["machine"] in leaders[-2:-1] and leaders[-1] != x["machine"]
         may_end = x["machine"] in ("s", "standby") and (is_refused or is_superseded)
         verdict.require("no process ends by itself", may_end, str(x))

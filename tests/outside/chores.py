@@ -140,10 +140,17 @@ def contents(folder: str) -> dict:
     return {str(path.relative_to(folder)): read(path) for path in sorted(paths)}
 
 
-def run(step, chore, folder: str, is_heard: bool) -> None:
+def run(step, chore, folder: str, is_heard: bool, log: str | None = None) -> None:
     """A run that tells the recorder has made a connection, which changes how it is checked."""
     if is_heard:
         step.tell("start")
+    if log:
+        with open(log, "a") as file:
+            print(step.name, file=file)
     chore(folder, step.seconds / 4)
+    if step.gate and not os.path.exists(step.gate):
+        Path(step.gate).touch()
+        tidegraph.keep_files(step.gate)
+        raise KeyError("the gate is shut")
     if is_heard:
         step.tell("finish")

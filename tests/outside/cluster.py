@@ -23,6 +23,7 @@ ROOT = Path(__file__).resolve().parents[2]
 TIDEGRAPH = [sys.executable, "-P", "-m", "tidegraph"]
 USERS = "ada", "bob", "cy"
 BUCKET = "lab"
+OUT_OF_REACH = Path("/srv")  # of confined tasks. Only our own mount namespace sees what is there
 
 
 def shell(command: str, prefix=(), text: str | None = None) -> None:
@@ -121,6 +122,7 @@ class Cluster:
         self.file, self.logs = folder / "private" / "cluster.json", folder / "private" / "logs"
         self.machines: list[Machine] = []
         self._closed = threading.Event()
+        shell(f"mount -t tmpfs none {OUT_OF_REACH}")
         shell("ip link set lo up; ip link add br0 type bridge")
         shell("ip addr add 10.77.0.1/24 dev br0; ip link set br0 up")
         self.schedulers = [self._machine(x) for x in ["s", "standby"][: 1 + options.standby]]

@@ -43,11 +43,10 @@ class Disk:
         fcntl.ioctl(self._root, _SHUTDOWN, _WITHOUT_FLUSH)
 
     def lose_power(self) -> None:
-        """What was not synced is lost. We mount a copy, since executors keep the old mount."""
+        """What was not synced is lost. We mount a copy on top, so the folder is never missing."""
         self.fail()
         subprocess.run(["cp", self._image, copy := self.path.with_suffix(".copy")], check=True)
         os.close(self._root)
-        subprocess.run(["umount", "--lazy", self.path], check=True)
         copy.replace(self._image)
         self._mount()
         self.empty()  # the filler's removal may have been lost too

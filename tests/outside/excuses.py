@@ -7,9 +7,15 @@ from tests.outside.timeline import ENDINGS, SILENCES, Fault, Operation, Timeline
 REFUSAL_SECONDS = 5.0  # for which a submission waits for a scheduler
 COPY_SECONDS = 3.0  # to replace a copy, once its loss can be known
 SILENCE_LEASES = 4 / 15  # after which a silent worker's copy is to be replaced
+SAVING_SECONDS = 5.0  # between tries at a disk that has failed
 STALL_LEASES = 6 / 15  # a sync that takes longer can stop all work
 
 _LOST = re.compile("gave a different value when|dataset .* is lost|the persisted data behind")
+# The last three are how netCDF and a shell say it.
+_NO_ROOM = re.compile(
+    r"No space left on device|Permission denied: '.*\.nc'|NetCDF: HDF error"
+    "|raised CalledProcessError"
+)
 _ONCE = "is marked at_most_once, but a fault"
 
 
@@ -42,7 +48,7 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
     if "there is no room for" in text:
         return _cluster_was_full(timeline, op, t)
     if "to its spool disk or its state" in text:
-        faults = timeline.on(["disk-state"], op.start, t, ["fill"])
+        faults = timeline.on(["disk-state"], op.start - SAVING_SECONDS, t, ["fill", "fail"])
         is_needed = faults and (op["detaches"] or timeline.on(["s"], faults[0].start, t, ENDINGS))
         is_unsaved = is_needed and source is op and not op["confirmed"]
         return f"its graph could not be saved: {timeline.tell(*faults)}" if is_unsaved else None
@@ -52,6 +58,9 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
         return f"the dataset was replaced as it was opened: by {own[0]['op']}" if own else None
     if _LOST.search(text) and (source.has_tasks("random") or source.has_tasks("once")):
         return _every_copy_went(timeline, source, source["story"], t)
+    if _NO_ROOM.search(text + error.get("where", "")):
+        faults = timeline.on(["disk-data"], op.start, t, ["fill"])
+        return f"the disk for data was full: {timeline.tell(*faults)}" if faults else None
     if "TaskError" not in types:
         return None
     if "UnfinishedFile" in types:
@@ -75,7 +84,7 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
 def _stopping(timeline: Timeline, t: float) -> list[Fault]:
     """A long hang of the state's disks stops all work, and so does a full one beside a job."""
     hangs = timeline.on(["disk-state", "disk-mirror"], t - REFUSAL_SECONDS, t, ["hang"])
-    fills = timeline.on(["disk-state"], t - REFUSAL_SECONDS, t, ["fill"])
+    fills = timeline.on(["disk-state"], t - REFUSAL_SECONDS - SAVING_SECONDS, t, ["fill", "fail"])
     has_job = any(x["t"] < t for x in timeline.events["detaches"] + timeline.events["confirmed"])
     return [x for x in hangs if x.over - x.start > STALL_LEASES * timeline.lease] + fills * has_job
 
@@ -107,16 +116,31 @@ def _cannot_retry(op: Operation, t: float) -> str | None:
 
 
 def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | None:
+    """A run that is killed must be undone. One that is only given up may have gone on writing."""
     ends = {x["token"]: x["t"] for x in op["finish"]}
-    for run in [x for x in op["start"] if f"/{x['task']}" in error["text"]]:
-        end, verbs = ends.get(run["token"], error["t"]), (*ENDINGS, *SILENCES, "crash")
+    runs = [x for x in op["start"] if f"/{x['task']}" in error["text"]]
+    is_unheard = any(not x["is_heard"] for x in op["chores"])  # so it may have run anywhere
+    was_running = is_unheard or any(x["token"] not in ends for x in runs)
+    if was_running and any(x.get("force") for x in op["cancels"]):
+        return "its writer was killed by force: by this operation"
+    is_repeated = op.kind == "retry_own_files" or timeline.on(
+        timeline.workers, op.start, error["t"], (*ENDINGS, "crash")
+    )
+    if is_repeated and (full := timeline.on(["disk-data"], op.start, error["t"], ["fill"])):
+        return f"a full disk kept a run from being undone: {timeline.tell(*full)}"
+    if is_unheard:
+        runs = [{"token": 0, "machine": x, "t": op.start} for x in timeline.workers]
+    for run in runs:
+        end, verbs = ends.get(run["token"], error["t"]), SILENCES
+        if op.when("cancels") < end or op["shares a log"]:
+            verbs = *ENDINGS, *SILENCES, "crash"
         for away in timeline.on(["s"], end, end):  # so nobody heard that it had finished
             end = away.listening or away.over
         faults = timeline.on([run["machine"]], run["t"], end, verbs)
         faults += timeline.on(["s"], run["t"], end, ["cut"])
-        if faults or op.when("cancels") < end:
-            why = timeline.tell(*faults) or "a cancellation"
-            return f"it names a lost run's file: {run['task']}, after {why}"
+        if faults:
+            how = "fell silent" if verbs is SILENCES else "was lost and could not be undone"
+            return f"it names the file of a run that {how}: {timeline.tell(*faults)}"
     return None
 
 
@@ -144,6 +168,12 @@ def _every_copy_went(timeline: Timeline, op: Operation, stories: list, by: float
     )
 
 
+def _hinders_a_drain(timeline: Timeline, drain: Fault) -> list[Fault]:
+    """Otherwise what it holds is saved, even if no other worker is left."""
+    places = ["s", "bucket", "disk-state", "disk-checkpoints", f"disk-{drain.machine}"]
+    return timeline.on(places, drain.start, drain.over)
+
+
 def _losses(timeline: Timeline, op: Operation, story: dict, by: float):
     """For each time that a value lost its last copy, why that could not be helped, or None."""
     holders, faults, alone_since, was_copied = set(), [], 0.0, False
@@ -169,6 +199,9 @@ def _losses(timeline: Timeline, op: Operation, story: dict, by: float):
                 alone_since = max(alone_since, noticed)
                 continue
             machine, done = timeline.joined[worker]["machine"], op.when("done")
+            if fault.verb == "drain" and not _hinders_a_drain(timeline, fault):
+                yield None
+                continue
             went = fault.over if fault.verb == "drain" else fault.start
             chance = timeline.chance_to_copy(machine, alone_since, went)
             is_early = not was_copied and alone_since < done < went

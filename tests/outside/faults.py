@@ -54,7 +54,9 @@ class Faults:
         """Returns once all are over, and every process has been started again."""
         cluster, acting, deadline = self.cluster, [], time.monotonic() + seconds
         roles = {"worker": cluster.workers, "client": cluster.clients, **cluster.disks}
-        roles |= {"pool": cluster.workers} | ({"bucket": [cluster.bucket]} if cluster.bucket else {})
+        roles |= {"pool": cluster.workers} | (
+            {"bucket": [cluster.bucket]} if cluster.bucket else {}
+        )
         kinds = [kind for kind in kinds if kind.split("_")[1] in ("scheduler", *roles)]
         kinds = [kind for kind in kinds if self._is_survivable(kind, kinds)]
         try:

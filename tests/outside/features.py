@@ -11,11 +11,10 @@ import dask.array as da
 import numpy as np
 import zarr
 
-import tidegraph
 from tests.outside import chores, knobs, tasks
-from tests.outside.cluster import BUCKET
+from tests.outside.cluster import BUCKET, OUT_OF_REACH
 from tests.outside.tasks import Step
-from tests.outside.workloads import _cancel, _cube, _hash, _tagged, _turn, workload
+from tests.outside.workloads import _cube, _hash, _tagged, _turn, workload
 
 AS_SUBMITTED = "tasks see modules, settings and variables as submitted"
 
@@ -70,7 +69,8 @@ def read_settings(op, post=None):
 def edit_module(op):
     """An edit has no effect until the module is reloaded, and its import is never run again."""
     name = f"own_{os.getpid()}"
-    path, imports = op.folder / "tmp" / f"{name}.py", op.folder / "tmp" / f"{name}.imports"
+    folder = op.folder / "tmp" if op.user == "ada" else OUT_OF_REACH
+    path, imports = folder / f"{name}.py", op.folder / "tmp" / f"{name}.imports"
 
     def edit() -> int:
         number = op.random.getrandbits(30)
@@ -110,8 +110,8 @@ def _chores(op, kinds) -> tuple[dict, list]:
     return dealt, calls
 
 
-def _submit(op, calls: list):
-    return op.client.submit([dask.delayed(chores.run)(*call) for call in calls])
+def _submit(op, calls: list, **options):
+    return op.client.submit([dask.delayed(chores.run)(*call) for call in calls], **options)
 
 
 def _check_files(op, dealt: dict) -> None:
@@ -127,6 +127,32 @@ def own_files(op):
         op.client.gather([op.client.submit(chores.run, *call) for call in calls])
     else:
         op.insist(lambda: _submit(op, calls)).result()
+    _check_files(op, dealt)
+
+
+@workload(3)
+def logged_files(op):
+    """Its tasks share a plain log, so a lost run may not be undone. It must then raise."""
+    dealt, calls = _chores(op, [*chores.SKIPPING, chores.inbox, chores.archive])
+    Path(log := os.path.abspath(f"{op.user}.log")).touch()
+    op.note("shares a log")
+    op.insist(lambda: _submit(op, [(*call, log) for call in calls])).result()
+    _check_files(op, dealt)
+
+
+@workload(3)
+def retry_own_files(op):
+    """One task raises once, when its work is done."""
+    dealt, calls = _chores(op, chores.ALL)
+    calls[0][0].gate, retries = op.path("gate"), op.random.randrange(2)
+    op.costs(calls[0][0].seconds)
+    job = op.insist(lambda: _submit(op, calls, retries=retries))
+    try:
+        job.result()
+    except KeyError:
+        op.note("failed once", retries=retries)
+        op.rest(2)
+        op.insist(job.retry).result()
     _check_files(op, dealt)
 
 
@@ -180,7 +206,8 @@ def write_to_bucket(op):
 _CELLS = [
     "import json, os, time, warnings, dask, dask.array as da, numpy as np, tidegraph",
     "client = tidegraph.Client({file!r}); client",
-    "GAIN = {gain}\ndef f(x):\n    time.sleep(0.2)\n    return x * GAIN + int(os.environ['OFFSET'])",
+    "GAIN = {gain}\ndef f(x):\n    time.sleep(0.2)\n"
+    "    return x * GAIN + int(os.environ['OFFSET'])",
     "x = da.arange(8000, chunks=1000)\nkept = x.map_blocks(f, meta=x._meta).persist(); kept",
     "GAIN = 2\njob = client.submit(x.map_blocks(f, meta=x._meta).sum()); job",
     "def f(x):\n    time.sleep(0.2)\n    return x - kept[:1000].compute()",

@@ -59,6 +59,7 @@ CANCELLED = run(2, "beat", 1) + at(3, "cancelled", is_detached=True)
 TWICE = at(1, "options", speculate=False) + run(2, "", 1) + run(9, "", 2)
 WRITTEN = run(2, "write", 1) + run(3, "write", 1, "finish") + run(11, "write", 2)
 APPENDED = at(2, "appended", part=7) + operation(41, 43, "b")
+HALF = at(3, "stopped") + at(4, "cancelled files", folder="f", got=1, ends=[0, 2])
 TWINS = {
     "the serial answer": (at(2, "answer", got=1, **ANSWER), at(2, "answer", got=2, **ANSWER)),
     "a value never changes": (SEEN + SEEN, SEEN + at(4, "draws", of="a", draws=OTHER)),
@@ -102,6 +103,22 @@ TWINS = {
     "an append stays": (
         APPENDED + at(42, "ledger", "b", parts=[7]),
         APPENDED + at(42, "ledger", "b", parts=[]),
+    ),
+    "files end as after one run": (
+        at(2, "files", folder="f", got=1, wanted=1),
+        at(2, "files", folder="f", got=2, wanted=1) + fault("kill", "w1", 1.5),
+    ),
+    "nothing changes after a cancellation": (
+        at(2, "after cancelling", left=1, later=1),
+        at(2, "after cancelling", left=1, later=2),
+    ),
+    "cancelling interrupts no writer": (
+        HALF + fault("kill", "w1", 2),
+        HALF + fault("drain", "w1", 2) + fault("kill", "w2", 5),
+    ),
+    "a fault uses no retry": (
+        at(3, "failed once", retries=1) + fault("fill", "disk-data", 2),
+        at(3, "failed once", retries=1) + fault("kill", "w1", 2),
     ),
     "the logs replay": ([], at(2, "replay", None, status=1, text="")),
 }
@@ -189,6 +206,30 @@ def test_a_file_may_be_called_unfinished_only_if_its_writer_was_hit():
     assert broken(named, fault("cut", "w1", 3, 20)) == []
     assert broken(named, fault("cut", "w1", 5, 20)) == [ERROR]
     assert broken(named, fault("cut", "w1", 5, 20), fault("kill", "s", 3, 6)) == []
+
+
+def test_a_killed_run_must_be_undone_unless_something_prevents_that():
+    named = at(8, "raised", types=["TaskError", "UnfinishedFile"], text="/data/x may be half")
+    named += operation(1, 9) + run(2, "file", 1)
+    killed = fault("kill", "w1", 3)
+    assert broken(named, killed) == [ERROR]
+    assert broken(named, killed, at(1, "shares a log")) == []
+    assert broken(named, killed, fault("fill", "disk-data", 4, 6)) == []
+    assert broken(named, fault("fill", "disk-data", 4, 6)) == [ERROR]
+    assert broken(named, at(3, "cancels", force=True)) == []
+    assert broken(named, at(3, "cancels", force=False)) == [ERROR]
+
+
+def test_a_drain_excuses_a_loss_only_if_it_could_not_save():
+    record = [x | {"verb": "drain"} if "verb" in x else x for x in lost_dataset({1: 10, 2: 11})]
+    assert broken(record) == [ERROR]
+    assert broken(record, fault("kill", "s", 10.5, 12)) == []
+
+
+def test_no_room_needs_a_full_disk_for_data():
+    failed = operation(20, 30) + raised(25, "OSError", "No space left on device")
+    assert broken(failed, fault("fill", "disk-data", 19, 22)) == []
+    assert broken(failed, fault("fill", "disk-state", 19, 26)) == [ERROR]
 
 
 def test_a_cancellation_may_give_up_only_on_a_worker_that_fell_silent_as_it_waited():

@@ -70,6 +70,7 @@ class Timeline:
         self.start, self.end, self.lease = begin["t"], end["t"], begin["lease"]
         self.faults = list(faults.values())
         self.joined = {x["worker"]: x for x in self.events["joined"]}
+        self.workers = sorted({x["machine"] for x in self.joined.values()})
         self.gone = {x["worker"]: x["t"] for x in self.events["gone"]}
 
     def source(self, op: Operation) -> Operation:
