@@ -2,7 +2,7 @@
 
     python -m tests.outside.closing FOLDER [--first-seed N] [--seconds S] [--only NAME ...]
 
-Runs go side by side, on about three cores each. On 16 cores it takes about nine minutes.
+The night has all the cores, and then the rest have two each. On 16 that takes about nine minutes.
 """
 
 import argparse
@@ -25,7 +25,7 @@ _KEPT = "publish read_dataset futures persist detach collect at_most_once"
 _CODE = "settings read_settings edit_module persisted_in_a_task notebook"
 _QUICK = "--lease 5 --gap 1.5 --threads 4"
 RUNS = {
-    "night": "--clients 60 --threads 1 --storage --gap 2 --workloads night",
+    "night": "--clients 60 --threads 1 --slots 3 --storage --gap 2 --seconds 100 --workloads night",
     "defaults": "--gap 2 --threads 4",
     "disks": "--lease 6 --gap 2 --standby --mirror --storage --disks 1500 --spill-disks 300",
     "files": f"{_QUICK} --workloads {_FILES} --faults {_WORKERS} {_SCHEDULER} kill_client",
@@ -46,17 +46,19 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--first-seed", type=int, default=1)
-    parser.add_argument("--seconds", default="170", help="of faults, in each run")
+    parser.add_argument("--seconds", default="200", help="of faults, in each run but the night")
     parser.add_argument("--only", nargs="+", choices=RUNS, default=list(RUNS))
     options, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
     options.folder.mkdir(parents=True)
-    count, lanes = min(max(len(cores) // 3, 1), len(options.only)), queue.SimpleQueue()
+    count, lanes = min(max(len(cores) // 2, 1), len(options.only)), queue.SimpleQueue()
     for lane in range(count):
         lanes.put(",".join(map(str, cores[lane::count])))
 
     def run(name: str) -> Counter:
         folder, seed = options.folder / name, options.first_seed + list(RUNS).index(name)
-        command = ["taskset", "-c", lane := lanes.get(), sys.executable, "-m", "tests.outside"]
+        lane = lanes.get()
+        command = ["taskset", "-c", lane] * (name != "night")
+        command += [sys.executable, "-m", "tests.outside"]
         command += ["--folder", folder, "--seed", str(seed), "--seconds", options.seconds]
         with folder.with_suffix(".txt").open("w") as output:
             subprocess.run([*command, *RUNS[name].split()], stdout=output, stderr=output)
@@ -75,8 +77,9 @@ def main() -> int:
         return verdict.counts + Counter(f"BREACH: {promise}" for promise, _ in verdict.breaches)
 
     print("| Run | Seed | Faults | Operations | Checks | Excuses | Breaches | Longest calm wait |")
+    counts = run("night") if "night" in options.only else Counter()
     with ThreadPoolExecutor(count) as pool:
-        counts = sum(pool.map(run, options.only), Counter())
+        counts = sum(pool.map(run, [x for x in options.only if x != "night"]), counts)
     print(*(f"{n:7}  {what}" for what, n in sorted(counts.items())), sep="\n")
     return any(what.startswith("BREACH") for what in counts)
 

@@ -1,4 +1,4 @@
-"""Small disks that can be filled, slowed, hung and broken: ext4 in a file, in our mount namespace."""
+"""Small disks that can be filled, slowed, hung and broken: ext4 in a file, mounted for us alone."""
 
 import contextlib
 import fcntl
