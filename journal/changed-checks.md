@@ -2072,6 +2072,13 @@ Since that reading, the test of undoing demands that each named file is an old o
 | `test_one_that_is_dead_or_has_no_request_under_way_locks_nothing` | Its marker is written off the record, as its file's other markers are | The test reads a pid from it, and the rerun wrote another, which now rightly raises `DisputedFile`. The fault and the assertions are the same |
 | `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | Its worker has `--read-only /` | It is started by a traced task, so it cannot trace, and would run no analyst's code (N250). More is readable, and the file must still be hidden |
 
+## Narrowing V190 and V220
+
+| Check | The change | Why |
+|---|---|---|
+| `test_nor_is_a_file_that_a_program_reads_back_drawn_again_unsaid` | Its unconfined case must now pass. A new test has V190's expected failures | That case is fixed |
+| `test_where_tracing_is_refused_no_later_job_skips_a_half_written_file` | Its case with a program must now pass. A new case, which skips by a listing, is V220's expected failure | Likewise |
+
 ## Credentials that a library does not spell out
 
 | Check | The change | Why |
@@ -2083,3 +2090,23 @@ Since that reading, the test of undoing demands that each named file is an old o
 | Check | The change | Why |
 |---|---|---|
 | `test_runs_that_change_no_path_are_not_followed_by_looks_at_shipped_modules` | It is now `test_runs_that_change_no_path_are_not_followed_by_looks_or_questions`. It also counts questions to the recorder, and has a case whose module is away from its folder. Its first task writes a file, which each one reads, so it counts from the third | The old test passed while [each task cost 30 traced looks](why-chaos-missed-its-bound.md). The new case counted 394 before the fix |
+
+## Tests that failed on a crowded machine
+
+[The causes](tests-on-a-crowded-machine.md) were in the tests.
+
+| Check | The change | Why |
+|---|---|---|
+| `test_status_says_when_a_graph_cannot_be_insured` | Its scheduler prices a copy 200 times higher. The graph, the limits and the assertions are the same. A new simulated test has that graph at the usual price, with quick and with slow tasks | Once the tasks are slowed threefold, the copies are rightly made |
+| T18's `store_to_own_target_plans_for_minutes.py` | It allowed the call 20 s. It now allows 5 s of the client's processor time, and 30 s of the cluster's, which has two workers | It timed the machine. Stricter for planning, which was the bug. **A wait that uses no processor is now bounded only by the scripts' 600 s** |
+| H73's `test_a_submission_outlasts_a_write_that_hangs_for_under_six_seconds` | The client submits once before the fault. The hang and the demand are the same | A slow first submission could miss most of the hang, so the expected failure passed |
+| N193's `test_a_write_may_be_submitted_before_a_confined_worker_joins` | Only a `TaskError` is the expected failure | Stricter: a job that wrote nothing and raised nothing counted too |
+| `test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy` | Its set-up is a function, which H27's new expected failure shares | The same steps and assertions |
+
+The three facts that had gone from the manual still hold, and are back. The two on datasets and retries have tests in `test_scripts_classes.py` and `test_retry.py`, and what a dataset's reader gets was tried in a script. The one on added slots was read from `interrupting.py`.
+
+## A loop of cancellations
+
+| Check | The change | Why |
+|---|---|---|
+| `test_a_loop_of_cancellations_does_not_start_each_call_in_turn` | It demanded that every `cancel` found its call pending. Now one may not have, but only if that call had run to its end, and every future must be cancelled afterwards. The bound of 100 started calls is the same | Each cancellation waits for its running call, and meanwhile the other slot's call finishes. `cancel` rightly returns `False` for that one. The test had passed in CI, we think by a race, and then failed over 40 times running, also on the code that had passed |

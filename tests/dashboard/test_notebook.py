@@ -1,9 +1,12 @@
 """What a real Jupyter kernel sends to a notebook."""
 
 import re
+import sys
+import types
 
 from jupyter_client.manager import run_kernel
 
+from tidegraph import Client
 from tidegraph.client.naming import job_name
 from tidegraph.writes.staging import folder_beside
 
@@ -77,9 +80,37 @@ def test_a_cluster_shows_itself(cluster):
     assert f'href="{cluster.dashboard_link}"' in cluster._repr_html_()
 
 
+def test_a_job_is_submitted_while_another_thread_imports_ipython(cluster, monkeypatch):
+    monkeypatch.setitem(sys.modules, "IPython", types.ModuleType("IPython"))  # as that begins
+    with Client(cluster) as client:
+        assert client.get({"x": (abs, -1)}, "x") == 1
+
+
 def test_a_jobs_name_has_no_password_of_a_url():
     assert re.fullmatch(r"test_notebook.py:\d+ → db", job_name(["postgresql://ada:secret@host/db"]))
 
 
 def test_a_job_that_saves_netcdf_is_named_by_its_file_and_not_its_draft():
     assert job_name([folder_beside("/out/a.nc") + "/a.nc"]).endswith(" → out/a.nc")
+
+
+def test_nor_by_the_folder_at_the_top_of_its_disk():
+    fence = "/scratch/.tidegraph/ae712668ac9bfab4.tidegraph-8da58872d0e82d98"
+    assert job_name([folder_beside(f"{fence}/a.nc") + "/a.nc"]).endswith(" → a.nc")
+
+
+LOGGING = """
+import logging
+from tidegraph.values.imaging import image_logs
+logging.getLogger("pipeline").addHandler(logging.StreamHandler())
+print([x.logger.name for x in image_logs.read(())[1:] if x.handlers])
+"""
+
+
+def test_the_kernels_own_log_is_not_sent_to_tasks(tmp_path, monkeypatch):
+    """Each executor would say that it cannot write there."""
+    monkeypatch.setenv("IPYTHONDIR", str(tmp_path))
+    messages = []
+    with run_kernel() as kernel:
+        kernel.execute_interactive(LOGGING, output_hook=messages.append, timeout=90)
+    assert "".join(x["content"].get("text", "") for x in messages) == "['pipeline']\n"

@@ -1,5 +1,6 @@
 """Undoing on confined workers, when machines, the scheduler, the disk or tracing itself fail."""
 
+import contextlib
 import errno
 import os
 import re
@@ -13,10 +14,12 @@ from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers
 from tests.faults.half_writers import by_a_program, is_named, text, tree, unless_there, values
 from tests.faults.rig import AMPLE, PATIENCE
+from tests.support.tasks import Gate
 from tests.support.waiting import eventually
-from tidegraph import TaskError
+from tidegraph import TaskError, wait
 from tidegraph.eventlog.reader import find_logs
-from tidegraph.eventlog.replay import check
+from tidegraph.eventlog.replay import Replay, check
+from tidegraph.protocol.begun import ChangeLog, Stage
 from tidegraph.runtime.executor.files import system_calls
 from tidegraph.runtime.executor.files.recording import unrecorded
 
@@ -144,14 +147,24 @@ def test_where_tracing_is_refused_only_a_repeatable_task_runs_again(rig, crash, 
             rig.client.get({"a": (once,)}, "a")
 
 
+def unless_listed(write, path, midway):
+    if path.name not in os.listdir(path.parent):
+        write(path, midway)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "write", [text, pytest.param(by_a_program, marks=open_bug("V220: nothing watches programs"))]
+    ("unless", "write"),
+    [
+        (unless_there, text),
+        (unless_there, by_a_program),
+        pytest.param(unless_listed, by_a_program, marks=open_bug("V220: nothing watches programs")),
+    ],
 )
-def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash, write):
+def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, crash, unless, write):
     rig.start()
     rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
-    arguments = unless_there, write, rig.folder / "day", crash
+    arguments = unless, write, rig.folder / "day", crash
     assert "cannot watch files" in str(rig.client.submit(*arguments).exception(PATIENCE))
     error = rig.client.submit(*arguments).exception(PATIENCE)
     is_right = is_named(rig.folder / "day", error) or values(text, rig.folder / "day") == [1, 1]
@@ -159,7 +172,7 @@ def test_where_tracing_is_refused_no_later_job_skips_a_half_written_file(rig, cr
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("write", [text, half_writers.by_netcdf4])
+@pytest.mark.parametrize("write", [text, half_writers.by_netcdf4, by_a_program])
 def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not(rig, crash, write):
     rig.start()
     rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
@@ -175,12 +188,100 @@ def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not
     submit(first.read_bytes).result(PATIENCE)
     submit(write, second, int).result(PATIENCE)
     submit(both).result(PATIENCE)
-    assert values(write, first) == values(write, second) == [1, 1]
+    kind = text if write is by_a_program else write
+    assert values(kind, first) == values(kind, second) == [1, 1]
+
+
+@pytest.mark.slow
+def test_where_tracing_is_refused_a_programs_renamed_file_may_be_skipped(rig, crash):
+    def renamed(path, then):
+        by_a_program(draft := path.with_suffix(".tmp"), int)
+        draft.rename(path)
+        then()
+
+    rig.start()
+    rig.add_worker(within=(sys.executable, "-c", WITHOUT_PTRACE))
+    rig.client.submit(unless_there, renamed, rig.folder / "day", crash, retries=1).result(PATIENCE)
+    assert values(text, rig.folder / "day") == [1, 1]
+
+
+def archive(folder, then):
+    parts = sorted(folder.glob("*.part"))
+    (folder / "all").write_text("".join(map(Path.read_text, parts)))
+    for part in parts:
+        part.unlink()
+    return then()
+
+
+@pytest.fixture
+def parts(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("parts")
+    for name in "ab":
+        (folder / f"{name}.part").write_text(name)
+    return folder
+
+
+def stages_in(rig):
+    """Of every log that the scheduler has saved."""
+    logs = [x for x in find_logs(rig.folder, of_files_too=True) if x.kind == "files"]
+    steps = (step for log in logs for step in Replay(log))
+    return {x.stage for step in steps for x in step.instructions if type(x) is ChangeLog}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_run_that_is_lost_as_it_returns_is_undone(rig, parts, tmp_path_factory, restarts):
+    gate = Gate(tmp_path_factory.mktemp("gate"))
+    rig.start()
+    worker = rig.add_worker(link=True)
+    future = rig.client.submit(archive, parts, gate)
+    gate.executor()
+    worker.link.down.allowance = 0  # so the scheduler hears, and the worker does not
+    gate.open()
+    eventually(lambda: Stage.RETURNED in stages_in(rig), PATIENCE)
+    worker.kill()
+    worker.link.heal()
+    if restarts:
+        rig.restart()
+    rig.add_worker()
+    future.result(PATIENCE)
+    assert tree(parts) == {"all": b"ab"}
+
+
+@pytest.mark.slow
+def test_what_a_run_has_kept_goes_once_its_result_has_come(rig, parts):
+    witness = os.open(parts / "a.part", os.O_RDONLY)
+    rig.start(1)
+    future = rig.client.submit(archive, parts, int)
+    assert future.result(PATIENCE) == 0
+    eventually(lambda: not os.fstat(witness).st_nlink, PATIENCE)
+    os.close(witness)
+
+
+@pytest.mark.slow
+@open_bug("V261: a finished run is not undone when its result has to be made again")
+def test_a_run_whose_result_is_lost_is_undone_or_not_repeated(rig, parts):
+    rig.start()
+    worker = rig.add_worker()
+    future = rig.client.submit(archive, parts, lambda: bytes(1 << 20))
+    wait([future], PATIENCE)
+    worker.kill()
+    rig.add_worker()
+    with contextlib.suppress(TaskError):
+        rig.client.submit(len, future).result(PATIENCE)
+        expect(tree(parts) == {"all": b"ab"}, "the archive is empty, and its parts have gone")
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("lack", ["size=1m", "nr_inodes=200"])
-def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack):
+@pytest.mark.parametrize("only_appends", [False, True])
+def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack, only_appends):
+    def append():
+        with open(disk / "ledger", "a") as ledger:
+            ledger.write("1")
+        if not (disk / "ballast0").exists():
+            fill_and_crash()
+
     def fill_and_crash():
         with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
             for number in range(999):
@@ -196,6 +297,11 @@ def test_on_a_full_disk_a_run_is_undone_or_its_files_are_named(rerun, rig, lack)
     (disk := rig.folder / "disk").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", lack, "tmpfs", disk], check=True)
     rig.start(1)
+    if only_appends:
+        (disk / "ledger").write_text("0")
+        assert is_named("ledger", rig.client.submit(append).exception(PATIENCE))
+        assert (disk / "ledger").read_text() == "01"
+        return
     error = rig.client.submit(night, top := prepared(disk / "data"), fill_and_crash).exception(
         PATIENCE
     )

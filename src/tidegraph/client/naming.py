@@ -9,8 +9,10 @@ import posixpath
 import sys
 from collections.abc import Iterable
 from types import FrameType
+from typing import Any
 from urllib.parse import urlsplit
 
+from tidegraph.filesystem.anchors import HOME
 from tidegraph.values import authors
 
 
@@ -28,14 +30,19 @@ def job_name(written: Iterable[str]) -> str:
         frame = frame.f_back
     place = script_name() if frame is None else _place(frame)
     paths = [(urlsplit(x).path if "://" in x else x).lstrip("/") for x in written]
-    steps = posixpath.commonpath(paths or [""]).split("/")
+    shared = posixpath.commonpath(paths or [""])
+    steps = f"/{shared}/".rpartition(f"/{HOME}/")[2].strip("/").split("/")  # drafts lie far off
     output = "/".join([x for x in steps if ".tidegraph-" not in x][-2:])  # not a draft's folder
     return f"{place} → {output}" if output else place
 
 
+def ipython() -> Any:
+    """The running shell, or None. Another thread may be half way through importing it."""
+    return getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
+
+
 def _place(frame: FrameType) -> str:
     file = frame.f_code.co_filename
-    shell = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
-    if shell is not None and (cell := shell.compile.format_code_name(file)):
+    if (shell := ipython()) is not None and (cell := shell.compile.format_code_name(file)):
         return f"{script_name()} {cell[1]}:{frame.f_lineno}"
     return f"{os.path.basename(file)}:{frame.f_lineno}"
