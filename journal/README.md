@@ -173,7 +173,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 ## Checks of the promises
 
-- [A checker from outside](outside-checker.md)
+- [A checker from outside](outside-checker.md), and [the closing check of 0.4](closing-check-of-0.4.md)
 - [The simulator, and what it found](simulator.md)
 - [What a soak of 300 million transitions found](the-long-soak.md)
 - [Can the simulator see?](seeded-bugs.md)

@@ -131,6 +131,9 @@ def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | Non
     if is_unheard:
         runs = [{"token": 0, "machine": x, "t": op.start} for x in timeline.workers]
     for run in runs:
+        for kill in timeline.on([run["machine"]], run["t"], error["t"], (*ENDINGS, "crash")):
+            if timeline.on(["disk-data"], kill.start, kill.over, ["hang", "slow"]):
+                return f"a hung disk finished a killed run's write: {timeline.tell(kill)}"
         end, verbs = ends.get(run["token"], error["t"]), SILENCES
         if op.when("cancels") < end or op["shares a log"]:
             verbs = *ENDINGS, *SILENCES, "crash"

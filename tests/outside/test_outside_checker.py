@@ -216,6 +216,8 @@ def test_a_killed_run_must_be_undone_unless_something_prevents_that():
     assert broken(named, killed, at(1, "shares a log")) == []
     assert broken(named, killed, fault("fill", "disk-data", 4, 6)) == []
     assert broken(named, fault("fill", "disk-data", 4, 6)) == [ERROR]
+    assert broken(named, killed, fault("hang", "disk-data", 2.5, 6)) == []
+    assert broken(named, killed, fault("hang", "disk-data", 4, 6)) == [ERROR]
     assert broken(named, at(3, "cancels", force=True)) == []
     assert broken(named, at(3, "cancels", force=False)) == [ERROR]
 
