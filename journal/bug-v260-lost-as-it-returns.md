@@ -19,6 +19,8 @@
 **Fix.** The log stays until the scheduler's core has taken that run's result. Until then the run counts as lost.
 That is not so for a run that returns while its graph is stopping runs, as in a rollback. Its result is not wanted, and undoing it made a right rerun fail in CI. It counts as finished, as in [V261](bug-v261-finished-runs-are-not-undone.md).
 
+The tester then lost a task twice, the second time as it returned (V265). A rerun's removals behind a veil are in no log, and had become real, so the third run made an empty archive. The veil now notes them before it is lifted, and a third run raises `SharedFile` before it starts.
+
 **Cost.** The recorder can no longer discard what the run had kept. An errand does that, which needs a new executor, so they are gathered into one a second for each worker.
 
 **Tests.** `test_a_run_that_is_lost_as_it_returns_is_undone`, also across a restart, and `test_what_a_run_has_kept_goes_once_its_result_has_come`.

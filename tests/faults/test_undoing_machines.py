@@ -249,6 +249,23 @@ def test_a_run_that_is_lost_as_it_returns_is_undone(rig, parts, tmp_path_factory
 
 
 @pytest.mark.slow
+def test_a_rerun_that_is_lost_as_it_returns_keeps_its_files(rig, parts, tmp_path_factory, crash):
+    gate = Gate(tmp_path_factory.mktemp("gate"))
+    rig.start()
+    worker = rig.add_worker(link=True)
+    future = rig.client.submit(archive, parts, lambda: (crash(), gate()))
+    gate.executor()
+    worker.link.down.allowance = 0
+    gate.open()
+    eventually(lambda: Stage.RETURNED in stages_in(rig), PATIENCE)
+    worker.kill()
+    worker.link.heal()
+    rig.add_worker()
+    assert re.search(r"a\.part.* cannot be undone", str(future.exception(PATIENCE)))
+    assert tree(parts) == {"all": b"ab"}
+
+
+@pytest.mark.slow
 def test_what_a_run_has_kept_goes_once_its_result_has_come(rig, parts):
     witness = os.open(parts / "a.part", os.O_RDONLY)
     rig.start(1)

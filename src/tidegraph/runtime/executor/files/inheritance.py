@@ -107,6 +107,8 @@ class Inheritance:
         self.has_records = bool(heard.logs)
         arrays = {file.path for file in heard.left if file.start is Start.PARTIAL}
         earlier = [x for log, _ in heard.logs if log.is_undone for x in log.kept]
+        if gone := [path for folder in earlier for path in veils.gone(folder)]:
+            raise SharedFile(*map(os.fsdecode, gone))  # that rerun's result was lost
         veiled = {file.path for folder in earlier for file in veils.read(folder)}
         for log, changes in heard.logs:
             reasons = [os.fsdecode(change.path) for change in changes if change.how is How.UNKNOWN]

@@ -24,7 +24,7 @@ from tidegraph.protocol.begun import Sight
 from tidegraph.runtime.executor.files import half_files
 
 BASE: Final = b"/base"  # in each hidden folder: the second places, by their whole paths
-_LIST, _LIFTED, _TAKEN = b"/list", b"/lifted", b"/taken"
+_LIST, _LIFTED, _TAKEN, _GONE = b"/list", b"/lifted", b"/taken", b"/gone"
 _COPY: Final = b".copy"
 _MOST_LINKS: Final = 40  # on the way to one file
 
@@ -107,6 +107,13 @@ class Veil:
     def note_taken(self, path: bytes) -> None:
         self.taken.add(path)
         _add_name(self._homes[path][0] + _TAKEN, path)
+
+    def note_gone(self) -> None:
+        """As the rerun returns: the old things that it too has moved or removed. No log has that."""
+        for path, (folder, _) in self._homes.items():
+            is_old = path in self.files and os.path.lexists(folder + BASE + path)
+            if is_old and not os.path.lexists(self.at(path)):
+                _add_name(folder + _GONE, path)
 
     def base(self, path: bytes) -> bytes:
         """The file that the lost run had found there, if any."""
@@ -240,6 +247,11 @@ def read(folder: bytes) -> list[Veiled]:
     with open(folder + _LIST, "rb") as file:
         files = msgspec.msgpack.decode(file.read(), type=list[Veiled])
     return [x for x in files if x.path not in lifted]
+
+
+def gone(folder: bytes) -> list[bytes]:
+    """What a rerun took away for good, as it returned."""
+    return _names_in(folder + _GONE)
 
 
 def _names_in(notes: bytes) -> list[bytes]:

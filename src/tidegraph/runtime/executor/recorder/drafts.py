@@ -140,6 +140,7 @@ class Drafts:
                 self.veil.dispute(path)
             self.await_record()
             if not self.veil.disputed:
+                self.veil.note_gone()
                 self.veil.reveal(b"")
         return list(self.veil.files)
 
