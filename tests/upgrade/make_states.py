@@ -48,8 +48,9 @@ CASES = {
     "midway-4": ("2cd11efb", []),
     "writing-4": ("2cd11efb", []),
     "survey-4": ("2cd11efb", []),
+    "register-4": ("2cd11efb", []),
 }
-SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py", "surveyor.py"
+SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py", "surveyor.py", "registrar.py"
 PYTHON = "{}.{}".format(*sys.version_info)
 
 
@@ -173,8 +174,8 @@ def write_state(case: str) -> None:
             subprocess.run([sys.executable, HERE / SCRIPTS[2], "ada.json"], check=True)
         elif case == "midway-4":
             jobs = _stop_midway(worker)
-        elif case == "survey-4":
-            subprocess.run([sys.executable, HERE / "surveyor.py"], check=True)
+        elif script := {"survey-4": "surveyor.py", "register-4": "registrar.py"}.get(case):
+            subprocess.run([sys.executable, HERE / script], check=True)
         elif case == "writing-4":
             jobs = _leave_writers()
         elif case == "killed":  # so that some jobs are in its snapshot, and some only in its log

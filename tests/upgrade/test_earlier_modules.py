@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE
-from tests.upgrade import modeller, surveyor
+from tests.upgrade import modeller, registrar, surveyor
 from tests.upgrade.make_states import CASES, HERE
 from tests.upgrade.test_earlier_datasets import connect
 from tests.upgrade.test_earlier_states import for_this_python, restart_with_todays_libraries, unpack
@@ -71,6 +71,20 @@ def test_a_modules_sets_and_containers_are_as_they_were(rig, case):
     assert ada.job(jobs["survey"]).result(PATIENCE) == serial
     assert ada.job(jobs["has_spare"]).result(PATIENCE) is False
     assert ada.submit(ada.get_dataset("survey")).result(PATIENCE) == serial
+
+
+@pytest.mark.parametrize("case", for_this_python("register-4"))
+def test_an_import_finds_what_it_did_in_the_script_and_changes_nothing_twice(rig, case):
+    unpack(case, rig.folder)
+    jobs = json.loads((rig.folder / "module-jobs.json").read_text())
+    registrar.place_modules()
+    (registrar.CODE / "run.log").touch()
+    rig.start(0, AMPLE)
+    restart_with_todays_libraries(rig)
+    rig.add_worker("--resources=GPU=1")
+    ada, steps = connect(rig, "ada", {"ada": 2}), {"all": ["tables"]}
+    assert ada.job(jobs["tables"]).result(PATIENCE) == (2, 5, ["tables"], (steps, 3), 4, 1)
+    assert ada.job(jobs["late"]).result(PATIENCE) == ((steps, 9), 2)
 
 
 @pytest.mark.parametrize("case", for_this_python("midway-4"))

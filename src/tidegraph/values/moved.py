@@ -74,6 +74,7 @@ MOVED: Final = {
     "graph.recipes.imports": "usercode.imports",
     "graph.recipes.library_hooks": "library_hooks",
     "graph.recipes.listings": "integrations.fsspec.listings",
+    "graph.recipes.module_values": "runtime.executor.own_modules.old_modules",
     "graph.recipes.settings": "usercode.settings",
     "graph.recipes.sources": "usercode.sources",
     "graph.recipes.storage_errors": "integrations.fsspec.storage_errors",

@@ -1,7 +1,7 @@
 """The analyst's own modules, for a job or a dataset that 0.3.0 saved. It sent no image.
 
-The module is imported again, and then given the values that the job describes. A task is refused if
-it calls a function that has been edited, or if the import would now remove or overwrite a file.
+The module is imported as the script did it, and given the values that the job describes. A task is
+refused if it calls a function that has been edited, or if the import would destroy a file.
 """
 
 import collections
@@ -14,10 +14,12 @@ import io
 import os
 import pickle
 import sys
+import tempfile
 import threading
 import types
+import weakref
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from typing import Any, Final
 
@@ -25,13 +27,16 @@ from xxhash import xxh3_64
 
 from tidegraph.errors import GraphError
 from tidegraph.runtime.executor.own_modules.image_copy import Pull
+from tidegraph.usercode import surroundings
 from tidegraph.usercode.environment import VALUES_BLOB, ModuleState
 from tidegraph.values import decode, definitions, lent_orders, moved, sets, unsent
 from tidegraph.values.codec import ATOMS
 
 # A value is described by itself, or by a tuple that starts with one of these and may end in its id.
 _COPY, _LARGE, _LOCAL, _HOLDER, _CODE, _ABOVE = range(6)
-_DESCRIBED, _BOUND, _NEW, _APART, _LENDERS = 3, 4, 8, 9, 14  # fields of ``ModuleState.packed``
+# Among the fields of ``ModuleState.packed``. A turn is one import statement of the script's.
+_CWD, _SURROUNDINGS, _TURN, _DESCRIBED, _BOUND = range(5)
+_NEW, _APART, _EARLIER, _LENDERS = 8, 9, 12, 14
 _DESTROYING: Final = frozenset(
     {"os.remove", "os.rename", "os.rmdir", "os.truncate", "os.system", "subprocess.Popen"}
 )
@@ -39,6 +44,7 @@ _ADVICE: Final = "An earlier release saved this job: submit or publish it again"
 _ABSENT: Final = object()
 
 _thread: Final = threading.local()
+_copies: Final = weakref.WeakKeyDictionary[types.ModuleType, "_Copy"]()
 
 
 def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
@@ -48,24 +54,100 @@ def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
     def execute_and_restore(module: types.ModuleType) -> None:
         if module.__name__ != state.name:  # a zip file has one loader for all its modules
             return execute(module)  # type: ignore[no-any-return]
-        with _refusing_to_destroy(state.name):
+        fields = (copy := _Copy(vars(module), state, pull)).fields
+        with (
+            _in_turn(fields[_TURN]),
+            contextlib.chdir(fields[_CWD] if os.path.isdir(fields[_CWD]) else "."),
+            surroundings.applied(**fields[_SURROUNDINGS]),
+            _refusing_to_destroy(state.name),
+        ):
             execute(module)
-        fields = moved.loads(zlib.decompress(state.packed))
-        made: dict[int, Any] = {}
-        for name, described in fields[_DESCRIBED].items():
-            restorer = _Restorer(state, name, fields, pull, made)
-            vars(module)[name] = restorer.restored(described, vars(module).get(name, _ABSENT))
-        for name in fields[_BOUND].keys() - fields[_DESCRIBED].keys():  # the script deleted it
-            if not (name.startswith("__") or inspect.ismodule(vars(module).get(name))):
-                vars(module).pop(name, None)
+            _copies[module] = copy
         return None
 
     loader.exec_module = execute_and_restore
 
 
 @contextlib.contextmanager
+def _in_turn(turn: int) -> Iterator[None]:
+    """The modules of one turn are restored together, at its end. Turn 0 is any that was unseen."""
+    outer = getattr(_thread, "turn", None)
+    if outer and outer[0] == turn != 0:
+        yield
+        return
+    before = _present()
+    try:
+        with contextlib.ExitStack() as undo:
+            _thread.turn = turn, undo
+            for copy in (x for x in before if x.is_restored):
+                copy.show(turn, undo)
+            yield
+    finally:
+        _thread.turn = outer
+        for copy in (x for x in _present() if x not in before):
+            if not copy.is_restored:
+                copy.restore_all()
+            if outer:
+                copy.show(*outer)
+
+
+def _present() -> list["_Copy"]:
+    return [x for module, x in list(_copies.items()) if sys.modules.get(x.state.name) is module]
+
+
+class _Copy:
+    """Of one module, for one graph."""
+
+    def __init__(self, named: dict[str, Any], state: ModuleState, pull: Pull) -> None:
+        self.state, self.fields = state, moved.loads(zlib.decompress(state.packed))
+        self.is_restored = False
+        self._named, self._pull = named, pull
+        self._parts: dict[str, list[Any]] = {}  # by global
+
+    def restore_all(self) -> None:
+        self._restore(described := self.fields[_DESCRIBED])
+        for name in self.fields[_BOUND].keys() - described.keys():  # the script deleted it
+            if not (name.startswith("__") or inspect.ismodule(self._named.get(name))):
+                self._named.pop(name, None)
+        self.is_restored = True
+
+    def show(self, turn: int, undo: contextlib.ExitStack) -> None:
+        """Let a later import find the values that it did in the script, and change none again."""
+        undo.callback(self._restore_changed, {name: self._contents(name) for name in self._parts})
+        for name, earlier in self.fields[_EARLIER].items():
+            now = self.fields[_DESCRIBED][name]
+            if name in self._named and (then := earlier.get(turn, now)) != now:
+                undo.callback(self._named.__setitem__, name, self._named[name])
+                self._named[name] = self._restorer(name, {}).restored(then, _ABSENT)
+
+    def _restorer(self, name: str, made: dict[int, Any]) -> "_Restorer":
+        return _Restorer(self.state, name, self.fields, self._pull, made)
+
+    def _restore(self, names: Iterable[str]) -> None:
+        made: dict[int, Any] = {}
+        for name in names:
+            count, own = len(made), self._named.get(name, _ABSENT)
+            described = self.fields[_DESCRIBED][name]
+            self._named[name] = self._restorer(name, made).restored(described, own)
+            self._parts[name] = list(made.values())[count:]
+
+    def _contents(self, name: str) -> list[Any]:
+        parts = self._parts[name]
+        attributes = [x for part in parts for x in getattr(part, "__dict__", {}).values()]
+        return [self._named.get(name), *attributes, *gc.get_referents(*parts)]
+
+    def _restore_changed(self, before: dict[str, list[Any]]) -> None:
+        self._restore(
+            name
+            for name, then in before.items()
+            if list(map(id, then)) != list(map(id, self._contents(name)))
+        )
+
+
+@contextlib.contextmanager
 def _refusing_to_destroy(name: str) -> Iterator[None]:
     _watch()
+    tempfile.gettempdir()  # whose first call makes and removes a file
     outer, _thread.name = getattr(_thread, "name", ""), name
     try:
         yield
@@ -81,9 +163,9 @@ def _watch() -> None:
         if event == "open" and not (arguments[2] & os.O_TRUNC and os.path.isfile(arguments[0])):
             return
         frame: Any = sys._getframe(1)
-        while frame.f_code.co_name != "<module>":
+        while frame.f_code.co_name not in ("<module>", "_find_and_load"):  # finders keep caches
             frame = frame.f_back
-        if frame.f_globals.get("__name__") == _thread.name and ".pyc" not in str(arguments[0]):
+        if frame.f_globals.get("__name__") == _thread.name:
             raise GraphError(f"importing {_thread.name} again could destroy a file. {_ADVICE}")
 
     sys.addaudithook(judge)
@@ -240,6 +322,24 @@ class _Restorer:
         old = vars(holder).get(name, getattr(holder, name, _ABSENT))
         if (new := self._restore(described, old)) is not old:
             setattr(holder, name, new)
+
+
+def _decorated(place: str) -> Any:
+    """0.3.0's pickles call this, for a class whose name a decorator has given to its holder."""
+    module, _, name = place.rpartition(".")
+    holder = vars(sys.modules[module])[name]
+    held = [*vars(holder).values(), *gc.get_referents(*getattr(holder, "__closure__", None) or ())]
+    return next(x for x in held if isinstance(x, type) and x.__qualname__ == name)
+
+
+def open_log(path: str, encoding: str, is_closed: bool) -> io.TextIOWrapper:
+    """And this, for one that the script had open. No executor closes it, so nothing is buffered."""
+    file = io.FileIO(os.open(os.devnull if is_closed else path, os.O_WRONLY | os.O_APPEND), "a")
+    file.name = path
+    log = io.TextIOWrapper(file, encoding, write_through=True)
+    if is_closed:
+        log.close()
+    return log
 
 
 def _checksum(code: types.CodeType) -> int:
