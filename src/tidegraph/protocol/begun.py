@@ -24,7 +24,7 @@ class Start(enum.IntEnum):
     EMPTIED = 1  # it was there before, and what it held is gone
     PARTIAL = 2  # it was new, but may hold finished work, or other runs'
     LIKELY = 3  # only in stored records of 0.2.0: a program was to make it
-    POSSIBLE = 4  # likewise: the run found it missing, or gave its name to a program
+    POSSIBLE = 4  # a run that nothing watches found it missing, and then started a program
     MADE = 5  # nothing was there, and it was being written from its start
     FOLDER = 6  # it was being filled. The files in it have records of their own
 
@@ -135,6 +135,8 @@ class Stage(enum.IntEnum):
     LOST = 2
     UNDOING = 3  # a later run has begun to move its files
     SETTLED = 4  # only its debts are left
+    RETURNED = 5  # but its result may yet be lost on its way to the scheduler
+    SPENT = 6  # that has come, and only what it kept is left to discard
 
 
 class ChangeLog(Record):
@@ -343,6 +345,7 @@ class Standing(Record):
     submitted_at: float = math.inf
     repeats: Repeats = Repeats.NO
     is_finishing: bool = False  # it has been cancelled, and may have been left to go on
+    has_finished: bool = False  # the scheduler has taken its result
 
     @property
     def may_write(self) -> bool:
