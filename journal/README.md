@@ -158,6 +158,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Missing never means empty](missing-never-means-empty.md)
 - [A full disk costs memory](full-disks.md)
 - [Opening an earlier release's state](upgrading-the-state.md)
+- [Real upgrades from 0.3.0](upgrade-from-0.3.md)
 
 ## Security
 

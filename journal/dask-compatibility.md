@@ -20,6 +20,7 @@ hundred thousand. Its ceiling was halved, which leaves that case to Dask's plann
 |---|---|---|---|---|---|
 | c0f9acb7 | All: arrays, bags, and dataframes' shuffles, joins, groupbys and windows | 7,887 of 8,794 | 7,870 | 17 | 0 |
 | 12e09c93, with concealed fences | Those that write: `array_core`, `xarray` and bags | 851 of 871 | 836 | 15 | 0 |
+| 59d9a2ec, with Dask 2027.1 and Python 3.13 | All | 8,344 of 9,252 | 8,327 | 17 | 0 |
 
 The same 17 fail at e273d4d, so it passed no more. Its other tests were not run again.
 

@@ -44,7 +44,7 @@ _ADVICE: Final = "An earlier release saved this job: submit or publish it again"
 _ABSENT: Final = object()
 
 _thread: Final = threading.local()
-_copies: Final = weakref.WeakKeyDictionary[types.ModuleType, "_Copy"]()
+_copies: Final = weakref.WeakKeyDictionary["_Copy", None]()  # in order. Their loaders hold them
 
 
 def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
@@ -54,7 +54,7 @@ def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
     def execute_and_restore(module: types.ModuleType) -> None:
         if module.__name__ != state.name:  # a zip file has one loader for all its modules
             return execute(module)  # type: ignore[no-any-return]
-        fields = (copy := _Copy(vars(module), state, pull)).fields
+        fields = (copy := _Copy(module, state, pull)).fields
         with (
             _in_turn(fields[_TURN]),
             contextlib.chdir(fields[_CWD] if os.path.isdir(fields[_CWD]) else "."),
@@ -62,7 +62,7 @@ def adapt(spec: ModuleSpec, state: ModuleState, pull: Pull) -> None:
             _refusing_to_destroy(state.name),
         ):
             execute(module)
-            _copies[module] = copy
+            loader.described, _copies[copy] = copy, None
         return None
 
     loader.exec_module = execute_and_restore
@@ -92,16 +92,16 @@ def _in_turn(turn: int) -> Iterator[None]:
 
 
 def _present() -> list["_Copy"]:
-    return [x for module, x in list(_copies.items()) if sys.modules.get(x.state.name) is module]
+    return [x for x in list(_copies) if sys.modules.get(x.state.name) is x.module]
 
 
 class _Copy:
     """Of one module, for one graph."""
 
-    def __init__(self, named: dict[str, Any], state: ModuleState, pull: Pull) -> None:
+    def __init__(self, module: types.ModuleType, state: ModuleState, pull: Pull) -> None:
         self.state, self.fields = state, moved.loads(zlib.decompress(state.packed))
-        self.is_restored = False
-        self._named, self._pull = named, pull
+        self.module, self.is_restored = module, False
+        self._named, self._pull = vars(module), pull
         self._parts: dict[str, list[Any]] = {}  # by global
 
     def restore_all(self) -> None:
@@ -113,12 +113,15 @@ class _Copy:
 
     def show(self, turn: int, undo: contextlib.ExitStack) -> None:
         """Let a later import find the values that it did in the script, and change none again."""
-        undo.callback(self._restore_changed, {name: self._contents(name) for name in self._parts})
+        before = {name: self._contents(name) for name in self._parts}
+        undo.callback(self._restore_changed, before)
         for name, earlier in self.fields[_EARLIER].items():
             now = self.fields[_DESCRIBED][name]
             if name in self._named and (then := earlier.get(turn, now)) != now:
                 undo.callback(self._named.__setitem__, name, self._named[name])
                 self._named[name] = self._restorer(name, {}).restored(then, _ABSENT)
+                if type(then) is tuple:  # a class or a function in it has been changed in place
+                    before[name] = []
 
     def _restorer(self, name: str, made: dict[int, Any]) -> "_Restorer":
         return _Restorer(self.state, name, self.fields, self._pull, made)
