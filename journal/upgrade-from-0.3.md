@@ -13,7 +13,7 @@ Each was a persisted dataset, a lazy one and a finished job, and in one cluster 
 |---|---|---|---|
 | Drained to a `--checkpoint-dir` | Datasets, read by their owner | 115 of 115 | |
 | | By another analyst | 115 of 115. Six have copies of the owner's classes, as the manual says | |
-| | Lazy datasets | 90 of 90. The other 25 rest on settings or modules' values, and rightly take the reading script's | |
+| | Lazy datasets | 91 of 115. Another 23 rest on settings or modules' values, and take the reading script's. One outlasted the check's 40 s on crowded cores | |
 | | With all workers killed, and all checkpoints and results deleted: datasets | 113 of 115 | |
 | | And jobs | 114 of 114 | |
 | Stopped with no storage for checkpoints | Finished jobs, with no worker | 114 of 114 | 114 |
@@ -23,7 +23,7 @@ Each was a persisted dataset, a lazy one and a finished job, and in one cluster 
 | Stopped, with 33 more kinds of a module's value | Datasets made again, and waiting jobs | 38 of 66. **Ten were silently wrong** | 66 |
 | Stopped, with 34 cases of imports that rest on each other | The same | None of 68, after the first fix: all were refused for a call of `tempfile`. Without that, 52, and **five were silently wrong** | @@ |
 | Stopped, with 12 kinds of detached write waiting | Their files | 3 of 12, or 8 if the graphs had none of the analyst's code | Refused untouched. All 12 once the old release had finished them |
-| With those 12 having failed | A retry | 2 of 12. Ten raise `CannotRetry` | The same, with the cause in the error and the changelog |
+| With those 12 having failed | A retry | 2 of 12. Ten raise `CannotRetry`, two of them since the failure had undone the write | The same, with the cause in the error and the changelog |
 
 Users, weights, caps and usage were listed as before, and the revoked analyst's file was refused.
 No failure came from a module that had moved. The faults were [V272](bug-v272-upgrade-changes-a-modules-sets.md) and [J270](bug-j270-upgrade-fails-unfinished-writes.md), and [V273](bug-v273-old-jobs-large-table-is-not-compared.md) is open.
@@ -32,7 +32,7 @@ No failure came from a module that had moved. The faults were [V272](bug-v272-up
 
 ## Programs that follow 0.3.0's manual
 
-Of 36 short programs, 35 gave the same on both releases. The other counts its tries in a file, which has its step in the changelog.
+Of 35 short programs, 34 gave the same on both releases. The other counts its tries in a file, which has its step in the changelog.
 No name in the old API reference and no command or option has gone. The signatures of `LocalCluster.scale` and `SlurmJob` differ, as the changelog says. The old tutorial's code is all in today's, which the tests run.
 
 ## Installing
