@@ -21,11 +21,11 @@ Each was a persisted dataset, a lazy one and a finished job, and in one cluster 
 | | Waiting jobs | 112 of 114. **Two were silently wrong** | 114 |
 | Killed, with 13 of the cases | Datasets, finished jobs and waiting jobs | 39 of 39 | |
 | Stopped, with 33 more kinds of a module's value | Datasets made again, and waiting jobs | 38 of 66. **Ten were silently wrong** | 66 |
-| Stopped, with 34 cases of imports that rest on each other | The same | None of 68, after the first fix: all were refused for a call of `tempfile`. Without that, 52, and **five were silently wrong** | @@ |
+| Stopped, with 34 cases of imports that rest on each other | The same | None of 68, after the first fix: all were refused for a call of `tempfile`. Without that, 52, and **five were silently wrong** | 66. In the other two, an estimator that the script had changed is equal to the one in its pipeline, but no longer the same object |
 | Stopped, with 12 kinds of detached write waiting | Their files | 3 of 12, or 8 if the graphs had none of the analyst's code | Refused untouched. All 12 once the old release had finished them |
 | With those 12 having failed | A retry | 2 of 12. Ten raise `CannotRetry`, two of them since the failure had undone the write | The same, with the cause in the error and the changelog |
 
-Users, weights, caps and usage were listed as before, and the revoked analyst's file was refused.
+Users, weights, caps and usage were listed as before, the history had every job, and the revoked analyst's file was refused.
 No failure came from a module that had moved. The faults were [V272](bug-v272-upgrade-changes-a-modules-sets.md) and [J270](bug-j270-upgrade-fails-unfinished-writes.md), and [V273](bug-v273-old-jobs-large-table-is-not-compared.md) is open.
 
 **Not tried:** an upgrade of other libraries or of Python at the same time, a write that was half done, a mirror of its own, a standby, remote storage, and pickles that users made themselves.
