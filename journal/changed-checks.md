@@ -2110,6 +2110,7 @@ The three facts that had gone from the manual still hold, and are back. The two 
 | Check | The change | Why |
 |---|---|---|
 | `test_a_loop_of_cancellations_does_not_start_each_call_in_turn` | It demanded that every `cancel` found its call pending. Now one may not have, but only if that call had run to its end, and every future must be cancelled afterwards. The bound of 100 started calls is the same | Each cancellation waits for its running call, and meanwhile the other slot's call finishes. `cancel` rightly returns `False` for that one. The test had passed in CI, we think by a race, and then failed over 40 times running, also on the code that had passed |
+| `test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed` | It removes the folder until that has gone, and not just once | In one run of CI the removal never ended. The scheduler had made the job's folder in it 2 ms after the task's sign, so we take it that `rmtree` found it not empty. The assertion is the same |
 
 ## An independent reading of four changes
 
@@ -2119,6 +2120,3 @@ The three facts that had gone from the manual still hold, and are back. The two 
 | `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | As strict: the flag only makes more readable. It had never shown that its task could read anything, so it now also demands that the file's neighbour is read. A worker with no namespaces that can trace, and has the default folders, is no longer tried with an issued file |
 | `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` | **Weaker; restored.** A refused seed skipped every assertion on undoing, and the limit of 1 in 100. The named file did not have to be one that the run wrote. Now it must be, and that seed is then undone with no veil and held to all the old assertions. The refusal itself is N222, which has its expected failure, and the cap of a tenth stays |
 | `test_runs_that_change_no_path_are_not_followed_by_looks_or_questions` | **Slightly weaker; restored.** The looks after its first two runs were no longer counted, under the same limit of 10, so the limit is now 8. Otherwise it is stricter: each task reads a file, questions count too, and there is a second case |
-||||||| 82f1132c
-
-| `test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed` | It removes the folder until that has gone, and not just once | In one run of CI the removal never ended. The scheduler had made the job's folder in it 2 ms after the task's sign, so we take it that `rmtree` found it not empty. The assertion is the same |
