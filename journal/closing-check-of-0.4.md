@@ -78,7 +78,8 @@ Its longest wait with no fault acting was 71 s, of which up to 20 s were the scr
 | 1 | 206 | The harness's: its remount hid the state for a moment, and the scheduler rightly stopped. Mended |
 | 2 | 214 | The harness's: a full disk used a task's retry, as it should. Mended |
 
-Reading V262's fix found V264: inputs that are folders, links or empty files were still lost in that way. All 48 cases that were then aimed at the narrowing of V190 were right or rightly raised.
+Reading V262's fix found V264: inputs that are folders, links or empty files were still lost in that way. Sixteen cases that were aimed at V260's fix found V265: a task that was lost twice, the second time as it returned, still lost its inputs.
+All 48 cases that were aimed at the narrowing of V190 were right or rightly raised.
 
 ### The excuses
 
