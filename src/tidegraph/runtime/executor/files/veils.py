@@ -109,7 +109,7 @@ class Veil:
         _add_name(self._homes[path][0] + _TAKEN, path)
 
     def note_gone(self) -> None:
-        """As the rerun returns: the old things that it too has moved or removed. No log has that."""
+        """As the rerun returns: the old things that it too has taken away. No log has those."""
         for path, (folder, _) in self._homes.items():
             is_old = path in self.files and os.path.lexists(folder + BASE + path)
             if is_old and not os.path.lexists(self.at(path)):
