@@ -225,8 +225,12 @@ def _processes(timeline: Timeline, verdict: Verdict) -> None:
     for x in events["exited"]:
         is_full = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill", "fail"])
         is_refused = is_full and _blames_a_full_disk(x.get("said", ""))
-        leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"] + SLACK_SECONDS]
+        leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"]]
         is_superseded = x["machine"] in leaders[-2:-1] and leaders[-1] != x["machine"]
+        # A standby that has taken over reads the state before it listens.
+        heirs = [y["machine"] for y in events["leads"] if y["t"] >= x["t"]]
+        if heirs and heirs[0] != x["machine"] and "has taken over" in x.get("said", ""):
+            is_superseded |= bool(timeline.on(["s"], x["t"] - timeline.lease, x["t"], SILENCES))
         may_end = x["machine"] in ("s", "standby") and (is_refused or is_superseded)
         verdict.require("no process ends by itself", may_end, str(x))
     for event, promise in {

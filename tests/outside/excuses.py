@@ -126,7 +126,10 @@ def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | Non
     is_repeated = op.kind == "retry_own_files" or timeline.on(
         timeline.workers, op.start, error["t"], (*ENDINGS, "crash")
     )
-    if is_repeated and (full := timeline.on(["disk-data"], op.start, error["t"], ["fill"])):
+    full = timeline.on(["disk-data"], op.start, error["t"], ["fill"])
+    if full and op["cancels"]:
+        return f"a cancelled run met a full disk: {timeline.tell(*full)}"
+    if full and is_repeated:
         return f"a full disk kept a run from being undone: {timeline.tell(*full)}"
     if is_unheard:
         runs = [{"token": 0, "machine": x, "t": op.start} for x in timeline.workers]

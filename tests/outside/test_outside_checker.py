@@ -297,6 +297,10 @@ def test_a_scheduler_may_end_if_its_disk_is_full_or_another_has_taken_over():
         exited = at(9, "exited", None, machine="s", status=1, said=said)
         assert (not broken(exited, fault("fill", "disk-state", 5, 20))) == may_end
     assert broken(ended, at(8, "leads", None, machine="standby")) == []
+    told = at(9, "exited", None, machine="s", status=1, said="another scheduler has taken over")
+    told += at(12, "leads", None, machine="standby")
+    assert broken(told, fault("cut", "s", 2, 7)) == []
+    assert broken(told) == ["no process ends by itself"]
     assert broken(ended, fault("hang", "disk-state", 5, 20)) == ["no process ends by itself"]
 
 
