@@ -116,3 +116,8 @@ The excuses for a task that does not note its runs are weaker, since any worker'
 A cancelled job's half-done folder is excused by a full disk, or any worker's fault, before the call returned.
 
 Seeds 241 to 248 were five short runs to rehearse the set, and the source was merged under them, so they are not counted. Their two breaches were those named above.
+
+## After the first fixes
+
+Six runs of the set, with 200 s of faults each, ran on 055984be as seeds 252 to 259: 436 faults, 2,366 operations and 477 excuses.
+Their one breach was a new silent one, [V266](bug-v266-late-write-passes-for-a-repair.md), which is open.
