@@ -121,3 +121,6 @@ Seeds 241 to 248 were five short runs to rehearse the set, and the source was me
 
 Six runs of the set, with 200 s of faults each, ran on 055984be as seeds 252 to 259: 436 faults, 2,366 operations and 477 excuses.
 Their one breach was a new silent one, [V266](bug-v266-late-write-passes-for-a-repair.md), which is open.
+
+Seven more ran on 1d9af8b8, after the last fix, as seeds 262 to 269: 483 faults, 1,663 operations and 125 excuses.
+No answer or file was wrong. Their one breach was a needless error, [N267](bug-n267-outage-is-blamed-on-a-call.md), which is open.
