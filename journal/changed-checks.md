@@ -2098,7 +2098,7 @@ Since that reading, the test of undoing demands that each named file is an old o
 | Check | The change | Why |
 |---|---|---|
 | `test_status_says_when_a_graph_cannot_be_insured` | Its scheduler prices a copy 200 times higher. The graph, the limits and the assertions are the same. A new simulated test has that graph at the usual price, with quick and with slow tasks | Once the tasks are slowed threefold, the copies are rightly made |
-| T18's `store_to_own_target_plans_for_minutes.py` | It allowed the call 20 s. It now allows 5 s of the client's processor time, and 30 s of the cluster's, which has two workers | It timed the machine. Stricter for planning, which was the bug. **A wait that uses no processor is now bounded only by the scripts' 600 s** |
+| T18's `store_to_own_target_plans_for_minutes.py` | It allowed the call 20 s. It now allows 5 s of the client's processor time, and 30 s of the cluster's, which has two workers | It timed the machine. Stricter for planning, which was the bug. A wait that uses no processor was left to the scripts' 600 s, until the reading below |
 | H73's `test_a_submission_outlasts_a_write_that_hangs_for_under_six_seconds` | The client submits once before the fault. The hang and the demand are the same | A slow first submission could miss most of the hang, so the expected failure passed |
 | N193's `test_a_write_may_be_submitted_before_a_confined_worker_joins` | Only a `TaskError` is the expected failure | Stricter: a job that wrote nothing and raised nothing counted too |
 | `test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy` | Its set-up is a function, which H27's new expected failure shares | The same steps and assertions |
@@ -2109,7 +2109,7 @@ The three facts that had gone from the manual still hold, and are back. The two 
 
 | Check | The change | Why |
 |---|---|---|
-| `test_a_loop_of_cancellations_does_not_start_each_call_in_turn` | It demanded that every `cancel` found its call pending. Now one may not have, but only if that call had run to its end, and every future must be cancelled afterwards. The bound of 100 started calls is the same | Each cancellation waits for its running call, and meanwhile the other slot's call finishes. `cancel` rightly returns `False` for that one. The test had passed in CI, we think by a race, and then failed over 40 times running, also on the code that had passed |
+| `test_a_loop_of_cancellations_does_not_start_each_call_in_turn` | It demanded that every `cancel` found its call pending. Now any may not have, but only if its call had run to its end, and every future must be cancelled afterwards. The bound of 100 started calls is the same | Each cancellation waits for its running call, and meanwhile the other slot's call finishes. `cancel` rightly returns `False` for that one. The test had passed in CI, we think by a race, and then failed over 40 times running, also on the code that had passed |
 | `test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed` | It removes the folder until that has gone, and not just once | In one run of CI the removal never ended. The scheduler had made the job's folder in it 2 ms after the task's sign, so we take it that `rmtree` found it not empty. The assertion is the same |
 
 ## An independent reading of four changes
@@ -2120,3 +2120,32 @@ The three facts that had gone from the manual still hold, and are back. The two 
 | `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | As strict: the flag only makes more readable. It had never shown that its task could read anything, so it now also demands that the file's neighbour is read. A worker with no namespaces that can trace, and has the default folders, is no longer tried with an issued file |
 | `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` | **Weaker; restored.** A refused seed skipped every assertion on undoing, and the limit of 1 in 100. The named file did not have to be one that the run wrote. Now it must be, and that seed is then undone with no veil and held to all the old assertions. The refusal itself is N222, which has its expected failure, and the cap of a tenth stays |
 | `test_runs_that_change_no_path_are_not_followed_by_looks_or_questions` | **Slightly weaker; restored.** The looks after its first two runs were no longer counted, under the same limit of 10, so the limit is now 8. Otherwise it is stricter: each task reads a file, questions count too, and there is a second case |
+
+## An independent reading of every change since 59d9a2ec
+
+| Check | Verdict | Listed above |
+|---|---|---|
+| T18's `store_to_own_target_plans_for_minutes.py` | **Weaker; restored.** It allowed any wait, and 30 s of one process's work. The call has its 20 s again, less the time for which its threads stood in line for a processor. It fails with a sleep of 20 s put in, and passed 4 of 4 beside six busy loops on three cores | Yes |
+| `test_credentials_and_libraries_own_settings_are_the_workers` | **Slightly weaker; restored.** Only the worker had the new token, but the client had its own value of the old one. Both cases are now there. The case that now raises had demanded a wrong answer | Yes |
+| `test_a_loop_of_cancellations_does_not_start_each_call_in_turn` | The old test was wrong, and failed again in this reading: `cancel` is documented to return `False` for a call that has ended. The new one alone would also accept `False` for a running call, which `test_cancelling_stops_one_call_and_its_readers` forbids. Together they are as strict | Yes |
+| `test_status_says_when_a_graph_cannot_be_insured` | As strict with its simulated twin. Only that has the usual price now, and it also checks the opposite outcome | Yes |
+| `test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed` | As strict. The folder must have gone before the task goes on | Yes |
+| H73's test, and N193's | Stricter. Each is still an expected failure, for its own reason | Yes |
+| The two tests of V190 and V220 | Stricter. Each expected failure must now pass, unchanged | Yes |
+| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost`, `test_without_namespaces_an_issued_file_in_the_working_folder_is_hidden` | Stricter, with the same seeds and limits | Yes |
+| `test_runs_that_change_no_path_are_not_followed_by_looks_or_questions` | As strict: two runs fewer are counted, under a limit that is two lower | Yes |
+| `test_a_value_is_saved_rather_than_wait_for_a_late_workers_copy` | The same | Yes |
+| `test_on_a_full_disk_a_run_is_undone_or_its_files_are_named`, `test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not`, `test_a_state_that_cannot_be_upgraded_is_refused_untouched`, and the variables' lists of serial and raising cases | They only gained cases | No |
+| The large simulator's `task_cost` | The same value, now a setting that only a benchmark changes | No |
+
+None of these changes to `tests/outside` was listed above. [The closing check](closing-check-of-0.4.md) tells of the first three, and of the narrowed excuses.
+
+| Change | Verdict |
+|---|---|
+| A scheduler may exit up to 2 s before its standby leads | **Weaker; restored.** A standby leads about a second after any exit, so this excused a leader's crash. The 2 s now need the leader to have said that another has taken over |
+| A refusal is excused for 5 s more after the state's disk was full | Wider, and the old bound was wrong: the manual says that saving is tried every 5 s |
+| A disk that loses power is mounted again on top, so its folder is never missing | The old gap was the harness's own. Unsynced writes are lost as before |
+| A client rests for up to 2 s after an error, and that is allowed for in its deadline | **Lighter; not restored.** Fewer submissions meet an outage or a full disk |
+| A scheduler that refuses to start may blame an I/O error | **Slightly weaker; not restored.** It is meant for the new failing disks, but is accepted on a full one too |
+| The default faults and workloads have new members, and faults begin 3 s after all clients have started | More is tried, but an earlier seed no longer gives the same run |
+| The excuses for `UnfinishedFile` and for drains | Stricter for the earlier workloads and faults |

@@ -11,11 +11,11 @@ from tests.support.shell import Shell, start_script
 WORKERS = {"LAB_DIFFERS": "2", "LAB_WORKERS": "2", "LAB_SAME": "2", "SORT_KEY": "2"}
 WORKERS |= {"STORE_KEY": "2", "LAB_TOKEN": "2", "AWS_PROFILE": "2", "NODE_DISK": "2"}
 WORKERS |= {"SET_WORKERS": "2", "SET_DIFFERS": "2", "JOBLIB_TEMP_FOLDER": "2"}
-WORKERS |= {"LAB_PASSWORD": "2", "STORE_TOKEN": "2", "PROJ_SCALE": "2"}
+WORKERS |= {"LAB_PASSWORD": "2", "STORE_TOKEN": "2", "PROJ_SCALE": "2", "BOTH_TOKEN": "2"}
 CLIENTS = {"LAB_DIFFERS": "3", "LAB_CLIENTS": "3", "LAB_SAME": "2", "LAB_EMPTY": "", "LANG": "C"}
 CLIENTS |= {"STORE_KEY": "3", "LAB_TOKEN": "3", "NO_COLOR": "3", "NODE_DISK": "3"}
 CLIENTS |= {"SET_CLIENTS": "3", "SET_DIFFERS": "3", "SET_UNUSED": "stays-in-the-client"}
-CLIENTS |= {"TOP_STORE__PASSWORD": "3"}
+CLIENTS |= {"TOP_STORE__PASSWORD": "3", "BOTH_TOKEN": "3"}
 
 LIBRARY = """
 import os, subprocess
@@ -26,7 +26,7 @@ def caught(name):
     except Exception: return "default"
 def spelt(name):
     names = "LAB_DIFFERS", "LAB_CLIENTS", "LAB_WORKERS", "LAB_SAME", "STORE_KEY", "NO_COLOR"
-    names += ("STORE_TOKEN",)
+    names += "STORE_TOKEN", "BOTH_TOKEN"
     return get(next(x for x in names if x.lower() == name))
 def program(name): return subprocess.getoutput("true") + subprocess.run(
     ["printenv", name.upper()], env=os.environ.copy(), text=True, capture_output=True).stdout
@@ -98,7 +98,7 @@ SERIAL += "undeclared proj_scale", "rendered lab_password", "by_donfig proj_scal
 RAISING += [f"{x} lab_token" for x in ("get", "caught", "by_click", "undeclared")]
 THE_WORKERS = {"spelt store_key": "2", "spelt store_token": "2", "scan aws_profile": "2"}
 THE_WORKERS |= {"get node_disk": "2", "spelt no_color": "default", "usual -": "2"}
-THE_WORKERS |= {"program lab_differs": "2\n", "program lab_token": "2\n"}
+THE_WORKERS |= {"program lab_differs": "2\n", "program lab_token": "2\n", "spelt both_token": "2"}
 
 
 @pytest.fixture(scope="module")

@@ -225,7 +225,9 @@ def _processes(timeline: Timeline, verdict: Verdict) -> None:
     for x in events["exited"]:
         is_full = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill", "fail"])
         is_refused = is_full and _blames_a_full_disk(x.get("said", ""))
-        leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"] + SLACK_SECONDS]
+        # A standby also leads soon after a crash, so only one that knew of it may end first.
+        by = x["t"] + SLACK_SECONDS * ("has taken over" in x.get("said", ""))
+        leaders = [y["machine"] for y in events["leads"] if y["t"] < by]
         is_superseded = x["machine"] in leaders[-2:-1] and leaders[-1] != x["machine"]
         may_end = x["machine"] in ("s", "standby") and (is_refused or is_superseded)
         verdict.require("no process ends by itself", may_end, str(x))

@@ -297,6 +297,9 @@ def test_a_scheduler_may_end_if_its_disk_is_full_or_another_has_taken_over():
         exited = at(9, "exited", None, machine="s", status=1, said=said)
         assert (not broken(exited, fault("fill", "disk-state", 5, 20))) == may_end
     assert broken(ended, at(8, "leads", None, machine="standby")) == []
+    soon_after = at(10, "leads", None, machine="standby")
+    assert broken(ended, soon_after) == ["no process ends by itself"]
+    assert broken([x | {"said": "epoch 2 has taken over"} for x in ended], soon_after) == []
     assert broken(ended, fault("hang", "disk-state", 5, 20)) == ["no process ends by itself"]
 
 

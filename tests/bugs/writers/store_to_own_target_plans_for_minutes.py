@@ -3,11 +3,15 @@
 The target is an analyst's own object with an index of 20,000 names, and there are 2,000 chunks. At b0425c1
 the call took about 4 s. The control's target has an empty index.
 
-The limits are on processor time, so a crowded machine does not count. With two workers they come to 20 s.
+So that a crowded machine does not count, two limits are on processor time, and the one on the whole call
+leaves out the time for which its threads stood in line for a processor.
 """
 
+import contextlib
+import os
 import signal
 import time
+from pathlib import Path
 
 import dask.array as da
 import kit
@@ -15,7 +19,7 @@ import psutil
 from kit.processes import family
 from kit.writers import Cluster, main
 
-CLIENT_LIMIT, CLUSTER_LIMIT = 5, 30
+LIMIT, CLIENT_LIMIT, CLUSTER_LIMIT = 20, 5, 30
 
 
 class Tiles:
@@ -26,9 +30,12 @@ class Tiles:
         pass
 
 
+def pids_of(cluster):
+    return [pid for process in cluster.processes for pid in family(process.pid)]
+
+
 def processor_seconds(cluster):
-    pids = [pid for process in cluster.processes for pid in family(process.pid)]
-    return sum(map(used_by, pids))
+    return sum(map(used_by, pids_of(cluster)))
 
 
 def used_by(pid):
@@ -36,6 +43,17 @@ def used_by(pid):
         return sum(psutil.Process(pid).cpu_times()[:4])  # with its ended children's
     except psutil.NoSuchProcess:
         return 0
+
+
+def seconds_in_line(cluster):
+    """By thread, for this process and the cluster's."""
+    found = {}
+    for pid in os.getpid(), *pids_of(cluster):
+        with contextlib.suppress(OSError):
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    found[thread.name] = int((thread / "schedstat").read_text().split()[1]) / 1e9
+    return found
 
 
 def check(folder):
@@ -48,12 +66,18 @@ def check(folder):
         signal.signal(signal.SIGPROF, stop)
         signal.setitimer(signal.ITIMER_PROF, CLIENT_LIMIT)
         start, own = processor_seconds(cluster), time.process_time()
+        before, began = seconds_in_line(cluster), time.monotonic()
         try:
             da.store(da.ones(2000, chunks=1), Tiles(0 if kit.CONTROL else 20_000), lock=False)
         except TimeoutError as error:
             return f"after {CLIENT_LIMIT} s of its own the client was still at {error}"
         finally:
             signal.setitimer(signal.ITIMER_PROF, 0)
+        took = time.monotonic() - began
+        delay = sum(y - before.get(x, 0) for x, y in seconds_in_line(cluster).items())
+        print(f"the call took {took:.1f} s, and its threads stood in line for {delay:.1f} s")
+        if took - delay > LIMIT:
+            return f"the call took over {LIMIT} s"
         used = processor_seconds(cluster) - start
         print(f"it took the client {time.process_time() - own:.1f} s, and the cluster {used:.1f} s")
         return used > CLUSTER_LIMIT and f"the cluster used over {CLUSTER_LIMIT} s"
