@@ -19,7 +19,7 @@ No speed work was done since 2cd11efb, which is 0.3.0. Nothing was refused or fa
 |---|---|
 | The night in half of 2cd11efb's time | **Missed.** The same on one machine. On 100, the runs took 1.02, 1.49, over 1.6 and 0.88 times as long |
 | 1.3 times the calm night, under faults | 92 s is 1.14 times the best calm night. That is one run, and calm nights differed by more than twice |
-| Small graphs under 1 s at p99 | **Missed** in every run |
+| Small graphs under 1 s at p99 | **Missed,** except in two runs of nine on one machine, at 0.96 and 0.97 s |
 | The stencil within 1.25 times its work | **Missed.** It was unfinished at 1.8 times |
 | No healthy worker isolated in a rechunk | **Missed,** with 48 isolations |
 | 1,000 machines | Not shown |
@@ -31,6 +31,10 @@ The night of 80 GB on 3 workers of 8 slots, on 32 quiet cores of an AMD EPYC, wi
 | Seed | 2cd11efb, s | The present code, s | Small graphs' p99, s: 2cd11efb; present |
 |---|---|---|---|
 | 11 | 38.8, 35.9, 36.2 | 35.8, 36.6, 34.4 at 59d9a2ec | 0.7, 0.4, 1.2; 1.3, 1.5, 1.1 |
+| 12 | 32.2, 33.2, 32.3 | 31.5, 33.0, 33.6 at 055984be | 1.1, 1.1, 0.8; 1.6, 1.3, 1.1 |
+| 13 | 33.7, 33.4, 33.6 | 32.9, 32.1, 33.6 at 055984be | 1.1, 1.2, 0.8; 1.0, 1.2, 1.0 |
+
+So the 5 to 10% that [seed 2 had seemed to lose](where-the-time-goes.md) does not show here. Dask distributed took 87.0 s on seed 12, in one run before those turns. Its answers passed the same checks, with another digest.
 
 ## 100 machines
 
@@ -59,7 +63,7 @@ The faults were one link of 3 MB/s throughout, 20 machines destroyed at 24 s and
 Two workers each spilled 24 GB, which filled their disks. Workers that fell silent had 17,776 values written off, and one with a slow link 3,079.
 The scheduler then stalled twice with its core full, once for 16 s, so that all 100 workers lost their links and came back. Work was still advancing at the end, with about 6,700 tasks ready or assigned.
 
-A replay of the scheduler's log found the stall in `_count_bounce`, which 2cd11efb has too. For each merge that a worker hands back, it walks all the splits that the accused peers hold, and the largest rechunk has 43,000. The two steps took 5.6 and 7.2 s in the replay. Steps of 1.7 and 0.8 s in the second night had the same cause.
+A replay of the scheduler's log found the stall in `_count_bounce`, which 2cd11efb has too. For each merge that a worker hands back, it walks all the splits that the accused peers hold, and the largest rechunk has 43,000. The two steps took 5.6 and 7.2 s in the replay. Steps of 1.7 and 0.8 s in the second night had the same cause. [It has since been fixed](bug-h320-returned-merges-stall-the-scheduler.md), and checked only by that replay.
 We did not find why those two workers held so much.
 
 ### Where the time went
@@ -104,7 +108,23 @@ One run each, on 3005f7a1, in `benchmarks/results/five-hundred.jsonl`. [The runs
 
 So the scheduler's cost is the host's doing, and not new code's: that host withheld over half the time that the machine wanted. But the design has no slack there, since 998 slots of 0.1 s need 100 µs a task or less.
 
+## 15 TB in the large simulator
+
+`benchmarks.parts.night_placement` has sixty users and four kinds of job, with tasks' times that were measured for 0.3.0. Machines have 8 slots and links of 250 MB/s. Each row is one run, with `--task-us 16`, which comes to 35 µs of the scheduler for a task.
+That is kinder than the 58 of the best real night.
+
+| Data and machines | Simulated | Tasks begun | Slots busy | The scheduler's core | GB moved; spilled |
+|---|---|---|---|---|---|
+| 2.5 TB on 100 | All of it, in 49.8 s | 1.05 million | 36% | 74% | 554; 6 |
+| 15 TB on 800 | The first minute | 28% of 6.15 million | 6% | 100% | 165; 741 |
+| 15 TB on 1,250, which is 10,000 slots | The first minute | 27% | 3% | 100% | 95; 674 |
+
+**The scheduler's core gives first, and more machines add nothing.** At that pace the night needs about 215 s, or 360 s at 58 µs a task, while its work on 6,400 slots is 13 s. Fewer tasks, from larger chunks, are the only remedy that a user has.
+
+**Disks may give second.** The 800 workers held at most 3.3 GB each on average, and spilling begins at 20. So a few held far more than their share. That resembles the real night that was cut off, whose scheduler was also starved. We did not follow this up.
+
 ## What failed
 
 - The benchmark's sampler read its port from the environment inside tasks, which now have their script's variables. Every sampled night on separate machines failed. The rehearsal with local processes found it.
 - Both time limits were too short for these hosts, so two runs have no end.
+- Two simulations of the whole 15 TB were stopped unfinished after 38 minutes each. So the later stages, with most of the rechunks' traffic, have not been seen at that size.
