@@ -2145,7 +2145,7 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A scheduler may exit before its standby leads | Wider, and the old rule was wrong: a standby reads the state before it listens. A first version allowed any exit 2 s early, which excused a leader's crash. Now the leader must have been paused or cut off, and say that another has taken over. The crash has an assertion |
 | A refusal is excused for 5 s more after the state's disk was full | Wider, and the old bound was wrong: the manual says that saving is tried every 5 s |
 | A disk that loses power is mounted again on top, so its folder is never missing | The old gap was the harness's own. Unsynced writes are lost as before |
-| A client rests for up to 2 s after an error, and that is allowed for in its deadline | **Lighter; not restored.** Fewer submissions meet an outage or a full disk |
-| A scheduler that refuses to start may blame an I/O error | **Slightly weaker; not restored.** It is meant for the new failing disks, but is accepted on a full one too |
+| A client rests for up to 2 s after an error, and that is allowed for in its deadline | **Lighter; restored** before the last run of the set. Fewer submissions had met an outage or a full disk |
+| A scheduler that refuses to start may blame an I/O error | **Slightly weaker; restored.** It was accepted on a full disk too. Now each fault excuses only its own error, which has assertions |
 | The default faults and workloads have new members, and faults begin 3 s after all clients have started | More is tried, but an earlier seed no longer gives the same run |
 | The excuses for `UnfinishedFile` and for drains | Stricter for the earlier workloads and faults. Those for a full disk for data need that new fault |

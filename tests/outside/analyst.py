@@ -112,7 +112,6 @@ class Analyst:
             workloads.FUNCTIONS[kind](op, *arguments)
         except BaseException as error:
             op.raised(error)
-            op.rest(2)
         op.note("return")
 
     def work(self, thread: int, kinds: list[str]) -> None:

@@ -210,11 +210,11 @@ def _ledger(timeline: Timeline, verdict: Verdict) -> None:
         verdict.require("an append stays", not lost, f"{x['op']} lacks the rows of {lost}")
 
 
-def _blames_a_full_disk(said: str) -> bool:
+def _blames_its_disk(said: str, verb: str) -> bool:
     """It may refuse to start. Once it has, it stops only if it cannot mark its state as old."""
     if "scheduler at " in said:
         return "nor even mark it as out of date" in said
-    return "No space left on device" in said or "Input/output error" in said
+    return {"fill": "No space left on device", "fail": "Input/output error"}[verb] in said
 
 
 def _processes(timeline: Timeline, verdict: Verdict) -> None:
@@ -223,8 +223,8 @@ def _processes(timeline: Timeline, verdict: Verdict) -> None:
         how = f"worker {x['worker']} at {x['t'] - timeline.start:.1f} s: {x['reason']}"
         verdict.require("a worker is given up for cause", timeline.cause_of_death(x["worker"]), how)
     for x in events["exited"]:
-        is_full = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill", "fail"])
-        is_refused = is_full and _blames_a_full_disk(x.get("said", ""))
+        faults = timeline.on(["disk-state"], x["t"] - SLACK_SECONDS, x["t"], ["fill", "fail"])
+        is_refused = any(_blames_its_disk(x.get("said", ""), y.verb) for y in faults)
         leaders = [y["machine"] for y in events["leads"] if y["t"] < x["t"]]
         is_superseded = x["machine"] in leaders[-2:-1] and leaders[-1] != x["machine"]
         # A standby that has taken over reads the state before it listens.

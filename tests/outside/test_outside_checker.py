@@ -292,12 +292,16 @@ def test_a_scheduler_may_end_if_its_disk_is_full_or_another_has_taken_over():
         "No space left on device": True,
         "scheduler at x. No space left on device": False,
         "scheduler at x. nor even mark it as out of date": True,
+        "Input/output error": False,
         "": False,
     }.items():
         exited = at(9, "exited", None, machine="s", status=1, said=said)
         assert (not broken(exited, fault("fill", "disk-state", 5, 20))) == may_end
     assert broken(ended, at(8, "leads", None, machine="standby")) == []
     assert broken(ended, at(10, "leads", None, machine="standby")) == ["no process ends by itself"]
+    for said, may_end in {"Input/output error": True, "No space left on device": False}.items():
+        exited = at(9, "exited", None, machine="s", status=1, said=said)
+        assert (not broken(exited, fault("fail", "disk-state", 5, 20))) == may_end
     told = at(9, "exited", None, machine="s", status=1, said="another scheduler has taken over")
     told += at(12, "leads", None, machine="standby")
     assert broken(told, fault("cut", "s", 2, 7)) == []
