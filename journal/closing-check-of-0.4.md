@@ -124,3 +124,26 @@ Their one breach was a new silent one, [V266](bug-v266-late-write-passes-for-a-r
 
 Seven more ran on 1d9af8b8, after the last fix, as seeds 262 to 269: 483 faults, 1,663 operations and 125 excuses.
 No answer or file was wrong. Their one breach was a needless error, [N267](bug-n267-outage-is-blamed-on-a-call.md), which is open.
+
+## On the final code
+
+The whole set ran once on e299d235, on 24 cores, in eight minutes. [Two eased checks](changed-checks.md) had been restored.
+
+| Run | Seed | Faults | Operations | Checks | Excuses | Breaches | Longest wait with no fault |
+|---|---|---|---|---|---|---|---|
+| night | 271 | 25 | 451 | 936 | 62 | 0 | 52 s |
+| defaults | 272 | 50 | 361 | 2900 | 29 | 0 | 14 s |
+| disks | 273 | 55 | 413 | 2362 | 23 | 0 | 6 s |
+| files | 274 | 73 | 208 | 827 | 18 | 0 | 5 s |
+| code | 275 | 75 | 236 | 994 | 63 | 0 | 13 s |
+| pools | 276 | 77 | 307 | 1918 | 35 | 0 | 10 s |
+| bucket | 277 | 73 | 133 | 520 | 10 | 0 | 23 s |
+| data | 278 | 81 | 1,193 | 2779 | 870 | 1 | 13 s |
+| standby | 279 | 66 | 121 | 676 | 0 | 0 | 15 s |
+| | | 575 | 3,423 | 13,912 | 1,110 | 1 | |
+
+No answer or file was wrong, among them the night's 330 answers and 562 folders of users' own tasks.
+The breach was a `CalledProcessError` for a task's `bash` that died of SIGKILL, just after the harness had killed processes on a worker. It means those for executors, so this is taken for the harness's. No excuse was added, and the run was not repeated.
+
+The excuses were 864 for a full disk for data, 224 refusals, 8 for named unfinished files, 5 `CannotRetry`, 4 `StillRunning` and 3 lost `at_most_once` runs.
+One was for a commit of Dask's writers, which is at most once, and met a worker's death. One was for a value whose holders were killed 2.8 s apart.
