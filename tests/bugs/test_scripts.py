@@ -27,6 +27,7 @@ HERE = Path(__file__).parent
 BUGS = tomllib.loads((HERE / "cases.toml").read_text())
 PATH = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
 MOST_LOGS, LOG_LINES = 12, 40
+BY_HAND = pytest.mark.skipif(not os.environ.get("BY_HAND"), reason="run by hand: set BY_HAND=1")
 
 
 def succeeds(*command):
@@ -167,6 +168,7 @@ def cases():
     for name, bug in BUGS.items():
         marks = [open_bug(bug["open"], varies="varies" in bug)] if "open" in bug else []
         marks += [pytest.mark.own_cores(bug["cores"])] if "cores" in bug else []
+        marks += [BY_HAND] if "by_hand" in bug else []
         for command in bug["scripts"]:
             words = Path(command).name.replace(".py", "").replace(" ", "")
             yield pytest.param(command, id=f"{name}-{words}", marks=marks)
@@ -175,7 +177,9 @@ def cases():
 def run(script, arguments, logs, seconds):
     """Gives the script's status, or None if it took too long, and its output."""
     env = os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1", "BUG_LOGS": str(logs)}
-    env |= {"TIDEGRAPH_READ_ONLY": str(HERE), "TIDEGRAPH_SLOTS": os.getenv("BUG_SLOTS", "1")}
+    env |= {"TIDEGRAPH_READ_ONLY": str(HERE)}
+    if script.parent.parent == HERE:  # the others' kits choose their own slots
+        env |= {"TIDEGRAPH_SLOTS": os.getenv("BUG_SLOTS", "1")}
     # Not tmp_path, which is too long for the sockets that a cluster puts under it.
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
@@ -229,7 +233,8 @@ def test_the_system_behaves(command, tmp_path):
     for need, is_met, names in NEEDS:
         if script.name.startswith(names) and not is_met():
             pytest.skip(f"needs {need}")
-    status, output = run(script, arguments, tmp_path, 3000 if os.environ.get("LONG_BUGS") else 600)
+    is_long = os.environ.get("LONG_BUGS") or os.environ.get("BY_HAND")
+    status, output = run(script, arguments, tmp_path, 3000 if is_long else 600)
     print_logs(tmp_path)
     print(f"--- {command}, which ended with status {status}\n{output}")
     # Python exits 1 for an uncaught exception too.
