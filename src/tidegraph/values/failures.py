@@ -24,6 +24,7 @@ class Stage(enum.IntEnum):
     LOADING_RECIPE = 1
     DECODING_INPUT = 2
     ENCODING_RESULT = 3
+    STARTING = 4  # finding out whether it may run
 
 
 class _Failure(msgspec.Struct, array_like=True):
@@ -110,6 +111,8 @@ def decode_failure(
 
     if failure.stage is Stage.RUNNING:
         what = "raised"
+    elif failure.stage is Stage.STARTING:
+        what = "was refused:"
     elif failure.stage is Stage.LOADING_RECIPE:
         what = "could not be unpickled on its worker:"
     elif failure.stage is Stage.ENCODING_RESULT:

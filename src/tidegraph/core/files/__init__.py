@@ -1,6 +1,7 @@
 """Decide what becomes of the files of runs that do not finish. ``protocol.begun`` has the messages.
 
 * ``logs`` has what each run has changed, for its task's next run to undo, and whose turn it is.
+* ``repeating`` says whether a task may run again after that.
 * ``begun`` has the files that were left half written, for whoever meets them.
 * ``machine`` steps both, and ``facts`` is all that they know of the scheduler's own core.
 """

@@ -24,12 +24,10 @@ class UnfinishedFile(RuntimeError):
     """It is no ``OSError``, which readers take for a missing file."""
 
     def __str__(self) -> str:
-        is_local = all(str(path).startswith("/") for path in self.args)  # fsspec's touch empties
-        vouch = "touch it" if is_local else "put an empty .NAME.whole beside it"
         return (
             f"{listed(self.args)} may be half written: an earlier run was cut short as it wrote "
-            "it, and this run did not begin it afresh. Remove or restore it, "
-            f"or {vouch} if it is whole, and run again"
+            "it, and this run did not begin it afresh. Remove it, or put an empty .NAME.whole "
+            "beside it once it is whole, and run again"
         )
 
 
@@ -147,7 +145,9 @@ class LeftFiles:
         self.is_concluding = True
         unfinished = [self.misread] if self.misread else []  # whether or not it caught that error
         for path, met in list(self.met.items()):
-            if self._is_mended(met):
+            if met.file.start is Start.UPDATED and half_files.is_left(met.file):
+                unfinished += [] if half_files.is_as(met.file.path, met.file.before) else [path]
+            elif self._is_mended(met):
                 if not self.met.pop(path).file.may_return or os.path.lexists(path):
                     self._teller.tell(Event.CLEARS, met.file)
             elif not met.is_only_patched:  # or else its record stays, for whoever reads it
@@ -205,7 +205,7 @@ class LeftFiles:
 
     def _is_mended(self, met: _Met) -> bool:
         file = met.file
-        if met.is_afresh:
+        if met.is_afresh or file.start is Start.UPDATED:
             return True
         if met.is_written:
             return not met.chunks or _is_filled(met)

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from typing import Final
 
 _KILLED_BY_A_SIGNAL: Final = 0x400  # PF_SIGNALED
+_NO_FILES: Final = b"/memfd:", b"/dev/null", b"/proc/"
 
 
 class Outputs:
@@ -30,11 +31,17 @@ class Outputs:
         return [path for path, links in within if any(map(_is_for_updating, links))]
 
     def is_locked(self, path: bytes) -> bool:
-        links = (self._links or {}).get(path, ())
-        return any(b"\nlock:" in _read(link.replace(b"/fd/", b"/fdinfo/")) for link in links)
+        return any(b"\nlock:" in _details(link) for link in (self._links or {}).get(path, ()))
 
     def locked(self) -> set[bytes]:
-        return set(filter(self.is_locked, self._links or ()))
+        """Those on which no other process can have a lock."""
+        files = (x for x in (self._links or {}).items() if not x[0].startswith(_NO_FILES))
+        named = ((path, link) for path, links in files if path.startswith(b"/") for link in links)
+        return {path for path, link in named if b" WRITE " in _details(link)}
+
+    def readable(self) -> list[bytes]:
+        files = (x for x in (self._links or {}).items() if x[0].startswith(b"/"))
+        return [path for path, links in files if any(map(_is_for_reading, links))]
 
     def updated(self) -> list[bytes]:
         """Those that are not only added to."""
@@ -75,15 +82,23 @@ def _is_for_writing(link: bytes) -> bool:
 
 
 def _updates(link: bytes) -> bool:
-    words = _read(link.replace(b"/fd/", b"/fdinfo/")).split()
+    words = _details(link).split()
     flags = int(words[words.index(b"flags:") + 1], 8) if words else 0
     return bool(flags & os.O_RDWR or flags & (os.O_WRONLY | os.O_APPEND) == os.O_WRONLY)
 
 
-def _is_for_updating(link: bytes) -> bool:
+def _is_for_reading(link: bytes) -> bool:
     with contextlib.suppress(OSError):
-        return bool(os.lstat(link).st_mode & stat.S_IRUSR) and _is_for_writing(link)
+        return bool(os.lstat(link).st_mode & stat.S_IRUSR)
     return False
+
+
+def _is_for_updating(link: bytes) -> bool:
+    return _is_for_reading(link) and _is_for_writing(link)
+
+
+def _details(link: bytes) -> bytes:
+    return _read(link.replace(b"/fd/", b"/fdinfo/"))
 
 
 def _read(path: bytes) -> bytes:

@@ -55,7 +55,6 @@ class Weaver:
         elif is_in_place and (found.st_nlink > 1 or found.st_size > _LARGEST_COPY):
             self._obstacles.append(path)  # a copy would part it from its other name, or take long
         sight = half_files.as_sight(found)
-        closed = max((change.after or change.before or sight).changed, sight.modified)
         file = Veiled(
             path,
             found.st_mode,
@@ -64,7 +63,7 @@ class Weaver:
             adds=change.adds or change.how is How.EDIT,
             is_in_place=is_in_place,
             is_a_result=self._is_lost and change.how is not How.MOVE,
-            was_read=found.st_atime_ns > closed,
+            was_read=half_files.is_read(change, found) or not half_files.keeps_access_times(path),
             is_array=path in self._arrays,
         )
         self._left.setdefault(path, file).is_in_place |= is_in_place

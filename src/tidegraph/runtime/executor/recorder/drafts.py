@@ -5,8 +5,8 @@ the lost run had, and closed it. So others find at least what they could have fo
 rerun never makes is taken away only as it succeeds.
 
 A file is *disputed*, and the task fails, if somebody else has changed it under its draft, has
-taken what the rerun delivers again, or has read what the rerun then made otherwise. Only a file's
-access time can say that. So no run sets that of a file which it has written: see ``own_reads``.
+taken what the rerun delivers again, or may have read what the rerun then made otherwise. Only its
+access time can say that nobody has. So no run sets that of a file of its own: see ``own_reads``.
 """
 
 import contextlib
@@ -21,7 +21,6 @@ from typing import Final
 
 from tidegraph.core.files.records import upwards
 from tidegraph.filesystem import access
-from tidegraph.protocol.begun import Sight
 from tidegraph.runtime.executor.files import half_files, programs
 from tidegraph.runtime.executor.files.owed_files import Payments
 from tidegraph.runtime.executor.files.veils import Veil, Veiled
@@ -54,12 +53,9 @@ class Drafts:
         send: Callable[[], int],
     ) -> None:
         self.by_path: dict[bytes, Draft] = {}
-        self.has_asked = False  # after a veiled path, so the veil may have changed what it does
-        self.asked: set[bytes] = set()  # those that it has named in doing so
         self.touched: set[bytes] = set()  # veiled paths in which it has made or removed a name
         self.veil, self.payments, self.log = veil, payments, log
         self._processes, self._send = processes, send
-        self._altered: dict[bytes, Sight | None] = {}  # disputed, unless it adds to them again
 
     def check(self, path: bytes, *, is_update: bool = False) -> None:
         """What somebody else has changed is theirs, unless they have only added to it."""
@@ -124,8 +120,7 @@ class Drafts:
         for path in list(self.by_path):
             with contextlib.suppress(OSError):
                 self._publish(path)
-        finished = (x for x, sight in self._altered.items() if half_files.is_as(x, sight))
-        for path in sorted({*finished, *filter(self.log().is_own, veil.taken)}):
+        for path in sorted(filter(self.log().is_own, veil.taken)):
             veil.dispute(path)
         for path in [x for x, file in veil.files.items() if stat.S_ISREG(file.mode)]:
             is_mended = os.path.lexists(path) and not veil.is_unchanged(path)  # as by its user
@@ -136,12 +131,9 @@ class Drafts:
     def reveal_the_rest(self) -> list[bytes]:
         """It owes nothing, so what it has not made goes. Gives the paths that could not."""
         with contextlib.suppress(OSError):
-            for path in filter(self._is_missed, self.veil.files):
-                self.veil.dispute(path)
             self.await_record()
-            if not self.veil.disputed:
-                self.veil.note_gone()
-                self.veil.reveal(b"")
+            self.veil.note_gone()
+            self.veil.reveal(b"")
         return list(self.veil.files)
 
     def fail(self) -> None:
@@ -154,14 +146,6 @@ class Drafts:
                     self.await_record()
                     self.veil.reveal(path)
 
-    def _is_missed(self, path: bytes) -> bool:
-        """Somebody else has read a result that the run has not made again."""
-        file = self.veil.files[path]
-        if not (file.is_a_result and stat.S_ISREG(file.mode) and self.veil.is_unchanged(path)):
-            return False
-        is_omitted = path not in self.by_path and not os.path.lexists(self.veil.at(path))
-        return is_omitted and _is_read(file) and not self.payments.is_temporary(path)
-
     def _publish(self, path: bytes) -> None:
         veil, draft, log = self.veil, self.by_path[path], self.log()
         if path in veil.disputed or not os.path.lexists(place := draft.place):
@@ -172,18 +156,17 @@ class Drafts:
         is_open = programs.Outputs(self._processes).has(place, may_be_mapped=True)
         adds, size = draft.only_appends and not is_open, os.lstat(place).st_size
         if is_shared := adds and _has_grown(file):  # so the lost run's lines stay
-            is_alike = _begin_alike(place, path, file.size)
+            if not (is_alike := _begin_alike(place, path, file.size)) and file.is_a_result:
+                veil.dispute(path)
+                return
             _append(place, file.size if is_alike else base.size if base else 0, path)
         elif not half_files.is_as(path, file.sight):
             veil.dispute(path)
             return
         elif not is_one_file(place, path):
-            differs = self._is_doubted(file) and not _is_same(place, file)
-            if differs and not file.adds:
+            if _may_be_read(file) and not _has_its_bytes(place, file):
                 veil.dispute(path)
             self._replace(file, place, is_open=is_open)
-            if differs and draft.writes <= file.writes:
-                self._altered[path] = half_files.sight_at(path)
         with contextlib.suppress(FileNotFoundError):
             os.unlink(place)
         veil.lift(path)
@@ -193,14 +176,6 @@ class Drafts:
             log.added_again(draft.file, draft.writes, before, size - base.size)
         else:
             log.took_over(draft.file, draft.writes, is_open=is_open, is_shared=is_shared)
-
-    def _is_doubted(self, file: Veiled) -> bool:
-        """Somebody else has read a result that the run might have skipped, but for the veil.
-
-        One that is added to may be a log, which the run writes whatever else it finds.
-        """
-        has_asked = file.path in self.asked if file.adds else self.has_asked
-        return has_asked and file.is_a_result and stat.S_ISREG(file.mode) and _is_read(file)
 
     def _replace(self, file: Veiled, place: bytes, *, is_open: bool) -> None:
         path, made = file.path, os.lstat(place)
@@ -238,13 +213,17 @@ def can_hide(path: bytes) -> bool:
         return bool(half_files.place_of(os.fsdecode(path)).disk)
 
 
-def _is_read(file: Veiled) -> bool:
+def _may_be_read(file: Veiled) -> bool:
+    """By somebody else, as a result."""
+    if not (file.is_a_result and stat.S_ISREG(file.mode)):
+        return False
     return file.was_read or os.lstat(file.path).st_atime_ns != file.accessed
 
 
-def _is_same(place: bytes, file: Veiled) -> bool:
-    is_as_long = os.path.isfile(place) and os.path.getsize(place) == file.size
-    return is_as_long and _begin_alike(place, file.path, file.size)
+def _has_its_bytes(place: bytes, file: Veiled) -> bool:
+    """One that is added to may have more by now."""
+    fits = os.path.isfile(place) and (file.adds or os.path.getsize(place) == file.size)
+    return fits and _begin_alike(place, file.path, file.size)
 
 
 def _has_grown(file: Veiled) -> bool:

@@ -42,7 +42,7 @@ class Listings:
             data = self._hide(folder, bytearray(self._tracer.read(stop.thread, address, size)))
             paths = self._unlisted.get((folder, descriptor), [])
             while paths and len(data) + len(entry := self._entry(paths[-1])) <= room:
-                data[:0], self._drafts.has_asked = entry, True
+                data[:0] = entry
                 paths.pop()
             self._tracer.write(stop.thread, address, bytes(data))
             self._tracer.answer(stop, len(data))
@@ -56,7 +56,7 @@ class Listings:
             if path in self._veil.files:
                 self._drafts.check(path)
             if path in self._veil.files and not os.path.lexists(self._veil.at(path)):
-                data[start : start + len(_DOT)], self._drafts.has_asked = _DOT, True
+                data[start : start + len(_DOT)] = _DOT
             at = end
         return data
 

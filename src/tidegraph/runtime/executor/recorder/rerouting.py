@@ -58,10 +58,6 @@ class Rerouting:
                 return None
             call = self._change(stop, shape, call)
         path, source = veil.at(call.path), call.source and veil.at(call.source)
-        is_a_question = call.only_makes or (call.is_a_look and call.follows)
-        if is_a_question and path != call.path:
-            drafts.has_asked = True
-            drafts.asked.update([call.path] * (call.path in veil.files))
         places = {shape.path[1]: path} if path != given[0] else {}
         places |= {shape.source[1]: source} if shape.source and source != given[1] else {}
         if places:

@@ -199,10 +199,15 @@ def _report_words(command: Any, folder: Any) -> None:
 
 def _lists(original: Any, path: Any = None) -> Any:
     is_named = path is None or isinstance(path, str | bytes | os.PathLike)
-    if is_named and file_watch.minds_reads() and (pattern := early_reads.sought()):
+    if is_named and file_watch.minds_reads() and (pattern := _sought()):
         report(os.path.join(os.fsdecode(path or "."), pattern), Use.LIST)
     with near_modules.unseen(path, is_judged=file_watch.watcher is not None):
         return original(path)
+
+
+def _sought() -> str | None:
+    """What Tidegraph lists outside any task's code, as to find modules, is no task's business."""
+    return early_reads.sought() if _words[RUNNING] else None
 
 
 def _report_handle(args: tuple[Any, ...], named: dict[str, Any], parameter: str) -> None:
