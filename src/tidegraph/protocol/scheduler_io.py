@@ -101,6 +101,14 @@ class SpoolFailed(Record):
     tasks: list[int] = []  # if only these need what is missing
 
 
+class FilesChanged(Record):
+    """By a run of this task that has returned, and whose result is yet to come."""
+
+    graph: int
+    task: int
+    is_final: bool  # so it could not be undone and run again
+
+
 class Bequeathed(Record):
     """A worker that drained with no answer from us has left these values in a synced pack."""
 
@@ -181,6 +189,7 @@ SchedulerStimulus = (
     | ClientLeft
     | RecipesSpooled
     | SpoolFailed
+    | FilesChanged
     | Bequeathed
     | BequestsUnread
     | Durable

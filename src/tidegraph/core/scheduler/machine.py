@@ -438,6 +438,7 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
     io.SpoolFailed: _on_spool_failed,
+    io.FilesChanged: finishing.on_files_changed,
     io.Bequeathed: storage.on_bequeathed,
     io.Shelved: shelving.on_shelved,
     io.ShelfDamaged: shelving.on_damaged,

@@ -25,6 +25,8 @@ ARRIVAL_SECONDS: Final = 1.5
 """After a restart, work goes on once no worker has come for so long. They dial twice a second."""
 MAX_STRIKES: Final = 3
 """Crashes before a task is blamed, and failed fetches before a living holder's copy is."""
+RECEIPT_BYTES: Final = 1 << 16
+"""A task that wrote files and returned no more has that kept, in place of being undone."""
 PRECIOUS_STRIKES: Final = 9
 """Failed fetches before the last copy of what may not come back the same is given up."""
 PRECIOUS_LEASES: Final = 4

@@ -18,6 +18,7 @@ from tidegraph.core.scheduler.policy.copies import cuts
 from tidegraph.core.scheduler.policy.placement import stretches
 from tidegraph.core.scheduler.policy.sharing import resources
 from tidegraph.core.scheduler.safety import keeping, membership, publishing, stopping
+from tidegraph.core.scheduler.tuning import PATIENT_TICKS
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, client_of
@@ -162,6 +163,25 @@ def holder_of(s: Cluster, graph: int, task: int, assignment: int) -> int | None:
 def has_finished(g: Graph, task: int, assignment: int) -> bool:
     """Even if its value has gone since."""
     return g.state[task] >= DONE and g.assignment[task] == assignment
+
+
+def is_safe(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether it has finished, and no one death can have it run again."""
+    if g.state[task] != DONE:
+        return False
+    is_copied = any(column[task] in s.workers for column in g.copies.backups)
+    is_kept = is_copied and task in g.copies.pinned and g.holder[task] in s.workers
+    return is_kept or g.holder[task] == NO_WORKER
+
+
+def is_exposed(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether its value is to be kept, and has been lost or can yet be given a second copy."""
+    if task not in g.copies.pinned:
+        return False
+    if g.state[task] != DONE or not s.responsive[g.holder[task]]:
+        return True
+    is_wanted = g.copies.refusals.get(task, 0) < PATIENT_TICKS
+    return is_wanted and len(s.accepting) > (g.holder[task] in s.accepting)
 
 
 def age(s: Cluster, graph: int) -> float:

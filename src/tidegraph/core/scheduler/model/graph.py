@@ -144,6 +144,7 @@ class Attempts:
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
+    writers: dict[int, bool] = field(default_factory=dict)  # as ``FilesChanged`` says, till done
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 
     def wait_anew_for_packs(self) -> None:

@@ -9,7 +9,7 @@ from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import DONE, WAITING
 from tidegraph.core.scheduler.safety import calls, copies, counting, doubling, imports, rollback
 from tidegraph.core.scheduler.safety.moves import TO_ABSENT
-from tidegraph.core.scheduler.tuning import TASK_MICROS
+from tidegraph.core.scheduler.tuning import RECEIPT_BYTES, TASK_MICROS
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import (
     AT_MOST_ONCE,
@@ -20,6 +20,7 @@ from tidegraph.protocol.names import (
     OUTPUT,
     WRITES,
 )
+from tidegraph.protocol.scheduler_io import FilesChanged
 
 
 def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
@@ -33,6 +34,9 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
     unneeded = counted.unneeded
     if counted.unusual:
         _see_to_unusual(s, g, results, counted.unusual, unneeded)
+    if g.attempts.writers:
+        _keep_writers_results(g, tasks)
+        unneeded = [task for task in unneeded if not g.needed[task]]
     if g.lending.dropped:  # their readers may have been, while they ran
         unneeded = [task for task in dict.fromkeys(unneeded + tasks) if not g.needed[task]]
     for counts in (g.attempts.failures, g.attempts.crashes, g.attempts.no_room, g.copies.refusals):
@@ -56,6 +60,20 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
     s.stirred[g.id] = g
     assert tally.outputs_left >= 0 and tally.held_bytes >= 0 and 0 < tally.done <= len(g.state)
     return wanted
+
+
+def on_files_changed(_: Cluster, g: Graph, news: FilesChanged) -> None:
+    g.attempts.writers[news.task] = news.is_final
+
+
+def _keep_writers_results(g: Graph, tasks: list[int]) -> None:
+    """So that they need not run again. Large ones would fill the cluster, if undoing will do."""
+    for task in [x for x in tasks if x in g.attempts.writers]:
+        is_final = g.attempts.writers.pop(task)
+        if g.holder[task] != NO_WORKER and task not in g.lending.dropped:
+            g.attempts.losable_writes = True
+            if is_final or g.size[task] <= RECEIPT_BYTES:
+                copies.pin(g, task)
 
 
 def _forget_inner_values(s: Cluster, g: Graph, passed_on: list[int]) -> list[int]:

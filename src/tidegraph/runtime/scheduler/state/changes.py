@@ -20,6 +20,7 @@ from tidegraph.version import VERSION
 
 ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
+    "Attempts.writers": lambda _: {},
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
     "Copies.sheltered": lambda _: {},
