@@ -163,8 +163,11 @@ class BegunFiles:
                         left.saw(file, remaining)
         return None if finish is None else self._from_any_thread(finish)
 
-    def end_run(self) -> None:
-        """It has returned. Raises if its result cannot be trusted."""
+    def end_run(self) -> bool:
+        """It has returned. Raises if its result cannot be trusted.
+
+        Gives whether that must be stored, since to make it again could change files twice.
+        """
         with self._at_work():
             has_unclosed = self._own.has_unclosed() or (
                 recording.is_on and recording.ask(HasUnclosed())
@@ -177,7 +180,9 @@ class BegunFiles:
                 raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
+            has_changed = account.has_log or bool(self._inheritance.debts)
             self._end(Event.RETURNED)
+        return has_changed
 
     def fail(self, error: BaseException) -> BaseException:
         """It has raised this. Gives the error to send to its user."""

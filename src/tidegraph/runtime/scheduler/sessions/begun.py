@@ -34,6 +34,7 @@ from tidegraph.protocol.begun import (
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.jobs import GraphFailed
 from tidegraph.protocol.names import Record, client_of
+from tidegraph.protocol.scheduler_io import FilesChanged
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -80,6 +81,8 @@ class BegunFiles:
         others = self._all_news() if news.event in _ABOUT_OTHERS else []
         told = Told(worker.id, g.user.name if g else None, news)
         self._step([*others, *self._news([news.run], [worker.id]), told])
+        if news.event is Event.RETURNED:
+            self._have_result_kept(news.run)
 
     def heirs_in(self, assign: Assign, user: str) -> list[Heirs]:
         if self._log is not None:
@@ -107,8 +110,9 @@ class BegunFiles:
         self._step([*self._all_news(), report])
 
     def survey(self) -> None:
-        if self._files.facts.runs or self._files.runs() or not self._files.is_idle:
-            self._step([*self._all_news(), Survey()])
+        files, finished = self._files, self._files.finished_runs()
+        if files.facts.runs or files.runs() or finished or not files.is_idle:
+            self._step([*self._all_news(), *self._news(finished, []), Survey()])
         self._logged.catch_up(self._core.now)
 
     def review(self) -> None:
@@ -130,6 +134,12 @@ class BegunFiles:
 
     def close(self) -> None:
         self._logged.close()
+
+    def _have_result_kept(self, run: Run) -> None:
+        """The core hears this before the result, which waits for our answer."""
+        logs = self._files.logs
+        if any(x.id in logs.unreported for x in logs.of_task(run)) and logs.must_be_remembered(run):
+            self._inbox.post(FilesChanged(run.graph, run.task, logs.is_final(run)))
 
     def _filling_edition(self, user: str, graph: int) -> int:
         """As it was when this user's latest job began, so that runs seldom have to ask again."""
@@ -179,7 +189,7 @@ class BegunFiles:
         has_client = client_of(run.graph) in self._core.clients
         g, task = self._core.graphs.get(run.graph), run.task
         if g is None or not 0 <= task < len(g.assignment):
-            return Standing(run, has_client=has_client)
+            return Standing(run, is_over=g is None or task >= 0, has_client=has_client)
         is_dropped, latest = task in g.lending.dropped, g.assignment[task]
         is_over, is_replaced = is_dropped or g.failure is not None, latest > run.assignment
         is_current = not (is_dropped or is_replaced) and g.setback.report is None
@@ -200,6 +210,8 @@ class BegunFiles:
             repeats=Repeats.ALL if is_harmless or (repeats and not retries) else repeats,
             is_finishing=not is_replaced and bool(g.repairs.stopping or g.repairs.stops),
             has_finished=views.has_finished(g, task, run.assignment),
+            is_safe=(is_safe := views.is_safe(self._core, g, task)),
+            is_exposed=not (is_safe or is_over) and views.is_exposed(self._core, g, task),
         )
 
     def _is_in_touch(self, worker: int) -> bool:
