@@ -216,6 +216,11 @@ _worker = settings(
         help="Keep tasks from other processes, and from all files but software and their data.",
     ),
     setting(
+        "--allow-untraced/--no-allow-untraced",
+        default=False,
+        help="Run analysts' code where ptrace is refused, without the promises about its files.",
+    ),
+    setting(
         "--data",
         cls=Several,
         type=several,
@@ -422,6 +427,7 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],
         confine=options["confine"],
+        allow_untraced=options["allow_untraced"],
         data=options["data"] or (),
         read_only=options["read_only"] or (),
         hide=options["hide"] or (),

@@ -58,8 +58,8 @@ def print_status(report: StatusReport, keys: TaskKeys, everything: bool) -> None
     for reason, blind in driver.unwatched.items():
         where = f"{len(blind)} workers, such as" if blind[1:] else "worker"
         console.print(
-            f"Files are not watched on {where} {blind[0]} ({reason}). A task that is lost there "
-            "fails, unless it has retries or side_effects=False.",
+            f"Files are not watched on {where} {blind[0]} ({reason}). Analysts' own code is "
+            "refused there. Allow ptrace, or give up the promises about files by --allow-untraced.",
             style="bold red",
         )
     for title, rows in (

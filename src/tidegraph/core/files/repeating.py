@@ -35,6 +35,10 @@ def is_vouched(log: ChangeLog, repeats: Repeats) -> bool:
     return bool(repeats) or log.stage is Stage.RAISED
 
 
+def is_barred(log: ChangeLog) -> bool:
+    return log.stage is Stage.FINISHED or any(debt.is_fatal for debt in log.debts)
+
+
 def before_undoing(log: ChangeLog, changes: Iterable[Change], repeats: Repeats) -> Objection | None:
     if log.stage is Stage.FINISHED:
         return Objection(Why.FINISHED, [debt.path for debt in log.debts])

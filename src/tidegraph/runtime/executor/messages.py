@@ -56,6 +56,7 @@ class Start(Record):
     variables: dict[bytes, bytes] = msgspec.field(default_factory=lambda: dict(os.environb))
     machine_variables: tuple[str, ...] = ()  # as in ``WorkerConfig``
     memory_limit: int = 0  # the worker's
+    allow_untraced: bool = False  # as in ``WorkerConfig``
 
 
 class Descriptors(NamedTuple):

@@ -1,5 +1,6 @@
 """A worker's settings."""
 
+import os
 import socket
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -28,6 +29,9 @@ class WorkerConfig:
     read_only: tuple[Path, ...] = ()  # what they may read, besides the system's software
     hide: tuple[Path, ...] = ()  # what they are not to see in those
     settings_file: Path | None = None  # which confined tasks are not to change
+    allow_untraced: bool = field(  # run analysts' code even where its files cannot be watched
+        default_factory=lambda: os.environ.get("TIDEGRAPH_ALLOW_UNTRACED") == "1"
+    )
     log: LogSettings = field(default_factory=LogSettings)
     """Without a folder, ``log_folder`` chooses one."""
 

@@ -439,11 +439,16 @@ class ExecutorPool:
         spill_dir: Path | None = None,
         slots: int = 1,
         machine_variables: tuple[str, ...] = (),
+        allow_untraced: bool = False,
     ) -> None:
         self._slots = slots
         self.folder = os.path.realpath(spill_dir or tempfile.gettempdir())
         self.start = Start(
-            segments.epoch, policy, machine_variables=machine_variables, memory_limit=memory_limit
+            segments.epoch,
+            policy,
+            machine_variables=machine_variables,
+            memory_limit=memory_limit,
+            allow_untraced=allow_untraced,
         )
         self.segments = segments
         self.blobs = blobs

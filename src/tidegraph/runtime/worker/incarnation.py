@@ -157,6 +157,7 @@ class Incarnation:
             config.spill_dir,
             config.slots,
             config.machine_variables,
+            config.allow_untraced,
         )
         self._lookout = Lookout(self.worker, self._executors, self._send)
         self._preloaded = self._executors.server.libraries

@@ -152,6 +152,7 @@ class _Thread(threading.local):
 
 
 is_on = False  # this process has a recorder
+is_waived = False  # its operator lets it run analysts' code without one
 _thread: Final = _Thread()
 
 

@@ -4,6 +4,7 @@ import os
 import re
 
 from tidegraph.runtime.executor.files import programs, recording
+from tidegraph.runtime.executor.paths.unseen_paths import UnseenPathError
 from tidegraph.usercode.environment import Image
 
 drawn = ""
@@ -14,7 +15,14 @@ _holders: tuple[tuple[str, str], ...] = ()  # as ``Image.drawn``
 
 def switch(image: Image | None) -> None:
     global drawn, _holders
-    _holders = image.drawn if image and recording.is_on else ()
+    _holders = image.drawn if image else ()
+    if _holders and not recording.is_on:
+        name, _holders, drawn = _holders[0][1], (), ""
+        raise UnseenPathError(
+            f"this worker may not trace its tasks, so they could not take turns at a file that is "
+            f"named after {name}, which is the script's in every task. Draw that name in the "
+            "function, or allow ptrace there"
+        )
     drawn = "|".join(pattern for pattern, _ in _holders)
 
 

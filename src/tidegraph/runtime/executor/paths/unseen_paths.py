@@ -62,7 +62,15 @@ class UnseenPaths:
 
     def require_sight(self) -> None:
         """Before a batch's first run."""
-        if not (self.is_known or recording.is_on) and refusals.are_possible():
+        if self.is_known or recording.is_on:
+            return
+        if not recording.is_waived:
+            raise UnseenPathError(
+                "this worker may not trace its tasks, so a file that your code left half written "
+                "could pass for a result. Allow ptrace there, or give up the promises about files "
+                "by starting workers with --allow-untraced, or with TIDEGRAPH_ALLOW_UNTRACED=1"
+            )
+        if refusals.are_possible():
             raise UnseenPathError(
                 "this worker may not trace its tasks, so it could not tell if your code went on "
                 "without a file that confinement refuses. Allow ptrace there, or let tasks read "
