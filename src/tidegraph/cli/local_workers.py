@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import signal
 import time
@@ -14,6 +15,9 @@ from tidegraph.runtime.worker.launcher import fork_child, run_workers
 if TYPE_CHECKING:  # the workers are forked before the scheduler is imported
     from tidegraph.runtime.scheduler.driver import Driver, Service
 
+logger = logging.getLogger(__name__)
+
+_STOP_SIGNALS: Final = signal.SIGTERM, signal.SIGINT
 _EXIT_SECONDS: Final = 5.0
 _STOP_SECONDS: Final = 20.0
 _PEEK: Final = os.WEXITED | os.WNOHANG | os.WNOWAIT
@@ -37,9 +41,8 @@ def local_workers(config: WorkerConfig, count: int) -> Iterator["Service"]:
     async def start(driver: "Driver") -> AsyncIterator[None]:
         os.write(give_cue, b"!")
         with contextlib.ExitStack() as stack:
-            storage = driver.config.checkpoint_dir or driver.config.checkpoint_bucket
-            if storage and driver.config.state_dir:
-                draining = _drain_on_sigterm(driver, launcher, config.drain_grace)
+            if driver.config.state_dir:  # or nothing would know of what is saved
+                draining = _drain_when_asked(driver, launcher, config.drain_grace)
                 stack.callback(asyncio.create_task(draining).cancel)
             yield
 
@@ -57,14 +60,21 @@ def local_workers(config: WorkerConfig, count: int) -> Iterator["Service"]:
         os.waitpid(launcher, 0)
 
 
-async def _drain_on_sigterm(driver: "Driver", launcher: int, grace: float) -> None:
-    """Storage then takes what cannot be made again. A second signal stops the scheduler at once."""
+async def _drain_when_asked(driver: "Driver", launcher: int, grace: float) -> None:
+    """So that what the workers hold is saved. A second signal stops the scheduler at once."""
+    from tidegraph.core.scheduler import views
+
     loop, asked = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_signal_handler(signal.SIGTERM, asked.set)
+    for number in _STOP_SIGNALS:
+        loop.add_signal_handler(number, asked.set)
     await asked.wait()
-    loop.add_signal_handler(signal.SIGTERM, driver.stop)
+    for number in _STOP_SIGNALS:
+        loop.add_signal_handler(number, driver.stop)
+    logger.info("draining the workers; a second signal stops them at once, and may lose data")
     os.kill(launcher, signal.SIGTERM)
     deadline = loop.time() + grace + _EXIT_SECONDS
     while loop.time() < deadline and not os.waitid(os.P_PID, launcher, _PEEK):
+        if driver.core.workers and views.is_drained(driver.core):
+            break
         await asyncio.sleep(0.05)
     driver.stop()

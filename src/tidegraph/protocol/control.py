@@ -134,6 +134,7 @@ class Replicate(Record):
     sizes: list[int]
     surplus: bool
     optional: bool = False  # it is only insurance, so it must not take the worker over its limit
+    sheltered: bool = False  # its packs are in the scheduler's refuge instead
 
 
 class Save(Record):
@@ -143,6 +144,7 @@ class Save(Record):
     pack: int
     assignments: list[int]
     unless: int = 0  # an earlier pack: if that is still there and has them all, write nothing
+    sheltered: bool = False  # both are for the scheduler's refuge instead
 
 
 class Release(Record):

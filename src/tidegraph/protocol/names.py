@@ -34,6 +34,9 @@ PROTOCOL_VERSION: Final = 8
 REMAINS: Final = 1 << 62
 """The pack that stands for what a worker's process has left of its former incarnations."""
 
+REFUGE: Final = "refuge"
+"""The host of a pack that is on the scheduler's own disk."""
+
 NO_WORKER: Final = 0
 """The holder of a value that no worker need hold: a ``None``, or an output already uploaded."""
 

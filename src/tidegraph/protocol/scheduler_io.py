@@ -23,7 +23,7 @@ class SchedulerSettings(Record):
     shelves: bool = False  # whether the driver has a disk for detached jobs' results
     storage_away: bool = False  # whether storage was asked for, and could not be used
     overtaking: bool = False  # whether the driver is to be given each ``SyncScope``
-    refuge: int = 0  # bytes of packs that the driver's own disk takes, where there is no storage
+    refuge: int = 0  # bytes of packs that the driver's own disk takes, if no other place does
 
 
 # Stimuli.

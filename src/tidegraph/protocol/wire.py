@@ -425,12 +425,13 @@ class RelayRefused(Record):
 
 
 class KeepPack(Record):
-    """A worker has no storage for a ``Save``. The scheduler pulls these values, and answers."""
+    """For a ``Save`` that is ``sheltered``. The scheduler pulls these values, and answers."""
 
     graph: int
     pack: int
     assignments: list[int]
     sizes: list[int]
+    unless: int = 0
 
 
 class PackKept(Record):
@@ -438,6 +439,7 @@ class PackKept(Record):
 
     pack: int
     assignments: list[int]
+    needless: bool = False  # none are, since another pack has them
 
 
 # Queries. Each gets one ``Answer``, which reflects everything that the client sent before it.

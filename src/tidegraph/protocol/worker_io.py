@@ -307,6 +307,7 @@ class Store(Record):
     pack: int
     values: list[int]
     unless: int = 0  # see ``Save``
+    sheltered: bool = False
 
 
 class Evict(Record):

@@ -241,6 +241,8 @@ class SchedulerCore(Cluster):
         if self.is_on_hold:
             if draining:  # that starts nothing, and cannot wait for the others
                 policy.tend_drains(self)
+            elif self.pool.handing:
+                policy.go_on_with_drains(self)
             lifecycle.settle(self)
             return
         if self.resume_at != -NEVER:
@@ -331,7 +333,7 @@ class SchedulerCore(Cluster):
         deadline = min(deadline, self.tick_at, self.drains_at)
         if self.unrecorded:
             deadline = min(deadline, self.now + PACE_SECONDS)
-        if busy and not is_on_hold:
+        if self.pool.handing or ((busy or self.pool.chores) and not is_on_hold):
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))
         elif deadline != self.wake_at:

@@ -10,6 +10,15 @@ from typing import Final
 TICKS_PER_LEASE: Final = 15
 DRAIN_SECONDS: Final = 1.0
 """Between orders to copy or save what draining workers hold, at most. A lease may be far longer."""
+REFUGE_SECONDS: Final = 2.0
+"""Into a drain. The refuge then takes what is irreplaceable, if workers and storage have not."""
+
+PACK_BYTES: Final = 64 << 20
+"""Of a drain's packs. Storage or the relay takes about a second for as much."""
+
+GRAPHS_PER_SLICE: Final = 100
+"""That one step tends, or hands over. Each takes up to a tenth of a millisecond."""
+
 SILENT_TICKS: Final = 3
 """Unanswered pings before a worker's data is no longer relied on. Fewer happen on a busy host."""
 PINNED_TASKS: Final = 200

@@ -14,12 +14,12 @@ from tidegraph.core.scheduler.model.columns import Mask, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
-from tidegraph.core.scheduler.policy.copies import cuts
+from tidegraph.core.scheduler.policy.copies import cuts, draining
 from tidegraph.core.scheduler.policy.placement import stretches
 from tidegraph.core.scheduler.policy.sharing import resources
-from tidegraph.core.scheduler.safety import keeping, membership, publishing, stopping
+from tidegraph.core.scheduler.safety import keeping, membership, publishing, stopping, storage
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, client_of
 from tidegraph.protocol.resources import fit_to_show
 from tidegraph.protocol.views import (
@@ -139,6 +139,20 @@ def sources(s: Cluster, graph: int) -> list[Graph]:
 
 def is_responsive(s: Cluster, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
+
+
+def is_drained(s: Cluster) -> bool:
+    """Whether stopping every worker now would lose nothing that a longer drain could keep."""
+    return draining.is_over(s) and not any(map(stopping.has_effects_under_way, s.graphs.values()))
+
+
+def needs_refuge(s: Cluster, graph: int, pack: int) -> bool | None:
+    """Whether storage lacks any of a pack that is ordered for the refuge. ``None`` if none is."""
+    g = s.graphs.get(graph)
+    if g is None or pack not in g.copies.saving or pack not in g.copies.sheltered:
+        return None
+    worker, own, _ = g.copies.saving[pack]
+    return not all(storage.is_stored_for(s, g, x, worker) for x in set(map(g.pack_of, own)))
 
 
 def hearing(s: Cluster) -> tuple[int, dict[int, str]]:
@@ -264,7 +278,9 @@ def _stops_of(s: Cluster, g: Graph) -> list[StopView]:
     is_halted = g.is_kept_for_readers and bool(g.repairs.stopping or stopping.unread_runs(g))
     is_ending = (g.repairs.pruning or is_halted) and stopping.has_effects_under_way(g)
     has_strays = (g.is_unwanted or g.submit.separate) and stopping.may_have_strays(g)
-    known = [(worker, stop.tasks) for worker, stop in g.repairs.stops.items()]
+    known = [(worker, x.tasks) for worker, x in g.repairs.stops.items() if not x.is_redundant]
+    # The worker of a redundant run is not named, so the wait for it ends quietly if it is given up.
+    is_ending |= len(known) < len(g.repairs.stops)
     if g.submit.separate:  # a call may be cancelled while an earlier run of it is finishing
         known += [(x, g.repairs.finishing.get(n, set())) for n, x in g.repairs.stopping.items()]
     views = [StopView(g.id, x, s.workers[x].peer.address, sorted(tasks)) for x, tasks in known]
@@ -288,6 +304,9 @@ class GraphWatch:
         """How it has ended, or nothing while it has work to do or outputs that a client awaits."""
         g = self._g
         present = self._s.graphs.get(g.id) is g
+        is_over = g.closed and g.complete and g.failure == GraphFailed(g.id, Ending.CANCELLED)
+        if is_over and not (g.lending.dropped or g.setback.is_cancelled):
+            return "done"  # it stays, or stayed, only for runs that were replaced
         if present and g.is_failing:
             return ""
         if g.failure is not None:

@@ -38,7 +38,7 @@ from tidegraph.protocol.control import (
     Status,
     TryLink,
 )
-from tidegraph.protocol.names import REMAINS
+from tidegraph.protocol.names import REFUGE, REMAINS
 from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knock, Knocked
 
 MAX_TRANSFERS: Final = 32
@@ -318,6 +318,7 @@ def on_replicate(w: WorkerState, order: Replicate) -> None:
             if holder < 0:
                 value.holder = holder
                 if holder not in w.links:
-                    w.links[holder] = Link(Peer(holder, str(order.graph), ""), w.settings.lease)
+                    pack = Peer(holder, str(order.graph), REFUGE * order.sheltered)
+                    w.links[holder] = Link(pack, w.settings.lease)
             want(w, value)
     w.reports.extend(report for report in (copied, dropped) if report.tasks)

@@ -200,7 +200,8 @@ def _on_drop_graph(w: WorkerState, drop: control.DropGraph) -> None:
 
 
 def _on_save(w: WorkerState, save: control.Save) -> None:
-    w.instructions.append(worker_io.Store(save.graph, save.pack, save.assignments, save.unless))
+    order = worker_io.Store(save.graph, save.pack, save.assignments, save.unless, save.sheltered)
+    w.instructions.append(order)
 
 
 def _on_stored(w: WorkerState, stored: worker_io.Stored) -> None:

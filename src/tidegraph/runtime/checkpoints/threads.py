@@ -2,7 +2,7 @@
 
 import asyncio
 import threading
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from functools import partial
@@ -23,7 +23,7 @@ class DaemonPool(Executor):
     def __init__(self, threads: int, name: str, linger: float = 0.0) -> None:
         self._spare, self._idle, self._linger = threads, 0, linger
         self._name = name
-        self._queue: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
+        self._queue: OrderedDict[Future[Any], Callable[[], Any]] = OrderedDict()
         self._lock = threading.Condition(threading.Lock())
 
     def run(self, call: Callable[[], T]) -> asyncio.Future[T]:
@@ -32,14 +32,19 @@ class DaemonPool(Executor):
 
     def submit(self, call: Callable[..., T], /, *args: Any, **named: Any) -> Future[T]:
         future: Future[T] = Future()
+        future.add_done_callback(self._drop)
         with self._lock:
-            self._queue = deque(job for job in self._queue if not job[0].cancelled())
-            self._queue.append((future, partial(call, *args, **named)))
+            self._queue[future] = partial(call, *args, **named)
             self._lock.notify()
             if self._spare and len(self._queue) > self._idle:
                 threading.Thread(target=self._work, name=self._name, daemon=True).start()
                 self._spare -= 1
         return future
+
+    def _drop(self, future: Future[Any]) -> None:
+        if future.cancelled():
+            with self._lock:
+                self._queue.pop(future, None)
 
     def _work(self) -> None:
         while True:
@@ -51,7 +56,7 @@ class DaemonPool(Executor):
                 if not self._queue:
                     self._spare += 1
                     return
-                future, call = self._queue.popleft()
+                future, call = self._queue.popitem(last=False)
             if future.set_running_or_notify_cancel():
                 try:
                     future.set_result(call())

@@ -5,7 +5,6 @@ incarnation ends, so do its executors, connections and operations. Its values be
 """
 
 import asyncio
-import contextlib
 import functools
 import itertools
 import math
@@ -35,6 +34,7 @@ from tidegraph.protocol.names import (
     BALLAST_BYTES,
     FIRST_BUNDLE,
     MOST_PARTS,
+    REFUGE,
     REMAINS,
     Record,
     client_of,
@@ -467,11 +467,9 @@ class Incarnation:
         return fetcher.fetch(fetch.peer, fetch.values, fetch.patience, fetch.slice)
 
     async def _restore(self, fetch: io.Fetch) -> dict[int, Stored]:
-        """A pack that is not on storage may be from before the cluster had any."""
-        with contextlib.suppress(FileNotFoundError):
-            if self._has_storage:
-                graph, pack = int(fetch.peer.address), -fetch.peer.worker
-                return await self._packs.restore(graph, pack, fetch.values)
+        if self._has_storage and fetch.peer.host != REFUGE:
+            graph, pack = int(fetch.peer.address), -fetch.peer.worker
+            return await self._packs.restore(graph, pack, fetch.values)
         return await self._relay.fetch(fetch.peer, fetch.values, fetch.patience)
 
     def _fetch_ended(self, fetch: int, future: asyncio.Future[dict[int, Stored]]) -> None:
@@ -525,19 +523,21 @@ class Incarnation:
 
     def _save(self, store: io.Store) -> None:
         async def save() -> None:
-            if not self._has_storage:
+            saved: set[int] | None = None  # if that is needless
+            if store.sheltered:
                 held = filter(None, map(self._core.core.values.get, store.values))
                 sizes = {x.name: x.size for x in held if x.state >= MEMORY and x.size}
-                saved = await self._refuge.save(store.graph, store.pack, sizes)
-            elif store.unless and await self._packs.has(store.graph, store.unless, store.values):
-                self.post(io.Stored(store.graph, store.pack, False, needless=True))
-                return
-            else:
+                saved = await self._refuge.save(store.graph, store.pack, sizes, store.unless)
+            elif not self._has_storage:  # the order was a former scheduler's
+                saved = set()
+            elif not (
+                store.unless and await self._packs.has(store.graph, store.unless, store.values)
+            ):
                 saved = await self._packs.save(
                     store.graph, store.pack, store.values, self._store.pieces_of
                 )
             left_out = tuple(x for x in store.values if x not in saved) if saved else ()
-            self.post(io.Stored(store.graph, store.pack, bool(saved), left_out))
+            self.post(io.Stored(store.graph, store.pack, bool(saved), left_out, saved is None))
 
         self._start(save())
 

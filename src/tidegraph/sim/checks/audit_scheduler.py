@@ -39,7 +39,7 @@ def audit_scheduler(s: Cluster, ledgers: dict[int, Ledger], wake_at: float) -> N
         if g.failure is not None and g.id in s.changed:
             return  # its columns are no longer kept up, and it lets go in the next step
         if g.failure is not None:
-            owing = {*g.repairs.stopping.values(), *g.repairs.stops}
+            owing = {*g.repairs.stopping.values(), *g.repairs.stops, *g.repairs.replaced}
             owing |= s.returning.keys() if g.unaccounted else set()
             check(owing and s.workers.keys() >= owing, "a failed graph lingers:", g.id)
         elif g.running:
@@ -52,8 +52,11 @@ def audit_scheduler(s: Cluster, ledgers: dict[int, Ledger], wake_at: float) -> N
             raise Violation(f"worker {worker} was told otherwise about runs and values {names}")
     _audit_workers(s)
     _audit_users(s)
+    sheltered = sum([sum(g.copies.sheltered.values()) for g in s.graphs.values()])
+    check(s.sheltered_bytes == sheltered, "the bytes in the refuge are miscounted")
     check(s.footprint == sum([g.footprint for g in s.graphs.values() if g.admitted]), "footprint")
-    if s.repairing or s.building or s.changed or s.stirred or s.unblocked:
+    is_midway = s.pool.exposed or s.pool.handing or s.pool.chores
+    if s.repairing or s.building or s.changed or s.stirred or s.unblocked or is_midway:
         check(wake_at <= s.now, "work is left over, and no step is due")
     elif s.workers or s.graphs or s.detached:
         check(wake_at <= min(s.tick_at, s.pool.balance_at) <= s.now + s.settings.lease, "no timer")
@@ -281,4 +284,7 @@ def _audit_copies(s: Cluster, g: Graph, values: Holdings, reviews: set[int]) -> 
                 values[worker][g.assignment[task]] = g.id
             if s.leaving[worker]:
                 seen_to = task in reviews or g.repairs.sweep_cursor >= 0
-                check(seen_to, "a copy is left behind:", task)
+                is_spare = (
+                    s.leaving[g.holder[task]] and worker in s.workers and worker in (first, second)
+                )
+                check(seen_to or is_spare, "a copy is left behind:", task)

@@ -91,6 +91,7 @@ class Witness:
         self._oracle = oracle
         self._tickets: dict[int, int] = {}  # of the runs that were cancelled
         self._stops: dict[int, tuple[int, control.Manner, int]] = {}  # by ticket
+        self._replacing: dict[int, int] = {}  # by ticket: graphs whose runs may have effects
         self._orphans: set[int] = set()  # graphs that were stopped once their clients had gone
         self._dropped: set[int] = set()
         self._released: dict[int, set[int]] = {}  # confirmed copies, in this step
@@ -514,6 +515,12 @@ class Witness:
         finishing = (graph for graph, _ in self._unanswered_stops(control.Manner.FINISH))
         is_early = job.graph in finishing and not (job.closed or job.cancelled)
         check(not is_early, "a failure is reported while its effects go on:", job.plan)
+        self.judge_ending(job)
+
+    def judge_ending(self, job: Job) -> None:
+        tickets = (x for ledger in self._scheduler.ledgers.values() for x in ledger.tickets)
+        is_early = job.graph in map(self._replacing.get, tickets)
+        check(not is_early, "a graph ends while a run that was replaced may go on:", job.plan)
 
     def follows_a_stop(self, history: History) -> bool:
         """Whether it came while a cancelled run of its user's went on, and that still does.
@@ -554,6 +561,8 @@ class Witness:
     def _judge_supersession(self, worker: int, order: control.Cancel) -> None:
         history = self.histories[order.graph]
         history.job.superseded.update(order.assignments)
+        if not history.job.plan.harmless:
+            self._replacing[order.ticket] = order.graph
         tasks = {self.runs[name][1] for name in order.assignments}
         staying = self._scheduler.ledgers[worker].runs.keys() - set(order.assignments)
         for name in () if history.changed else staying:

@@ -452,6 +452,7 @@ class Scheduler(JudgedScheduler):
             self.jobs[g.id].failure = g.failure
         for g in gone:
             job = self.jobs[g.id]
+            self.witness.judge_ending(job)
             if job.justified is None:  # or else it ended when it failed
                 self.witness.note_ending(job, g.failure)
             if g.failure is not None:

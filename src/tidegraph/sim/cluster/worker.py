@@ -334,7 +334,7 @@ class Worker(JudgedWorker):
             self.post(io.Stored(order.graph, order.pack, ok, left_out))
 
         self.world.tempt("save", self)
-        if order.unless and self.scheduler.storage.has(order.graph, order.unless, order.values):
+        if order.unless and self.scheduler.storage.makes_needless(order):
             self.after(1e-3, self.post, io.Stored(order.graph, order.pack, False, needless=True))
             return
         self.scheduler.storage.write(self, order, self.store.serve(order.values), done)

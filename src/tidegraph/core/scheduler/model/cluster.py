@@ -49,6 +49,7 @@ class Cluster:
     state_column = StateColumn
     must_hold_all = False  # beside ``must_sync``: see ``SyncScope.everything``
     bequests_unread_at = -NEVER  # the time of the latest step that had a ``BequestsUnread``
+    sheltered_bytes = 0  # of all graphs' packs in the refuge
     begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 
     def __init__(self, settings: SchedulerSettings) -> None:
@@ -251,7 +252,8 @@ class Cluster:
         if (task := failure.task) not in g.lending.dropped:
             g.lending.dropped[task] = failure
             self.must_sync |= not g.submit.separate
-            if g.flags[task] & OUTPUT or task in g.lending.released:
+            is_wanted = g.flags[task] & OUTPUT or task in g.lending.released
+            if is_wanted and not (g.submit.separate and g.repairs.was_replaced(task)):
                 self.tell_client(g.client, CallFailed(g.id, failure))
             self.schedule_review(g, task)
 

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from tidegraph.core.scheduler.model.columns import Ints, Mask, StateColumn, ints, view
 from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
 from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues, Room
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, RESTORING
 from tidegraph.protocol.control import Directory, Manner, Running
 from tidegraph.protocol.jobs import GraphFailed, Submit
 from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
@@ -83,6 +83,7 @@ class Stop:
 
     ticket: int = 0  # of the latest order, whose answer covers the earlier ones
     tasks: set[int] = field(default_factory=set)
+    is_redundant: bool = False  # they were all replaced, and their graph has since finished
 
 
 @dataclass(eq=False)
@@ -102,6 +103,8 @@ class Repairs:
     finishing: dict[int, set[int]] = field(default_factory=dict)  # by ticket: all that it awaits
     going_on: dict[int, list[int]] = field(default_factory=dict)  # as heard, until a rollback ends
     stops: dict[int, Stop] = field(default_factory=dict)  # by worker
+    # Likewise, of runs that may have effects and were replaced while their workers were silent.
+    replaced: dict[int, Stop] = field(default_factory=dict)
     forced: set[int] = field(default_factory=set)  # as in ``Cancel``
 
     @property
@@ -117,6 +120,9 @@ class Repairs:
     def undoing(self) -> bool:
         """Nothing is announced until those have ended too."""
         return bool(self.rollback or self.stopping)
+
+    def was_replaced(self, task: int) -> bool:
+        return any(task in stop.tasks for stop in self.replaced.values())
 
     def is_finishing(self, task: int) -> bool:
         return any(task in tasks for tasks in self.finishing.values())
@@ -492,6 +498,12 @@ class Graph:
 
     def pack_of(self, task: int) -> int:
         return self.copies.saved[task] if self.copies.saved else 0
+
+    def busy_packs(self) -> set[int]:
+        """Those that are being written or read, or that a lost value may yet return from."""
+        restoring = view(self.copies.saved)[view(self.state) == RESTORING].tolist()
+        unread = [*self.trial.unread.values(), *(x.old for x in self.copies.missing.values())]
+        return {*self.copies.saving, *restoring, *(old.pack for old in unread)}
 
     def as_unread(self, task: int) -> Unread:
         columns = self.assignment, self.size, self.fingerprint

@@ -40,6 +40,7 @@ class Worker:
     needed: bool = False  # for its libraries, so a drain may wait: see ``placement.environments``
     noticed: bool = False  # a drain is waiting
     drain_ticket: int = 0  # packs up to this were written before its drain
+    leaving_since: float = -NEVER
     linked: bool = True
     isolated: bool = False  # it is given nothing; see ``policy.health.isolating``
     blind_ticks: int = 0  # for so many more it is given nothing; see ``safety.blindness``

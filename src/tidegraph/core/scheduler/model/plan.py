@@ -159,6 +159,10 @@ class Cuts:
     summary_bytes: int = 0
     tripled: set[int] = field(default_factory=set)  # copied again while a worker was silent
     spread: tuple[int, ...] = ()  # how things stood when its copies were last seen to be apart
+    # ``Cluster.roster`` when it was last looked at, unless that is due again.
+    tended_at: int = -1  # by ``policy.chores``
+    handed_at: int = -1  # by ``policy.copies.draining``
+
     history: int = -1  # microseconds to replay it from the last insured generation, once complete
     depth: int = 0  # generations up to and including it
     insured: list[int] = field(default_factory=list)  # the outputs that are pinned
@@ -280,7 +284,13 @@ class Pool:
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)
     suspects: set[int] = field(default_factory=set)  # silent for so long that we do without them
     false_alarms: dict[int, list[float]] = field(default_factory=dict)  # when each came back
-    handing_over: bool = False  # values on draining workers wait for ``replication.hand_over``
+    # Graphs that have values on draining workers. See ``policy.copies.draining``.
+    exposed: dict[int, None] = field(default_factory=dict)  # newly
+    handing: dict[int, None] = field(default_factory=dict)  # and are yet to be looked at
+    has_purged: bool = False  # in this round; see ``policy.copies.refuge``
+    has_evicted: bool = False
+    chores: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.chores``
+    ticks: int = 0
     held_back: bool = False  # in this step, a worker was refused a task that it may get later
     full_ticks: int = 0
     vain_endings: int = 0  # of graphs that held nothing, since every worker became full

@@ -11,7 +11,8 @@
 """
 
 from tidegraph.core.scheduler.policy.assigning.interrupting import remake_outputs
-from tidegraph.core.scheduler.policy.copies.replication import tend_drains
+from tidegraph.core.scheduler.policy.copies.draining import begin_round as tend_drains
+from tidegraph.core.scheduler.policy.copies.draining import go_on as go_on_with_drains
 from tidegraph.core.scheduler.policy.copies.summaries import keep_inputs
 from tidegraph.core.scheduler.policy.gathering import left_for_later
 from tidegraph.core.scheduler.policy.health.lateness import forget_pauses
@@ -21,6 +22,7 @@ from tidegraph.core.scheduler.policy.step import choose, observe, observe_worker
 __all__ = [
     "choose",
     "forget_pauses",
+    "go_on_with_drains",
     "keep_inputs",
     "left_for_later",
     "observe",

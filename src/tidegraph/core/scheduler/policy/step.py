@@ -4,10 +4,12 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.policy import chores
 from tidegraph.core.scheduler.policy.assigning import balance, blocks, crews, interrupting, seats
 from tidegraph.core.scheduler.policy.capacity import limits, load_control, room
 from tidegraph.core.scheduler.policy.copies import (
     cuts,
+    draining,
     early_copies,
     generations,
     replication,
@@ -67,6 +69,8 @@ def choose(s: Cluster, ticking: bool) -> None:
         windows.size(s)
     if ticking:
         _tick(s)
+    elif s.pool.chores:
+        chores.go_on(s)
     if commands.take_filled(s):
         limits.relieve_at_once(s)
     if s.now >= s.pool.room_at:
@@ -77,8 +81,8 @@ def choose(s: Cluster, ticking: bool) -> None:
         del s.stirred[g.id]
         if g.running and g.failure is None:
             _take_news(s, g)
-    if s.pool.handing_over and not s.repairing:  # by then all that is to go has been found
-        replication.hand_over(s)
+    if s.pool.exposed or s.pool.handing:
+        draining.go_on(s)
     for _ in range(min(len(s.cutting), LOOKS_PER_STEP if s.pool.pace else 1)):
         cuts.look(s, s.cutting.pop(next(iter(s.cutting))))
     balance.dispatch(s)
@@ -88,6 +92,7 @@ def choose(s: Cluster, ticking: bool) -> None:
 
 
 def _take_news(s: Cluster, g: Graph) -> None:
+    chores.note_news(g)
     fairness.settle(s, g)
     if g.fresh:
         affinity.queue_fresh(s, g)
@@ -116,15 +121,5 @@ def _tick(s: Cluster) -> None:
     interrupting.preempt(s)
     limits.enforce(s)
     generations.end_rounds(s)
-    replication.hand_over(s)
-    for g in s.graphs.values():
-        if g.running and g.failure is None:
-            environments.reconsider(s, g)
-            replication.top_up(s, g)
-            cuts.tick(s, g)
-            if g.cuts.storing or g.cuts.superseded:
-                generations.reconsider(s, g)
-            if g.cuts.guarding:
-                early_copies.reconsider(s, g)
-            if g.queues.retained:
-                retention.trim(s, g)
+    draining.begin_round(s)
+    chores.begin_round(s)

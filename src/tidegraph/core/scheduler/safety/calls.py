@@ -11,7 +11,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import AHEAD, DONE, RESTORING
-from tidegraph.core.scheduler.safety import imports, keeping, repair
+from tidegraph.core.scheduler.safety import imports, keeping, repair, stopping
 from tidegraph.core.scheduler.safety.ingest import require
 from tidegraph.protocol.control import Halt
 from tidegraph.protocol.jobs import KEPT, Ending, Find, Forget, Found, Made, Withdraw
@@ -82,6 +82,7 @@ def on_find(s: Cluster, g: Graph, find: Find) -> None:
 
 def on_forget(s: Cluster, g: Graph, forget: Forget) -> None:
     _check(g, forget.tasks)
+    stopping.stop_replaced_calls(s, g, forget.tasks)
     for task in forget.tasks:
         if g.running and not g.flags[task] & INLINE:
             g.lending.unwanted.add(task)  # an importer may need it, now or after a death

@@ -7,7 +7,7 @@ import numpy as np
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
-from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.graph import Graph, Stop
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, RESTORING
 from tidegraph.core.scheduler.safety import (
@@ -25,10 +25,15 @@ from tidegraph.core.scheduler.safety.copies import pin, unpin
 from tidegraph.core.scheduler.safety.doubling import copy_again, lacking_copies, make_room
 from tidegraph.core.scheduler.safety.imports import end_holds, withhold
 from tidegraph.core.scheduler.safety.keeping import (
+    are_sound,
     end_for_room,
+    irreplaceable,
     is_confirmed,
     is_fresh,
+    is_kept,
+    is_on_storage,
     is_real_room,
+    is_sound,
     may_be_ended,
     may_write_off,
     short_of_room,
@@ -47,11 +52,13 @@ from tidegraph.core.scheduler.safety.rollback import begin_again, unrepeatable
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs, is_only_kept
 from tidegraph.core.scheduler.safety.suspending import free_room, refuse_retry, suspended
+from tidegraph.core.scheduler.tuning import PACK_BYTES
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
 from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 
 __all__ = [
     "Terms",
+    "are_sound",
     "assign",
     "await_larger_worker",
     "begin_again",
@@ -64,10 +71,14 @@ __all__ = [
     "free_workers",
     "has_sources",
     "has_units",
+    "irreplaceable",
     "is_confirmed",
     "is_fresh",
+    "is_kept",
+    "is_on_storage",
     "is_only_kept",
     "is_real_room",
+    "is_sound",
     "lacking_copies",
     "make_room",
     "may_be_ended",
@@ -219,9 +230,23 @@ def drop_third_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
     copies.strike_off(s, g, task, worker)
 
 
-def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints, unless: int = 0) -> None:
-    assert (s.settings.storage or s.settings.refuge) and _are_held_by(g, holder, tasks)
-    storage.save(s, g, holder, tasks.tolist(), unless)
+def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints) -> None:
+    assert s.settings.storage and _are_held_by(g, holder, tasks)
+    storage.save(s, g, holder, tasks.tolist())
+
+
+def save_in_packs(
+    s: Cluster, g: Graph, holder: Worker, tasks: list[int], unless: int = 0, *, sheltered: bool
+) -> None:
+    """In several if they are large, since one that is unfinished as a grace ends saves nothing."""
+    assert s.settings.refuge if sheltered else s.settings.storage
+    part, size = [], 0
+    for task in tasks:
+        assert g.state[task] == DONE and g.holder[task] == holder.id
+        part.append(task)
+        if (size := size + g.size[task]) >= PACK_BYTES or task == tasks[-1]:
+            storage.save(s, g, holder, part, unless, sheltered=sheltered)
+            part, size = [], 0
 
 
 def rely_on_leavers(s: Cluster, g: Graph, tasks: Ints) -> None:
@@ -256,7 +281,11 @@ def restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
     assert target.id in s.accepting and (view(g.state).take(tasks) == RESTORING).all()
     assert not view(g.copies.backups[0]).take(tasks).any()
     assert (view(g.size).take(tasks) <= target.memory_limit).all()
-    copies.order(s, g, target, tasks, -view(g.copies.saved).take(tasks))
+    packs = view(g.copies.saved).take(tasks)
+    is_sheltered = np.array([pack in g.copies.sheltered for pack in packs.tolist()])
+    for sheltered, some in (False, ~is_sheltered), (True, is_sheltered):
+        if some.any():
+            copies.order(s, g, target, tasks[some], -packs[some], sheltered=sheltered)
 
 
 def preempt(s: Cluster, w: Worker, g: Graph, run: Running) -> None:
@@ -278,15 +307,19 @@ def supersede(s: Cluster, w: Worker, g: Graph, tasks: list[int]) -> None:
     assert w.id in s.silent and g.submit.speculate
     if has_units(g) and keeping.is_fragile(g) and len(tasks) < g.loads[w.id].runs:
         tasks = [task for task in tasks if g.state[task] == ASSIGNED]
-    names = []
+    names, taken = [], []
     for task in sorted(tasks, reverse=True):
         assert g.holder[task] == w.id and not g.flags[task] & SIDE_EFFECTS
         if not any(AHEAD <= g.state[x] <= ASSIGNED for x in g.readers_of(task)):
             names.append(g.assignment[task])
+            taken.append(task)
             repair.unassign(s, g, task)
     if names:
         s.counters["runs superseded"] += len(names)
-        s.outbox(w.id).append(Cancel(g.id, s.next_ticket(), names))
+        s.outbox(w.id).append(order := Cancel(g.id, s.next_ticket(), names))
+        if not g.harmless:  # see ``stopping``
+            stop = g.repairs.replaced.setdefault(w.id, Stop())
+            stop.ticket, stop.tasks = order.ticket, stop.tasks.union(taken)
 
 
 def stop_waiting_for(s: Cluster, silent: list[int]) -> None:

@@ -116,7 +116,9 @@ def expose(s: Cluster, g: Graph, tasks: list[int]) -> None:
     s.stirred[g.id] = g
 
 
-def order(s: Cluster, g: Graph, target: Worker, tasks: Ints, sources: Ints) -> None:
+def order(
+    s: Cluster, g: Graph, target: Worker, tasks: Ints, sources: Ints, *, sheltered: bool = False
+) -> None:
     """Have a worker fetch backups. It is none of their holders, and each has a column free."""
     first, second = map(view, g.copies.backups)
     listed = tasks.tolist()
@@ -129,7 +131,7 @@ def order(s: Cluster, g: Graph, target: Worker, tasks: Ints, sources: Ints) -> N
     g.copies.backed_up = True
     s.introduce(target, g)
     names, sizes = (view(column).take(tasks).tolist() for column in (g.assignment, g.size))
-    message = Replicate(g.id, listed, names, sources.tolist(), sizes, False)
+    message = Replicate(g.id, listed, names, sources.tolist(), sizes, False, sheltered=sheltered)
     message.optional = all(x > 0 and not s.leaving[x] for x in set(message.holders))
     s.outbox(target.id).append(message)
 
@@ -249,15 +251,28 @@ def tend(s: Cluster, g: Graph, task: int) -> bool:
     if any(map(s.leaving.__getitem__, [g.holder[task], *_others(g, task)])):
         if not keeping.may_leave(s, g, task):
             rely_on_a_leaver(s, g, task)
+        spare = _spare_on_a_leaver(s, g, task)
         for worker in filter(s.leaving.__getitem__, _others(g, task)):
-            strike_off(s, g, task, worker)
+            if worker != spare:
+                strike_off(s, g, task, worker)
         if s.leaving[g.holder[task]] and keeping.may_leave(s, g, task):
             promote(s, g, task)
-        elif s.leaving[g.holder[task]] and _heirs(s, g, task):
+        elif s.leaving[g.holder[task]] and set(_heirs(s, g, task)) - {spare}:
             g.copies.lingering.add(task)
     if s.leaving[g.holder[task]] or g.wants_backup(task):
         expose(s, g, [task])
     return True
+
+
+def _spare_on_a_leaver(s: Cluster, g: Graph, task: int) -> int:
+    """A second copy stays on a draining worker until one that is staying has the value."""
+    heirs = _heirs(s, g, task)
+    if not g.wants_backup(task) or any(keeping.is_sound(s, x) for x in (g.holder[task], *heirs)):
+        return NO_WORKER
+    backups = [column[task] for column in g.copies.backups]
+    spare = next((x for x in heirs if s.leaving[x] and x in backups), NO_WORKER)
+    # The other column must be free for its replacement.
+    return NO_WORKER if any(x > 0 and not s.leaving[x] for x in backups) else spare
 
 
 def _others(g: Graph, task: int) -> list[int]:

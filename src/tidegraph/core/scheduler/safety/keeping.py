@@ -11,10 +11,10 @@ from typing import Final
 import numpy as np
 
 from tidegraph.core.scheduler.model.cluster import Cluster
-from tidegraph.core.scheduler.model.columns import Ints, Mask
+from tidegraph.core.scheduler.model.columns import Ints, Mask, distinct, ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.tuning import (
     MAX_STRIKES,
     PATIENT_TICKS,
@@ -22,7 +22,7 @@ from tidegraph.core.scheduler.tuning import (
     PRECIOUS_STRIKES,
 )
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, OUTPUT, SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT, SIDE_EFFECTS
 
 _REAL_ROOM: Final = 0.01  # of a worker's memory
 
@@ -51,6 +51,13 @@ def is_irreplaceable(g: Graph, task: int) -> bool:
     return bool(is_sealed or g.flags[task] & SIDE_EFFECTS)
 
 
+def irreplaceable(g: Graph) -> Ints:
+    """The values that are kept because a second run is forbidden, or may fail the graph."""
+    outputs = view(g.outputs) if g.submit.persist else ints([])
+    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]
+    return distinct(np.concatenate((outputs, ints(g.copies.pinned))))
+
+
 def is_worth_taking_back(g: Graph, task: int) -> bool:
     """Whether its user was told that this value is kept, or it cannot be made again."""
     is_told = task in g.lending.sealed or (g.submit.separate and not g.flags[task] & INLINE)
@@ -77,6 +84,14 @@ def may_condemn(s: Cluster, precious: bool, strikes: int, seconds: float) -> boo
 def is_sound(s: Cluster, worker: int) -> bool:
     """Whether a copy there can be counted on: the worker answers, and is staying."""
     return worker > 0 and bool(s.responsive[worker]) and not s.leaving[worker]
+
+
+def are_sound(s: Cluster, workers: Ints) -> Mask:
+    """As ``is_sound``. A backup that is yet to be confirmed is negative, and so is not."""
+    workers = np.maximum(workers, NO_WORKER)
+    sound: Mask = view(s.responsive).take(workers) > view(s.leaving).take(workers)
+    sound &= workers != NO_WORKER
+    return sound
 
 
 def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
@@ -137,9 +152,11 @@ def may_leave(s: Cluster, g: Graph, task: int) -> bool:
 
 
 def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
-    """Whether storage is to stand in for a second worker, and has not failed at that."""
+    """Whether a pack is to stand in for a second worker, and has not failed at that."""
     failed = (n >= MAX_STRIKES and x in s.workers for x, n in g.copies.failed_saves.items())
-    wanted = s.settings.storage and len(s.accepting) < 2 and not any(failed)
+    has_room = s.sheltered_bytes + g.size[task] <= s.settings.refuge
+    has_place = s.settings.storage or has_room or bool(g.copies.saving)
+    wanted = has_place and len(s.accepting) < 2 and not any(failed)
     return wanted and not is_fresh(s, g, g.pack_of(task), g.holder[task])
 
 
@@ -147,6 +164,11 @@ def is_fresh(s: Cluster, g: Graph, pack: int, holder: int) -> bool:
     """Whether a drain may rely on a pack. An older one may be on other storage, or purged."""
     began = s.workers[holder].drain_ticket if holder in s.workers else 0
     return g.copies.seen.get(pack, pack) > max(s.restart_ticket, began)
+
+
+def is_on_storage(s: Cluster, g: Graph, pack: int) -> bool:
+    """Whether it is known to be on the storage that this scheduler uses."""
+    return pack not in g.copies.sheltered and g.copies.seen.get(pack, pack) > s.restart_ticket
 
 
 def is_confirmed(g: Graph) -> bool:
@@ -181,11 +203,15 @@ def is_stuck_over_cap(s: Cluster, g: Graph) -> bool:
 
 
 def _unfinished_calls(g: Graph) -> list[int]:
-    """One that is being made again has already lost its value, so failing it gives up nothing."""
+    """One that is being made again has already lost its value, so failing it gives up nothing.
+
+    One that is to be restored has not.
+    """
     calls = g.outputs if g.tally.outputs_left else ()
     return [
         task
         for task in calls
-        if g.state[task] != DONE and g.flags[task] & OUTPUT and task not in g.lending.dropped
+        if g.state[task] not in (DONE, RESTORING)
+        if g.flags[task] & OUTPUT and task not in g.lending.dropped
         if not g.may_be_having_effects(task)
     ]

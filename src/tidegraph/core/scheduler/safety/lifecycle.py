@@ -288,7 +288,8 @@ def _announce_again(s: Cluster, g: Graph) -> None:
     if g.submit.separate:
         calls.report_again(s, g)
     for failure in filter(None, g.lending.dropped.values()):
-        s.tell_client(g.client, CallFailed(g.id, failure))
+        if not (g.submit.separate and g.repairs.was_replaced(failure.task)):
+            s.tell_client(g.client, CallFailed(g.id, failure))
     if g.setback.report is not None:
         s.tell_client(g.client, g.setback.report)
     s.detached.pop(g.id, None)  # it is being collected, so its time starts again when announced
@@ -446,6 +447,7 @@ def _remove(s: Cluster, g: Graph) -> None:
     s.detached.pop(g.id, None)
     if g.admitted:
         s.footprint -= g.footprint
+    s.sheltered_bytes -= sum(g.copies.sheltered.values())
     s.admission_due = True
     for worker, load in g.loads.items():
         w = s.workers[worker]

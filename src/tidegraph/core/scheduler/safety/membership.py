@@ -128,7 +128,7 @@ def drain(s: Cluster, w: Worker) -> None:
 
 
 def _evacuate(s: Cluster, w: Worker) -> None:
-    s.leaving[w.id], w.drain_ticket = 1, s.last_ticket
+    s.leaving[w.id], w.drain_ticket, w.leaving_since = 1, s.last_ticket, s.now
     for g in s.graphs.values():
         if w.id in g.loads:
             repair.start_sweep(s, g)
@@ -168,6 +168,7 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
             continue
         g.tally.losses += 1
         stopping.end_stop(s, g, w)
+        stopping.end_replaced(s, g, w)
         g.copies.saving = {pack: x for pack, x in g.copies.saving.items() if x[0] != w.id}
         if unsent:  # a run whose grant never left cannot have started
             g.attempts.granted = {

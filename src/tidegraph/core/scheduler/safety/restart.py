@@ -70,6 +70,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
         w.is_accounted |= w.id not in away and w.silent_ticks > SILENT_TICKS
         w.silent_ticks, w.running, w.retraction = 0, [], 0
         membership.on_link_changed(s, w, LinkChanged(w.id, up=False))
+    s.sheltered_bytes = sum([sum(g.copies.sheltered.values()) for g in s.graphs.values()])
     detached = _with_sources(s, lambda g: g.submit.keep_seconds > 0)  # no client is needed
     for g in s.graphs.values():
         g.unattended = g.id not in detached and bool(g.client)
@@ -202,6 +203,7 @@ def _await_finishing(s: Cluster, w: Worker, g: Graph, found: Holdings | None) ->
 
 def _cancel_strays(s: Cluster, w: Worker, g: Graph, runs: list[int], is_stopping: bool) -> None:
     g.repairs.stopping = {ticket: x for ticket, x in g.repairs.stopping.items() if x != w.id}
+    stopping.end_replaced(s, g, w)  # any that is left is among these
     if runs or is_stopping:
         s.counters["stray runs cancelled"] += len(runs)
         s.cancel(w.id, g, runs, Manner.STOP if g.setback.is_stopping else g.manner_of_undoing)

@@ -7,6 +7,9 @@ forces it, and its graph stays until then. Later graphs with effects wait, or it
 For any other reason it is left to finish, and whatever could meet its unfinished work waits: a
 repeat, or the report of its graph's failure. So to a client a graph has failed only once none of
 its effects is under way. Other runs are simply killed.
+
+A run that is *replaced* while its worker is silent is killed too, but that worker may be slow to
+hear of it. So one that may have effects stays on record, and its graph's end or failure waits.
 """
 
 from bisect import bisect_left
@@ -27,7 +30,7 @@ from tidegraph.core.scheduler.model.tasks import (
 from tidegraph.core.scheduler.safety import copies, repair
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.protocol.control import EVERY_TASK, Halt, Manner, Stopped
-from tidegraph.protocol.jobs import Behind, Ending, Failing, Pause
+from tidegraph.protocol.jobs import Behind, CallFailed, Ending, Failing, Pause
 from tidegraph.protocol.names import SIDE_EFFECTS
 from tidegraph.protocol.scheduler_io import KillRequested
 
@@ -39,7 +42,7 @@ def _assigned(g: Graph) -> Ints:
 
 
 def has_effects_under_way(g: Graph) -> bool:
-    is_stopping = g.repairs.stopping or g.repairs.stops
+    is_stopping = g.repairs.stopping or g.repairs.stops or g.repairs.replaced
     if not g.has_effects or not (is_stopping or any(x.runs for x in g.loads.values())):
         return False
     if is_stopping or not g.harmless:
@@ -135,12 +138,37 @@ def let_finish(s: Cluster, g: Graph) -> bool:
         copies.discard(s, g, (view(g.state) == DONE).nonzero()[0].tolist())
     for task in (view(g.state) == RESTORING).nonzero()[0].tolist():
         copies.release_backups(s, g, task)
-    return bool(has_strays or g.repairs.stopping or g.repairs.stops)
+    return bool(has_strays or g.repairs.stopping or g.repairs.stops or g.repairs.replaced)
 
 
 def _stop_finishing(s: Cluster, g: Graph) -> None:
-    for worker in sorted({*g.repairs.stopping.values(), *g.repairs.stops}):
+    workers = {*g.repairs.stopping.values(), *g.repairs.stops}
+    for worker in sorted(workers):
         s.cancel(worker, g, [], Manner.STOP)
+    for worker in sorted(g.repairs.replaced.keys() - workers):
+        _stop_replaced(s, g, worker, g.repairs.replaced[worker].tasks)
+        g.repairs.stops[worker].is_redundant = g.complete
+
+
+def stop_replaced_calls(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    """These are being cancelled, and so are their earlier runs."""
+    for worker, stop in g.repairs.replaced.items():
+        if own := {task for task in stop.tasks.intersection(tasks) if g.state[task] < DONE}:
+            _stop_replaced(s, g, worker, own)
+
+
+def _stop_replaced(s: Cluster, g: Graph, worker: int, tasks: set[int]) -> None:
+    s.cancel(worker, g, [], Manner.STOP)
+    g.repairs.stops[worker].tasks |= tasks
+
+
+def end_replaced(s: Cluster, g: Graph, w: Worker) -> None:
+    """That worker has none of those runs any more, or has gone."""
+    if stop := g.repairs.replaced.pop(w.id, None):
+        s.changed[g.id] = g
+        for task in sorted(stop.tasks) if g.submit.separate else ():
+            if (failure := g.lending.dropped.get(task)) and not g.repairs.was_replaced(task):
+                s.tell_client(g.client, CallFailed(g.id, failure))
 
 
 def tell_of_wait(s: Cluster, g: Graph) -> None:
@@ -173,8 +201,8 @@ def _unfinished_behind(g: Graph, tasks: list[int]) -> set[int]:
 
 
 def is_awaited(g: Graph, w: Worker, ticket: int) -> bool:
-    stop = g.repairs.stops.get(w.id)
-    return g.repairs.stopping.get(ticket) == w.id or (stop is not None and stop.ticket == ticket)
+    stops = filter(None, (g.repairs.stops.get(w.id), g.repairs.replaced.get(w.id)))
+    return g.repairs.stopping.get(ticket) == w.id or any(stop.ticket == ticket for stop in stops)
 
 
 def on_stopped(s: Cluster, g: Graph, w: Worker, report: Stopped) -> None:
@@ -183,6 +211,8 @@ def on_stopped(s: Cluster, g: Graph, w: Worker, report: Stopped) -> None:
         if not report.but:
             del g.user.finishing[g.id, w.id]
         _wake_capped(s, g.user)
+    if (stop := g.repairs.replaced.get(w.id)) and stop.ticket == report.ticket and not report.but:
+        end_replaced(s, g, w)
     if (stop := g.repairs.stops.get(w.id)) and stop.ticket == report.ticket:
         stop.tasks = set(report.but)
         if not report.but:

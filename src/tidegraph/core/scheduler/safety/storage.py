@@ -44,15 +44,29 @@ from tidegraph.protocol.scheduler_io import Bequeathed, DeletePacks
 _ASKING_SECONDS: Final = 5.0  # a client that still waits for a value asks again sooner
 
 
-def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int], unless: int = 0) -> None:
+def save(
+    s: Cluster,
+    g: Graph,
+    holder: Worker,
+    tasks: list[int],
+    unless: int = 0,
+    *,
+    sheltered: bool = False,
+) -> None:
     if not g.copies.saved:
         g.copies.saved = array("q", [0]) * len(g.state)
     pack, names = s.next_ticket(), [g.assignment[task] for task in tasks]
     g.copies.packs.add(pack)
-    if not s.settings.storage:
-        g.copies.sheltered[pack] = sum([g.size[task] for task in tasks])
+    if sheltered:  # a check takes no room, unless it fails
+        _charge_refuge(s, g, pack, [] if unless else tasks)
     g.copies.saving[pack] = holder.id, tasks, names
-    s.outbox(holder.id).append(Save(g.id, pack, names, unless))
+    s.outbox(holder.id).append(Save(g.id, pack, names, unless, sheltered))
+
+
+def _charge_refuge(s: Cluster, g: Graph, pack: int, tasks: list[int]) -> None:
+    size = sum([g.size[task] for task in tasks])
+    s.sheltered_bytes += size - g.copies.sheltered.get(pack, 0)
+    g.copies.sheltered[pack] = size
 
 
 def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
@@ -61,7 +75,7 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
     s.stirred[g.id] = g
     if report.needless:
         g.copies.packs.discard(report.pack)
-        g.copies.sheltered.pop(report.pack, None)
+        s.sheltered_bytes -= g.copies.sheltered.pop(report.pack, 0)
         for pack in {g.copies.saved[task] for task in tasks} - {0}:
             g.copies.seen[pack] = max(report.pack, g.copies.seen.get(pack, 0))
         return
@@ -69,15 +83,30 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
     if s.leaving[w.id]:
         s.must_sync |= report.ok  # if that fails, the worker's lease stops, and it bequeaths
         g.copies.failed_saves[w.id] = 0 if report.ok else g.copies.failed_saves.get(w.id, 0) + 1
+    superseded = {report.pack}
     if report.ok:
         index = columns.ints(tasks)
         same = view(g.assignment).take(index) == columns.ints(names)
         if report.left_out:
             same &= ~np.isin(names, report.left_out)
         index = index[same & (view(g.state).take(index) >= DONE)]
+        earlier = view(g.copies.saved).take(index)
+        superseded.update(earlier.tolist())
+        if report.pack in g.copies.sheltered:
+            _charge_refuge(s, g, report.pack, tasks)
+            stored = [x for x in superseded - {report.pack} if is_stored_for(s, g, x, w.id)]
+            index = index[~np.isin(earlier, stored)] if stored else index
         view(g.copies.saved)[index] = report.pack
         if g.copies.awaited:
             doubling.on_saved(s, g, index.tolist())
+    unused = [x for x in superseded if x in g.copies.sheltered and x not in view(g.copies.saved)]
+    if unused:
+        delete_packs(s, g, g.copies.packs.difference(unused))
+
+
+def is_stored_for(s: Cluster, g: Graph, pack: int, holder: int) -> bool:
+    """Whether storage has come first in this worker's drain, so that the refuge is not needed."""
+    return pack not in g.copies.sheltered and keeping.is_fresh(s, g, pack, holder)
 
 
 def on_bequeathed(s: Cluster, g: Graph, news: Bequeathed) -> None:
@@ -106,13 +135,10 @@ def on_bequeathed(s: Cluster, g: Graph, news: Bequeathed) -> None:
 def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
     """Delete all but these, and any that are being written or read."""
     saved = view(g.copies.saved)
-    busy = {*g.copies.saving, *saved[view(g.state) == RESTORING].tolist()}
-    busy.update(old.pack for old in g.trial.unread.values())
-    busy.update(missing.old.pack for missing in g.copies.missing.values())
-    if doomed := sorted(g.copies.packs - wanted - busy):
+    if doomed := sorted(g.copies.packs - wanted - g.busy_packs()):
         g.copies.packs.difference_update(doomed)
         g.copies.seen = {x: at for x, at in g.copies.seen.items() if x in g.copies.packs}
-        g.copies.sheltered = {x: n for x, n in g.copies.sheltered.items() if x in g.copies.packs}
+        s.sheltered_bytes -= sum([g.copies.sheltered.pop(pack, 0) for pack in doomed])
         tasks = saved.nonzero()[0]
         saved[tasks[np.isin(saved.take(tasks), doomed)]] = 0
         s.afterwards.append(DeletePacks(g.id, doomed))

@@ -1,4 +1,4 @@
-"""Packs on the state's disk, for a cluster with no storage. See the core's ``stranding``.
+"""Packs on the state's disk, of values that no other place has taken. See the core's ``stranding``.
 
 Each is in the format of a shelf, and its values come and go through the relay.
 """
@@ -8,7 +8,7 @@ import contextlib
 import logging
 import os
 import re
-from collections import defaultdict
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from functools import partial
 from pathlib import Path
@@ -16,7 +16,7 @@ from typing import Any, Final
 
 import numpy as np
 
-from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.failures import ProtocolError
 from tidegraph.protocol.wire import (
     PIECE_BYTES,
@@ -34,9 +34,38 @@ from tidegraph.runtime.scheduler.state.shelf_files import Reader, Writer, check_
 logger = logging.getLogger(__name__)
 
 _NAME: Final = re.compile(r"pack-(\d+)-(\d+)(\.\w+\.part)?")
-_THREADS: Final = 4
-_PACKS_PER_WORKER: Final = 2  # at once, so that its most valuable ones are finished first
+_THREADS: Final = 8
+_BATCHES_PER_WORKER: Final = 3  # at once, so that its most valuable packs are finished first
+_PACKS_PER_BATCH: Final = 64
 _VALUES_PER_PULL: Final = 4096
+
+
+class _Files:
+    """Packs that are filled one after another, each with so many bytes. Every call can block."""
+
+    def __init__(self, packs: list[tuple[Writer, int]]) -> None:
+        self._packs, self._unfilled = packs, deque(packs)
+
+    def open(self, folder: Path) -> None:
+        check_room(folder, sum([size for _, size in self._packs]))
+        for writer, _ in self._packs:
+            writer.open()
+
+    def add(self, data: bytes) -> None:
+        while data:
+            writer, size = self._unfilled.popleft()
+            writer.add(data[:size])
+            if size > len(data):
+                self._unfilled.appendleft((writer, size - len(data)))
+            data = data[size:]
+
+    def finish(self) -> None:
+        for writer, _ in self._packs:
+            writer.finish()
+
+    def close(self) -> None:
+        for writer, _ in self._packs:
+            writer.close()
 
 
 class Refuge:
@@ -51,11 +80,11 @@ class Refuge:
         self._core, self._origin, self._keys, self._relay = core, origin, keys, relay
         self._state = state
         self._pool = DaemonPool(_THREADS, "tidegraph-refuge")
+        self._checkers = DaemonPool(2, "tidegraph-refuge-checks")  # so that no write waits for them
         self._graph_of = {x: g.id for g in core.graphs.values() for x in g.copies.sheltered}
         self._readers: dict[int, Reader] = {}  # by pack
-        self._turns: defaultdict[int, asyncio.Semaphore] = defaultdict(
-            partial(asyncio.Semaphore, _PACKS_PER_WORKER)
-        )
+        self._waiting: dict[int, deque[KeepPack]] = {}  # by worker
+        self._serving: Counter[int] = Counter()
         self._errands: set[asyncio.Task[None]] = set()
         self._has_complained = False
 
@@ -90,49 +119,86 @@ class Refuge:
     def keep(self, worker: Party, request: KeepPack) -> None:
         if len(request.assignments) != len(request.sizes) or min(request.sizes, default=0) <= 0:
             raise ProtocolError("a malformed pack")
+        if request.unless:
+            self._start(self._check(worker, request))
+        else:
+            self._queue(worker, request)
 
-        async def answer() -> None:
-            kept = []
-            try:
-                async with self._turns[worker.id]:
-                    kept = await self._write(worker.id, request)
-            except OSError as error:
-                if not self._has_complained:
-                    logger.error("cannot save what a draining worker holds: %s", error)
-                self._has_complained = True
-            worker.send([PackKept(request.pack, kept)])
-            if len(self._errands) == 1:
-                self._turns.clear()
+    async def _check(self, worker: Party, request: KeepPack) -> None:
+        graph, earlier = request.graph, request.unless
 
-        self._start(answer())
+        def is_whole() -> bool:
+            reader = Reader(self._path(graph, earlier), self._keys, self._origin, graph)
+            return bool(reader.check())
 
-    async def _write(self, worker: int, request: KeepPack) -> list[int]:
-        graph, pack = request.graph, request.pack
-        g = self._core.graphs.get(graph)
-        if g is None or pack not in g.copies.saving or pack not in g.copies.sheltered:
-            return []
-        path, self._graph_of[pack] = self._path(graph, pack), graph
-        names, sizes = (np.array(x, "<i8").tobytes() for x in (request.assignments, request.sizes))
-        writer, missing = Writer(path, self._keys[0], self._origin, graph, names, sizes), set[int]()
+        with contextlib.suppress(OSError):
+            if self._graph_of.get(earlier) == graph and await self._checkers.run(is_whole):
+                worker.send([PackKept(request.pack, [], needless=True)])
+                return
+        self._queue(worker, request)
+
+    def _queue(self, worker: Party, request: KeepPack) -> None:
+        self._waiting.setdefault(worker.id, deque()).append(request)
+        if self._serving[worker.id] < _BATCHES_PER_WORKER:
+            self._serving[worker.id] += 1
+            self._start(self._serve(worker))
+
+    async def _serve(self, worker: Party) -> None:
+        while waiting := self._waiting.get(worker.id):
+            batch, answers, size = list[KeepPack](), list[PackKept](), 0
+            while waiting and len(batch) < _PACKS_PER_BATCH:
+                if batch and size + sum(waiting[0].sizes) > PIECE_BYTES:
+                    break
+                request = waiting.popleft()
+                if is_needed := views.needs_refuge(self._core, request.graph, request.pack):
+                    batch.append(request)
+                    size += sum(request.sizes)
+                else:
+                    answers.append(PackKept(request.pack, [], needless=is_needed is not None))
+            kept = await self._write(worker.id, batch) if batch else set()
+            answers += [
+                PackKept(x.pack, [*filter(kept.__contains__, x.assignments)]) for x in batch
+            ]
+            worker.send([*answers])
+        self._waiting.pop(worker.id, None)
+        self._serving -= Counter([worker.id])
+
+    async def _write(self, worker: int, batch: list[KeepPack]) -> set[int]:
+        """Small packs share their trips to the worker and to the disk. Gives what they have."""
+        assert self._state is not None
+        self._graph_of.update((x.pack, x.graph) for x in batch)
+        names = [name for x in batch for name in x.assignments]
+        sizes, missing = [size for x in batch for size in x.sizes], set[int]()
+        files = _Files([(self._writer(x), sum(x.sizes)) for x in batch])
         try:
-            await self._pool.run(partial(check_room, path.parent, sum(request.sizes)))
-            await self._pool.run(writer.open)
-            async for data in self._pieces(worker, request, missing):
-                await self._pool.run(partial(writer.add, data))
-            await self._pool.run(writer.finish)
+            await self._pool.run(partial(files.open, self._state))
+            async for data in self._pieces(worker, names, sizes, missing):
+                await self._pool.run(partial(files.add, data))
+            await self._pool.run(files.finish)
         except ConnectionError:
-            return []
+            return set()
+        except OSError as error:
+            if not self._has_complained:
+                logger.error("cannot save what a draining worker holds: %s", error)
+            self._has_complained = True
+            return set()
         finally:
-            self._pool.run(writer.close)
-            if pack not in self._graph_of:  # it was deleted meanwhile
-                self._pool.run(partial(_unlink, path))
-        return [name for name in request.assignments if name not in missing]
+            self._pool.run(files.close)
+            for x in batch:
+                if x.pack not in self._graph_of:  # it was deleted meanwhile
+                    self._pool.run(partial(_unlink, self._path(x.graph, x.pack)))
+        return set(names) - missing
+
+    def _writer(self, request: KeepPack) -> Writer:
+        names, sizes = (np.array(x, "<i8").tobytes() for x in (request.assignments, request.sizes))
+        path = self._path(request.graph, request.pack)
+        return Writer(path, self._keys[0], self._origin, request.graph, names, sizes)
 
     async def _pieces(
-        self, worker: int, request: KeepPack, missing: set[int]
+        self, worker: int, names: list[int], sizes: list[int], missing: set[int]
     ) -> AsyncIterator[bytes]:
         """The values end to end. Zeros stand for one that has been released, and is ``missing``."""
-        names, sizes, index, offset = request.assignments, request.sizes, 0, 0
+        index = offset = 0
         while index < len(names):
             pull = RelayPull(0, worker, names[index : index + _VALUES_PER_PULL], offset)
             if (piece := await self._relay.take(pull)) is None or not piece.sizes:

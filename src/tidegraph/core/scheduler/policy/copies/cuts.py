@@ -29,7 +29,7 @@ from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.model.plan import Cut
 from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.policy.copies import replication, split_backups, stranding
+from tidegraph.core.scheduler.policy.copies import refuge, replication, split_backups
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.protocol.names import NO_WORKER
 
@@ -135,7 +135,7 @@ def _thin_out(s: Cluster, g: Graph) -> None:
     safe = [cut for cut in cuts.held if cut.safe]
     fallback = _fallback(s, g, safe)
     newest_saved = next((cut for cut in reversed(cuts.held) if not cut.kept), None)
-    room = min(tuning.OLD_CUT_BYTES_PER_SLOT * s.slots, _room(s) // 2) * bool(g.tally.outputs_left)
+    room = g.tally.outputs_left and min(tuning.OLD_CUT_BYTES_PER_SLOT * s.slots, _room(s) // 2)
     staying = []
     for cut in reversed(cuts.held):
         # Numbers with more trailing zeros last longer, so the gaps double with age.
@@ -150,11 +150,11 @@ def _thin_out(s: Cluster, g: Graph) -> None:
             _let_go(s, g, cut)
     cuts.held = staying[::-1]
     if g.copies.packs and len(staying) < before:
-        tasks = np.concatenate([replication.irreplaceable(g), *(view(x.tasks) for x in staying)])
+        tasks = np.concatenate([commands.irreplaceable(g), *(view(x.tasks) for x in staying)])
         if cuts.stored:
             tasks = np.concatenate((tasks, view(g.outputs)))
         wanted = set(np.unique(view(g.copies.saved)[tasks]).tolist())
-        commands.delete_packs(s, g, wanted | stranding.packs_in_need(g))
+        commands.delete_packs(s, g, wanted | refuge.packs_in_need(g))
 
 
 def _fallback(s: Cluster, g: Graph, safe: list[Cut]) -> Cut | None:

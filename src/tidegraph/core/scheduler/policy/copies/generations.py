@@ -41,7 +41,7 @@ def reconsider(s: Cluster, g: Graph) -> None:
         _on_stored(s, g)
     if g.cuts.superseded and g.lending.retired:
         if g.copies.packs:
-            wanted = columns.view(g.copies.saved).take(replication.irreplaceable(g))  # by a reader
+            wanted = columns.view(g.copies.saved).take(commands.irreplaceable(g))  # by a reader
             commands.delete_packs(s, g, set(wanted.tolist()))
         g.cuts.superseded = bool(g.copies.packs)  # some may be in use
 

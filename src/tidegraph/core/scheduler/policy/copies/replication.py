@@ -16,10 +16,9 @@ from tidegraph.core.scheduler.tuning import (
     MAX_STRIKES,
     MEMORY_SECONDS,
     SILENT_TICKS,
-    VALUE_BYTES,
 )
 from tidegraph.protocol.control import Status
-from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
+from tidegraph.protocol.names import NO_WORKER
 
 
 def backups(g: Graph, tasks: Ints, confirmed: bool = False) -> Ints:
@@ -27,6 +26,13 @@ def backups(g: Graph, tasks: Ints, confirmed: bool = False) -> Ints:
     first, second = (view(column).take(tasks) for column in g.copies.backups)
     count: Ints = np.add(first > 0, second > 0, dtype=int)
     return count if confirmed else count + (first < 0) + (second < 0)
+
+
+def _staying_backups(s: Cluster, g: Graph, tasks: Ints) -> Ints:
+    count = backups(g, tasks)
+    for column in g.copies.backups if len(s.accepting) < len(s.workers) else ():
+        count -= view(s.leaving).take(abs(view(column).take(tasks)))
+    return count
 
 
 def held(g: Graph, tasks: Ints) -> Ints:
@@ -43,7 +49,7 @@ def by_holder(s: Cluster, g: Graph, tasks: Ints) -> list[tuple[Worker, Ints]]:
 
 def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> None:
     """Bring each of these held values up to ``count`` backups. ``turn`` varies the buddies."""
-    for holder, part in by_holder(s, g, tasks[backups(g, tasks) < count]):
+    for holder, part in by_holder(s, g, tasks[_staying_backups(s, g, tasks) < count]):
         sizes = view(g.size).take(part)
         size, largest = int(sizes.sum()), int(sizes.max())
         refusals = g.copies.refusals
@@ -55,7 +61,7 @@ def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> Non
             if target is not None:
                 commands.back_up(s, g, holder, target, part)
                 s.budget -= 8 + len(part) // 8
-            if not len(part := part[backups(g, part) < count]):
+            if not len(part := part[_staying_backups(s, g, part) < count]):
                 break
 
 
@@ -116,42 +122,19 @@ def place_exposed(s: Cluster, g: Graph) -> None:
     tasks = commands.take_exposed(g)
     if len(s.accepting) < len(s.workers):
         leaving = view(s.leaving).take(view(g.holder).take(tasks)) != 0
-        s.pool.handing_over |= bool(leaving.any())
+        if leaving.any():
+            s.pool.exposed[g.id] = None
         tasks = tasks[~leaving]
-    _place(s, g, tasks)
+    if len(tasks):
+        place(s, g, tasks)
 
 
-def hand_over(s: Cluster) -> None:
-    """Copy what draining workers hold, of all graphs, the most valuable first.
-
-    Notice may be short, and a taker fetches in the order that it was told. First comes what cannot
-    be made again, and then what would take longest to, for its size.
-    """
-    s.pool.handing_over, tiers = False, _by_worth(s)
-    for _, g, tasks in tiers:
-        _place(s, g, tasks)
-    if not s.accepting:
-        stranding.save(s, tiers)
-
-
-def _by_worth(s: Cluster) -> list[stranding.Tier]:
-    tiers = []
-    for g in [g for g in s.graphs.values() if g.running and g.failure is None]:
-        if (tasks := _on_leaving_workers(s, g)) is not None and len(tasks):
-            sizes = view(g.size).take(tasks) + VALUE_BYTES
-            micros = view(g.cuts.lineage).take(tasks) if g.cuts.lineage else g.tally.work
-            ranks = -np.log10(np.maximum(micros, 1) / sizes).astype(int)
-            ranks[np.isin(tasks, irreplaceable(g))] = stranding.IRREPLACEABLE
-            ranks[backups(g, tasks, confirmed=True) > 0] += 50  # these want only a second
-            tiers += [(rank, g, columns.ints(part)) for rank, part in columns.grouped(ranks, tasks)]
-    return sorted(tiers, key=lambda tier: tier[0])
-
-
-def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
+def place(s: Cluster, g: Graph, tasks: Ints) -> None:
     values, turn = held(g, tasks), int(s.now / s.tick_seconds)
     back_up(s, g, values, 1, turn)
     if g.copies.awaited and (lag := _lag_of_takers(s, g, values)):
-        stranding.save_meanwhile(s, g, held(g, columns.ints(sorted(g.copies.awaited))), lag)
+        awaited = held(g, columns.ints(sorted(g.copies.awaited))).tolist()
+        stranding.save_meanwhile(s, g, awaited, lag)
     if len(s.accepting) < len(s.workers):
         _back_up_again(s, g, values, turn)
     tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
@@ -213,10 +196,8 @@ def top_up(s: Cluster, g: Graph) -> None:
         wanted.append(commands.lacking_copies(g))
     if g.copies.saved:
         wanted.append((view(g.state) == RESTORING).nonzero()[0])
-    if wanted:
-        _place(s, g, columns.distinct(np.concatenate(wanted)))
-    if s.settings.storage and (stranded := _on_leaving_workers(s, g)) is not None:
-        _save_stranded(s, g, stranded)
+    if wanted and s.accepting:
+        place(s, g, columns.distinct(np.concatenate(wanted)))
     if s.settings.storage and g.lending.importers and s.now >= g.cuts.publish_at:
         _save_published(s, g)
     if g.copies.backed_up and (s.silent or g.cuts.tripled):
@@ -231,11 +212,13 @@ def _save_published(s: Cluster, g: Graph) -> None:
     if not (outputs := [columns.ints(x.outputs[g.id]) for x in datasets if x]):
         return
     tasks = held(g, columns.distinct(np.concatenate(outputs)))
-    tasks = tasks[view(g.copies.saved).take(tasks) == 0] if g.copies.saved else tasks
-    for holder, part in [] if g.copies.saving or not len(tasks) else by_holder(s, g, tasks):
-        if not s.leaving[holder.id]:
-            commands.save(s, g, holder, part)
-            g.cuts.publish_at = s.now + s.settings.lease
+    if g.copies.saved:
+        stored = [pack for pack in g.copies.packs if commands.is_on_storage(s, g, pack)]
+        tasks = tasks[~np.isin(view(g.copies.saved).take(tasks), stored)]
+    tasks = tasks[commands.are_sound(s, view(g.holder).take(tasks))]
+    if len(tasks) and not g.copies.saving:
+        stranding.check_or_store(s, g, tasks.tolist())
+        g.cuts.publish_at = s.now + s.settings.lease
 
 
 def _outlast_silences(s: Cluster, g: Graph) -> None:
@@ -248,7 +231,7 @@ def _outlast_silences(s: Cluster, g: Graph) -> None:
         if not (first[task] and second[task]):
             g.cuts.tripled.remove(task)
     silent = [x for x in s.silent if s.workers[x].silent_ticks > SILENT_TICKS and x in g.loads]
-    tasks = held(g, irreplaceable(g)) if silent else columns.ints([])
+    tasks = held(g, commands.irreplaceable(g)) if silent else columns.ints([])
     tasks = tasks[g.want_backups(tasks)]
     trios = [view(column).take(tasks) for column in (g.holder, first, second)]
     for task in tasks[np.isin(np.abs(trios), silent).sum(axis=0) == 2].tolist():
@@ -263,30 +246,6 @@ def _outlast_silences(s: Cluster, g: Graph) -> None:
             commands.rely_on_backup(s, g, task, first[task] + second[task])
         _copy_where_there_is_room(s, g, tasks, only_afar=False)
         g.cuts.tripled.update(tasks.tolist())
-
-
-def tend_drains(s: Cluster) -> None:
-    """For when ``top_up`` would come too late: a drain's grace does not grow with the lease.
-
-    While workers are returning to a restarted scheduler, it only has values saved.
-    """
-    if not s.is_on_hold:
-        hand_over(s)
-    elif not (s.accepting or s.settings.storage):
-        stranding.save(s, _by_worth(s))
-    for g in [g for g in s.graphs.values() if g.running and g.failure is None]:
-        if s.returning and s.settings.storage:
-            commands.rely_on_leavers(s, g, irreplaceable(g))
-        if s.settings.storage and (tasks := _on_leaving_workers(s, g)) is not None:
-            _save_stranded(s, g, tasks)
-
-
-def _on_leaving_workers(s: Cluster, g: Graph) -> Ints | None:
-    if len(s.accepting) < len(s.workers) and any(map(s.leaving.__getitem__, g.loads)):
-        tasks = (view(g.state) == DONE).nonzero()[0]
-        found: Ints = tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0]
-        return found
-    return None
 
 
 def _layout(s: Cluster, g: Graph) -> tuple[int, ...]:
@@ -314,7 +273,7 @@ def _spread_over_machines(s: Cluster, g: Graph) -> None:
     Only to where there is ample room: a worker that fills up loses its second copies.
     """
     hosts = view(s.pool.hosts)
-    tasks = held(g, irreplaceable(g)) if hosts.max() > 1 else columns.ints([])
+    tasks = held(g, commands.irreplaceable(g)) if hosts.max() > 1 else columns.ints([])
     tasks = tasks[g.want_backups(tasks)]
     home = hosts.take(view(g.holder).take(tasks), mode="clip")
     first, second = (view(column).take(tasks) for column in g.copies.backups)
@@ -333,35 +292,3 @@ def _spread_over_machines(s: Cluster, g: Graph) -> None:
                 commands.drop_third_copy(s, g, task, worker)
     if not (len(lone) or (first < 0).any() or (second < 0).any()):
         g.cuts.spread = _layout(s, g)
-
-
-def irreplaceable(g: Graph) -> Ints:
-    """The values that are kept because a second run is forbidden, or may fail the graph."""
-    outputs = view(g.outputs) if g.submit.persist else columns.ints([])
-    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]
-    return columns.distinct(np.concatenate((outputs, columns.ints(g.copies.pinned))))
-
-
-def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
-    """These are on draining workers. Storage takes those that no sound worker has yet.
-
-    If only one worker is staying, it takes them all, in place of a second copy. If none is, it also
-    takes the rest of a graph whose ``at_most_once`` tasks may have destroyed what those came from.
-    """
-    first = np.intersect1d(tasks, irreplaceable(g))
-    _save_unless_copied(s, g, held(g, first))
-    if g.any_flags & AT_MOST_ONCE and not s.accepting:
-        _save_unless_copied(s, g, held(g, np.setdiff1d(tasks, first)))
-
-
-def _save_unless_copied(s: Cluster, g: Graph, tasks: Ints) -> None:
-    for column in g.copies.backups if len(s.accepting) > 1 else ():
-        heirs = np.maximum(view(column).take(tasks), NO_WORKER)
-        unsound = (view(s.leaving).take(heirs) != 0) | (view(s.responsive).take(heirs) == 0)
-        tasks = tasks[(heirs == NO_WORKER) | unsound]
-    under_way = [task for _, part, _ in g.copies.saving.values() for task in part]
-    for holder, part in by_holder(s, g, tasks[~np.isin(tasks, under_way)]):
-        packs = view(g.copies.saved).take(part) if g.copies.saved else np.zeros_like(part)
-        for pack, group in columns.grouped(packs, part):
-            if not commands.is_fresh(s, g, pack, holder.id):
-                commands.save(s, g, holder, columns.ints(group), unless=pack)

@@ -1,88 +1,103 @@
-"""Saving values that no other worker is there to take, in a drain, or will take in good time.
+"""Saving values that no other worker has taken in a drain, or will take in good time.
 
-It goes to storage, or else to the *refuge*, which is a limited part of the scheduler's own disk.
-Half of that is left for values that cannot be made again, since those may be stranded later.
+They go to storage, and else to the ``refuge``. An irreplaceable value is safe only once a worker
+that stays has confirmed it, or a pack with it has been written or read since its drain began. Until
+then every place is tried, whatever the others have been asked to do.
 """
 
+from collections import defaultdict
 from typing import Final
 
-import numpy as np
-
-from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
-from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import NEVER
+from tidegraph.core.scheduler.policy.copies import refuge
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import SAVING_RATE
+from tidegraph.core.scheduler.tuning import REFUGE_SECONDS, SAVING_RATE
 
-Tier = tuple[int, Graph, Ints]
-"""Values of one rank. The lower that is, the more they are worth."""
-
+# The ranks of values that may not come again. All others are above these.
 IRREPLACEABLE: Final = -100
-_PRECIOUS: Final = IRREPLACEABLE + 50  # the rank of such a value once it has a backup
-_PACK_BYTES: Final = 64 << 20  # one that is unfinished when the grace ends saves nothing
+PACKED: Final = -90  # and in an earlier pack, which is to be checked
+UNREPEATABLE: Final = -80  # an ``at_most_once`` task may have destroyed what it came from
+COPIED: Final = -50  # irreplaceable, and on one worker that stays
 
 
-def packs_in_need(g: Graph) -> set[int]:
-    """Those with a value that is wanted for more than a cut's sake."""
-    is_needed = view(g.needed) > view(g.copies.kept)
-    return set(np.unique(view(g.copies.saved)[is_needed]).tolist())
-
-
-def save(s: Cluster, tiers: list[Tier]) -> None:
-    if not (tiers and (s.settings.storage or s.settings.refuge)):
-        return
-    room, has_purged = _room(s), False
-    for rank, g, tasks in tiers:
-        if (is_precious := rank <= _PRECIOUS) and s.settings.storage:
-            continue  # ``replication`` sees to those, whoever is staying
-        if not len(tasks := _unsaved(s, g, tasks, is_precious)):
-            continue
-        sizes, spare = view(g.size).take(tasks), 0 if is_precious else s.settings.refuge // 2
-        if sizes.sum() > room - spare and not has_purged:
-            for x in s.graphs.values():
-                if x.copies.sheltered and x.failure is None:
-                    commands.delete_packs(s, x, packs_in_need(x))
-            room, has_purged = _room(s), True
-        order = sizes.argsort(kind="stable")
-        tasks = np.sort(tasks[order[sizes[order].cumsum() <= room - spare]])
-        room -= int(view(g.size).take(tasks).sum())
-        _save_in_packs(s, g, tasks)
-
-
-def save_meanwhile(s: Cluster, g: Graph, awaited: Ints, lag: float) -> None:
-    """Their copies will be so many seconds late. A pack ends the wait too, if it can be sooner."""
-    is_waited_for = g.submit.separate or not (g.tally.outputs_left or g.submit.keep_seconds)
-    if is_waited_for and (s.settings.storage or s.settings.refuge):
-        late = [w.id for w in s.workers.values() if w.lag]
-        tasks = _unsaved(s, g, awaited[~np.isin(view(g.holder).take(awaited), late)], False)
-        room = min(_room(s) - s.settings.refuge // 2, 1e6 * lag * SAVING_RATE)
-        if view(g.size).take(tasks).sum() <= room:
-            _save_in_packs(s, g, tasks)
-
-
-def _room(s: Cluster) -> float:
+def save(s: Cluster, g: Graph, tasks: list[int], rank: int) -> bool:
+    """For values on draining workers. False if some that matter have a place left to try."""
+    if g.shelf.saved or (rank == COPIED and len(s.accepting) > 1):
+        return True
+    if rank > COPIED:
+        if not s.accepting:
+            _save_once(s, g, _unsaved(s, g, tasks))
+        return True
+    tasks = [x for x in tasks if not commands.is_fresh(s, g, g.pack_of(x), g.holder[x])]
     if s.settings.storage:
-        return NEVER
-    return s.settings.refuge - sum([sum(g.copies.sheltered.values()) for g in s.graphs.values()])
+        _order(s, g, _unordered(s, g, tasks, sheltered=False), sheltered=False)
+    if not s.settings.refuge:
+        return True
+    tasks = _unordered(s, g, tasks, sheltered=True)
+    due = [task for task in tasks if _is_due_for_refuge(s, g, task)]
+    known = [task for task in due if g.pack_of(task) in g.copies.sheltered]
+    new = [task for task in due if g.pack_of(task) not in g.copies.sheltered]
+    fitting = refuge.admit(s, g, new, is_last_copy=rank < COPIED)
+    _order(s, g, fitting + known, sheltered=True)
+    return len(fitting) + len(known) == len(tasks)
 
 
-def _unsaved(s: Cluster, g: Graph, tasks: Ints, is_precious: bool) -> Ints:
-    """An earlier drain's pack will do for a value that could be made again."""
-    wanted = view(s.responsive).take(view(g.holder).take(tasks)) != 0
-    wanted &= view(g.needed).take(tasks) > view(g.copies.kept).take(tasks)
-    wanted &= ~np.isin(tasks, [x for _, part, _ in g.copies.saving.values() for x in part])
-    if g.copies.saved and is_precious:
-        wanted &= [not commands.is_fresh(s, g, g.pack_of(x), g.holder[x]) for x in tasks.tolist()]
-    elif g.copies.saved:
-        wanted &= view(g.copies.saved).take(tasks) == 0
-    unsaved: Ints = tasks[wanted & (not g.shelf.saved)]
-    return unsaved
+def save_meanwhile(s: Cluster, g: Graph, awaited: list[int], lag: float) -> None:
+    """Their copies will be so many seconds late. A pack ends the wait too, if it can be sooner."""
+    if g.submit.separate or not (g.tally.outputs_left or g.submit.keep_seconds):
+        tasks = _unsaved(s, g, [task for task in awaited if not s.workers[g.holder[task]].lag])
+        if sum([g.size[task] for task in tasks]) <= 1e6 * lag * SAVING_RATE:
+            _save_once(s, g, tasks, only_whole=True)
 
 
-def _save_in_packs(s: Cluster, g: Graph, tasks: Ints) -> None:
-    for holder, own in columns.grouped(view(g.holder).take(tasks), tasks) if len(tasks) else ():
-        sizes = view(g.size).take(own)
-        for _, part in columns.grouped((sizes.cumsum() - sizes) // _PACK_BYTES, columns.ints(own)):
-            commands.save(s, g, s.workers[holder], columns.ints(part))
+def check_or_store(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    """Put these on storage, unless they prove to be there."""
+    _order(s, g, _unordered(s, g, tasks, sheltered=False), sheltered=False)
+
+
+def _is_due_for_refuge(s: Cluster, g: Graph, task: int) -> bool:
+    """It is small, and is reached through the scheduler. So other places have a head start."""
+    holder = s.workers[g.holder[task]]
+    if s.now >= holder.leaving_since + REFUGE_SECONDS:
+        return True
+    is_coming = any(commands.is_sound(s, -column[task]) for column in g.copies.backups)
+    if is_coming and task not in g.copies.refusals:
+        return False
+    return not s.settings.storage or bool(g.copies.failed_saves.get(holder.id))
+
+
+def _unsaved(s: Cluster, g: Graph, tasks: list[int]) -> list[int]:
+    """An earlier pack will do unchecked, since these can be remade or are about to be copied."""
+    tasks = [x for x in tasks if g.needed[x] > g.copies.kept[x] and not g.pack_of(x)]
+    return _unordered(s, g, tasks, sheltered=not s.settings.storage)
+
+
+def _save_once(s: Cluster, g: Graph, tasks: list[int], only_whole: bool = False) -> None:
+    if s.settings.storage:
+        _order(s, g, tasks, sheltered=False)
+    elif s.settings.refuge:
+        fitting = refuge.admit_spare(s, g, tasks)
+        if len(fitting) == len(tasks) or not only_whole:
+            _order(s, g, fitting, sheltered=True)
+
+
+def _unordered(s: Cluster, g: Graph, tasks: list[int], *, sheltered: bool) -> list[int]:
+    """Those whose holders answer, and that no such worker is yet saving in that place."""
+    under_way = {
+        task
+        for pack, (worker, part, _) in g.copies.saving.items()
+        if s.responsive[worker] and (pack in g.copies.sheltered) == sheltered
+        for task in part
+    }
+    return [task for task in tasks if task not in under_way and s.responsive[g.holder[task]]]
+
+
+def _order(s: Cluster, g: Graph, tasks: list[int], *, sheltered: bool) -> None:
+    """Nothing is written twice to one place: a pack that it has there is only checked."""
+    groups: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
+    for task in sorted(tasks):
+        pack = g.pack_of(task)
+        groups[pack * ((pack in g.copies.sheltered) == sheltered), g.holder[task]].append(task)
+    for (earlier, holder), own in sorted(groups.items()):
+        commands.save_in_packs(s, g, s.workers[holder], own, earlier, sheltered=sheltered)

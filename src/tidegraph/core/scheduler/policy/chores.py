@@ -1,0 +1,62 @@
+"""What policy does for each graph once a tick.
+
+Thousands of graphs may only keep results. While the workers stay as they are, those take turns, a
+few in each tick. A tick's chores go on over several steps if they are many.
+"""
+
+from itertools import islice
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.policy.copies import cuts, early_copies, generations, replication
+from tidegraph.core.scheduler.policy.placement import environments, retention
+from tidegraph.core.scheduler.tuning import GRAPHS_PER_SLICE
+
+
+def begin_round(s: Cluster) -> None:
+    pool = s.pool
+    graphs = [g for g in s.graphs.values() if g.running and g.failure is None]
+    pool.ticks += 1
+    turns = 1 + len(graphs) // GRAPHS_PER_SLICE
+    pool.chores.update(
+        (g.id, None)
+        for number, g in enumerate(graphs, pool.ticks)
+        if not (number % turns and _is_at_rest(s, g))
+    )
+    go_on(s)
+
+
+def go_on(s: Cluster) -> None:
+    for name in list(islice(s.pool.chores, GRAPHS_PER_SLICE)):
+        del s.pool.chores[name]
+        if (g := s.graphs.get(name)) and g.failure is None:
+            _tend(s, g)
+
+
+def note_news(g: Graph) -> None:
+    """Its sources may have been published, or let go."""
+    g.cuts.tended_at = g.cuts.handed_at = -1
+    for source in g.lending.sources.values():
+        source.cuts.tended_at = -1
+
+
+def _is_at_rest(s: Cluster, g: Graph) -> bool:
+    if g.cuts.tended_at != s.roster:
+        return False
+    if not s.accepting:  # no task can start, and no copy be made
+        return True
+    is_copying = s.silent or (g.copies.short and len(s.accepting) > 1) or g.cuts.tripled
+    return not (g.tally.outputs_left or is_copying or g.cuts.storing)
+
+
+def _tend(s: Cluster, g: Graph) -> None:
+    g.cuts.tended_at = s.roster
+    environments.reconsider(s, g)
+    replication.top_up(s, g)
+    cuts.tick(s, g)
+    if g.cuts.storing or g.cuts.superseded:
+        generations.reconsider(s, g)
+    if g.cuts.guarding:
+        early_copies.reconsider(s, g)
+    if g.queues.retained:
+        retention.trim(s, g)
