@@ -237,7 +237,8 @@ class SchedulerCore(Cluster):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
             membership.broadcast_deaths(self)
-        draining = self._is_time_for_drains()
+        if draining := self._is_time_for_drains():
+            membership.ping_leavers(self)
         if self.is_on_hold:
             if draining:  # that starts nothing, and cannot wait for the others
                 policy.tend_drains(self)

@@ -66,7 +66,8 @@ from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
 from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 
-_FRESH_LEASE: Final = 0.7  # the least that is left of one that is being renewed
+# A lease that is being renewed has lost no more than this share, nor in a drain so many seconds.
+_RENEWAL_SHARE, _RENEWAL_SECONDS = 0.3, 4.5
 LAST_SAVE_SECONDS: Final = 3.0  # after the grace
 _TICK_SECONDS: Final = 0.2
 
@@ -106,7 +107,8 @@ class Incarnation:
         assert dialer.cluster is not None
         self.epoch, self.worker = welcome.origin, welcome.id  # which outlast a restart
         self.bytes_sent = self._bytes_relayed = 0
-        self.draining = False
+        self._draining_since = math.inf
+        self._is_answered = False  # a scheduler has spoken since then
         self._limit = limit = config.memory_limit
         self._dialer = dialer
         self._finished = finished
@@ -239,6 +241,10 @@ class Incarnation:
         return self._executors.hopeless
 
     @property
+    def draining(self) -> bool:
+        return self._draining_since < math.inf
+
+    @property
     def grace_left(self) -> float:
         return max(0.0, self._core.core.exit_at - clock())
 
@@ -273,7 +279,7 @@ class Incarnation:
 
     def notice(self, grace: float) -> None:
         """SIGTERM has come."""
-        self.draining = True
+        self._draining_since = min(self._draining_since, clock())
         self._executors.notice()
         self.post(io.DrainRequested(grace))
 
@@ -313,6 +319,7 @@ class Incarnation:
             elif type(message) not in _NOTED or self._note(message):
                 for_core.append(message)
         if for_core:
+            self._is_answered |= self.draining
             self.post(io.FromScheduler(for_core))
 
     def _note(self, message: wire.SchedulerToWorker) -> bool:
@@ -370,7 +377,7 @@ class Incarnation:
             case wire.ProfileWanted():
                 self._start(self._profile(message.graph))
             case control.Drain():
-                self.draining = True
+                self._draining_since = min(self._draining_since, clock())
         return isinstance(message, control.Replicate | control.DropGraph | control.Drain)
 
     def _step(self) -> None:
@@ -583,8 +590,11 @@ class Incarnation:
     def _must_bequeath(self) -> bool:
         """A scheduler renews no lease while it cannot record what it hears."""
         core = self._core.core
-        is_renewed = core.lease_until > clock() + _FRESH_LEASE * core.settings.lease
-        return self.draining and self._has_heir() and not (is_renewed and self._dialer.connected)
+        now, heard = clock(), core.lease_until - core.settings.lease
+        is_renewed = now < heard + _RENEWAL_SHARE * core.settings.lease and self._dialer.connected
+        is_renewed &= now < max(heard, self._draining_since) + _RENEWAL_SECONDS
+        is_renewed &= not core.exited or self._is_answered
+        return self.draining and self._has_heir() and not is_renewed
 
     def _has_heir(self) -> bool:
         return self._durable and self._has_storage

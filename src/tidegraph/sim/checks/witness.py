@@ -518,7 +518,8 @@ class Witness:
         self.judge_ending(job)
 
     def judge_ending(self, job: Job) -> None:
-        tickets = (x for ledger in self._scheduler.ledgers.values() for x in ledger.tickets)
+        ledgers, living = self._scheduler.ledgers, self._scheduler.core.workers
+        tickets = (x for worker in ledgers.keys() & living for x in ledgers[worker].tickets)
         is_early = job.graph in map(self._replacing.get, tickets)
         check(not is_early, "a graph ends while a run that was replaced may go on:", job.plan)
 

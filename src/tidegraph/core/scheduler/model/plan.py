@@ -289,6 +289,7 @@ class Pool:
     handing: dict[int, None] = field(default_factory=dict)  # and are yet to be looked at
     has_purged: bool = False  # in this round; see ``policy.copies.refuge``
     has_evicted: bool = False
+    restoring: dict[int, int] = field(default_factory=dict)  # bytes, by worker, since the last tick
     chores: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.chores``
     ticks: int = 0
     held_back: bool = False  # in this step, a worker was refused a task that it may get later

@@ -16,7 +16,7 @@ from tidegraph.core.scheduler.tuning import GRAPHS_PER_SLICE
 def begin_round(s: Cluster) -> None:
     pool = s.pool
     graphs = [g for g in s.graphs.values() if g.running and g.failure is None]
-    pool.ticks += 1
+    pool.ticks, pool.restoring = pool.ticks + 1, {}
     turns = 1 + len(graphs) // GRAPHS_PER_SLICE
     pool.chores.update(
         (g.id, None)

@@ -9,7 +9,12 @@ from typing import Final
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.safety import doubling, repair, rollback, stopping
-from tidegraph.core.scheduler.tuning import ABSENCE_TICKS, SILENT_TICKS, TICKS_PER_LEASE
+from tidegraph.core.scheduler.tuning import (
+    ABSENCE_TICKS,
+    DRAIN_SECONDS,
+    SILENT_TICKS,
+    TICKS_PER_LEASE,
+)
 from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
 from tidegraph.protocol.views import DeathView
@@ -189,6 +194,13 @@ def broadcast_deaths(s: Cluster) -> None:
     for w in s.workers.values():
         if w.peers_known >= oldest:
             s.outbox(w.id).append(gone)
+
+
+def ping_leavers(s: Cluster) -> None:
+    """Between ticks that are far apart. One that hears nothing saves its values unasked."""
+    for w in s.workers.values() if s.tick_seconds > DRAIN_SECONDS else ():
+        if s.leaving[w.id] and not w.silent_ticks:
+            s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))
 
 
 def tick(s: Cluster) -> None:

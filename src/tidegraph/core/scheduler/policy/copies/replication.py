@@ -6,7 +6,7 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import NEVER, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.policy.copies import stranding
 from tidegraph.core.scheduler.policy.placement import affinity
@@ -157,7 +157,21 @@ def _reader(s: Cluster, g: Graph, task: int, workers: list[Worker]) -> int:
     """Who is to restore a value. After a failure each in turn, since one may lack the storage."""
     tries = g.attempts.bounces.get((task, -g.copies.saved[task]), 0)
     spread = workers[(task * len(workers) // len(g.state) + tries) % len(workers)].id
-    return spread if tries else affinity.planned(s, g, task) or spread
+    if tries:
+        return spread
+    reader, size = s.workers[affinity.planned(s, g, task) or spread], g.size[task]
+    if _room(s, reader) < size:
+        others = (workers[(task + step) % len(workers)] for step in range(len(workers)))
+        reader = next((w for w in others if size <= min(_room(s, w), w.memory_limit)), reader)
+    s.pool.restoring[reader.id] = s.pool.restoring.get(reader.id, 0) + size
+    return reader.id
+
+
+def _room(s: Cluster, w: Worker) -> float:
+    """What it can hold, and still run tasks."""
+    if w.disk < 0:
+        return NEVER
+    return w.memory_limit // 2 - w.memory + w.disk - s.pool.restoring.get(w.id, 0)
 
 
 def _restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
