@@ -434,6 +434,12 @@ class KeepPack(Record):
     unless: int = 0
 
 
+class StorageProblem(Record):
+    """Why a worker cannot use the storage for checkpoints, or nothing if it can again."""
+
+    reason: str
+
+
 class PackKept(Record):
     """These are on the scheduler's disk. A worker pulls them from the pack's negation."""
 
@@ -724,6 +730,7 @@ WorkerToScheduler = (
     | FileNews
     | Unwatched
     | KeepPack
+    | StorageProblem
     | SetAside
     | Look
     | Draw

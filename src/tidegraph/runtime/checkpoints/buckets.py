@@ -81,6 +81,8 @@ class Bucket:
     def mark(self) -> None:
         self.ask("pipe_file", "in-use", b"")
 
+    try_out = mark
+
     def names(self) -> list[str]:
         try:
             return [posixpath.basename(x.rstrip("/")) for x in self.ask("ls", "", detail=False)]

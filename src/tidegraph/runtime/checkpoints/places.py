@@ -30,6 +30,9 @@ class Place(Protocol):
 
     def address(self, name: PackName) -> str: ...
 
+    def try_out(self) -> None:
+        """Raise if no pack could be written."""
+
     def create(
         self, name: PackName, key: bytes, progress: Progress
     ) -> AbstractContextManager[Sink]:
@@ -66,6 +69,10 @@ class SharedFolder:
 
     def address(self, name: PackName) -> str:
         return str(name.path(self._root))
+
+    def try_out(self) -> None:
+        if not os.access(self._root, os.W_OK | os.X_OK):
+            raise OSError(f"{self._root} is missing or read-only")
 
     @contextlib.contextmanager
     def create(self, name: PackName, key: bytes, progress: Progress) -> Iterator[Sink]:

@@ -439,7 +439,7 @@ class Driver:
             unwatched=self.members.unwatched(),
             lacking=self._context.mounts.sentences(),
             multiplexer_pid=self._multiplexer.pid,
-            checkpoint_error=self._keeper.problem if self._keeper else self.checkpoint_error,
+            checkpoint_error=self._storage_error(),
             dashboard=self.dashboard,
             dashboard_certificate=self.dashboard_certificate,
             origin=self.origin,
@@ -453,6 +453,13 @@ class Driver:
             data = self.graphs.get(graph.graph)
             graph.name = shown_name(data.description) if data and data.description else ""
         return StatusReport(cluster, process)
+
+    def _storage_error(self) -> str:
+        own = self._keeper.problem if self._keeper else self.checkpoint_error
+        if own or not (unable := [x for x in self.members.workers.values() if x.storage_problem]):
+            return own
+        others = f" and {len(unable) - 1} more" * (len(unable) > 1)
+        return f"worker {unable[0].id}{others} cannot use it: {unable[0].storage_problem}"
 
     def _state_error(self) -> str:
         if (state := self.state).stands_still():

@@ -40,6 +40,7 @@ from tidegraph.protocol.names import (
     client_of,
 )
 from tidegraph.protocol.scheduler_io import WakeAt
+from tidegraph.runtime.checkpoints import reach
 from tidegraph.runtime.checkpoints.buckets import Bucket
 from tidegraph.runtime.checkpoints.drain_packs import first_pack_of
 from tidegraph.runtime.checkpoints.places import Place, SharedFolder
@@ -192,6 +193,8 @@ class Incarnation:
         self._packs = PackTransfers(_place_in(welcome), self.epoch, store.pool, welcome.lease, keys)
         self._has_storage = bool(welcome.checkpoint_dir or welcome.checkpoint_bucket)
         self._refuge = RefugeRequests(self._send)
+        self._trying: asyncio.Task[None] | None = None
+        self._watch_storage()
         means = itertools.count(first_pack_of(self.worker)), self._packs, dialer
         self._bequeather = Bequeather(*means, self._kept, store.pieces_of, self._must_bequeath)
         # These are saved even if a scheduler answers, since it may not take them back in time.
@@ -259,6 +262,7 @@ class Incarnation:
             self._direct.ticket, self._packs.keys = cluster.worker_ticket(), cluster.seals.packs
         self._packs.place = _place_in(welcome)
         self._has_storage = bool(welcome.checkpoint_dir or welcome.checkpoint_bucket)
+        self._watch_storage()
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         self._mounts = wire.Mounts({})
@@ -292,10 +296,17 @@ class Incarnation:
         may_be_lent = known is not None and known.borrows and not known.includes(value)
         return UNKNOWN_CLIENT if graph is None or may_be_lent else client_of(graph)
 
-    def _start(self, errand: Coroutine[Any, Any, None]) -> None:
+    def _watch_storage(self) -> None:
+        if self._trying is not None:
+            self._trying.cancel()
+        if self._has_storage:
+            self._trying = self._start(reach.watch(self._packs.place, self._send))
+
+    def _start(self, errand: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(errand)
         self._errands.add(task)
         task.add_done_callback(self._errands.discard)
+        return task
 
     # Stimuli.
 

@@ -63,6 +63,7 @@ from tidegraph.protocol.wire import (
     RelayPiece,
     RelayPull,
     RelayRefused,
+    StorageProblem,
     Unconfined,
     Uploaded,
     Welcome,
@@ -127,6 +128,7 @@ class WorkerSession(Party):
         self._remove = remove
         self.hello = hello
         self.unwatched = ""  # as in ``Unwatched``
+        self.storage_problem = ""
         self.gaps: list[str] = []  # in its tasks' confinement
         self.counters: dict[str, int] = {}
         self._dismissed = self._is_leaving = self._has_drained = False
@@ -236,6 +238,8 @@ class WorkerSession(Party):
                 self._context.inbox.post(partial(self._refuse_pull, missing_piece(message)))
             case PullBlob():
                 self.pull(message)
+            case StorageProblem():
+                self.storage_problem = message.reason[:1000]
             case KeepPack():
                 self._context.refuge.keep(self, message)
             case RelayPull() if message.holder < 0:
