@@ -276,7 +276,7 @@ def test_other_contents_are_an_error_only_if_another_has_read_the_first(
 
 
 @pytest.mark.parametrize("is_read", [False, True])
-def test_so_is_a_result_that_does_not_come_again(client, tmp_path, stage, is_read):
+def test_a_result_that_does_not_come_again_stays_and_is_named(client, tmp_path, stage, is_read):
     def read():
         time.sleep(0.05)  # for the file system's clock
         first.extend(tmp_path.iterdir())
@@ -286,8 +286,7 @@ def test_so_is_a_result_that_does_not_come_again(client, tmp_path, stage, is_rea
     first, step = [], stage.step
     future = client.submit(lambda: ((tmp_path / os.urandom(8).hex()).write_text("1"), step()))
     error = stage.play(future, read)
-    assert f"taken {first[0]} as an" in str(error) if is_read else not error
-    assert first[0].exists() == is_read
+    assert f"{first[0]} may be missing" in str(error) and first[0].exists()
 
 
 def draws(path):
@@ -353,8 +352,11 @@ def test_a_tasks_own_reads_neither_hide_nor_pass_for_anothers(client, tmp_path, 
     assert not error if reader == "nobody" else f"taken {path} as an" in str(error)
 
 
+@pytest.mark.parametrize("is_read", [False, True])
 @pytest.mark.parametrize("has_header", [False, True])
-def test_a_log_with_times_may_be_read_as_it_grows(client, tmp_path, stage, has_header):
+def test_a_log_with_times_may_differ_unless_it_was_read(
+    client, tmp_path, stage, has_header, is_read
+):
     def work():
         if has_header and not log.exists():
             log.write_text("time")
@@ -366,20 +368,21 @@ def test_a_log_with_times_may_be_read_as_it_grows(client, tmp_path, stage, has_h
 
     log, step = tmp_path / "log", stage.step
     future = client.submit(work)
-    assert stage.play(future, lambda: (time.sleep(0.05), log.read_text(), stage.kill())) is None
-    assert log.read_text().count("\n") == 1 + has_header
+    error = stage.play(
+        future, lambda: (time.sleep(0.05), is_read and log.read_text(), stage.kill())
+    )
+    assert f"taken {log} as an" in str(error) if is_read else error is None
+    assert is_read or log.read_text().count("\n") == 1 + has_header
 
 
-def test_a_status_that_is_written_anyway_may_be_read_and_differ(client, tmp_path, stage):
-    path, step, seen = tmp_path / "status", stage.step, []
+@pytest.mark.parametrize("is_read", [False, True])
+def test_so_may_a_status_that_is_written_anyway(client, tmp_path, stage, is_read):
+    path, step = tmp_path / "status", stage.step
     future = client.submit(lambda: (path.write_text(os.urandom(8).hex()), step()))
-
-    def read():
-        time.sleep(0.05)
-        seen.append(path.read_text())
-
-    assert stage.play(future, lambda: (read(), stage.kill()), read) is None
-    assert seen[0] != seen[1] == path.read_text()
+    error = stage.play(
+        future, lambda: (time.sleep(0.05), is_read and path.read_text(), stage.kill())
+    )
+    assert f"taken {path} as an" in str(error) if is_read else error is None
 
 
 @pytest.mark.parametrize("is_old", [False, True])

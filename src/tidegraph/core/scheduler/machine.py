@@ -237,10 +237,13 @@ class SchedulerCore(Cluster):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
             membership.broadcast_deaths(self)
-        draining = self._is_time_for_drains()
+        if draining := self._is_time_for_drains():
+            membership.ping_leavers(self)
         if self.is_on_hold:
             if draining:  # that starts nothing, and cannot wait for the others
                 policy.tend_drains(self)
+            elif self.pool.handing:
+                policy.go_on_with_drains(self)
             lifecycle.settle(self)
             return
         if self.resume_at != -NEVER:
@@ -331,7 +334,7 @@ class SchedulerCore(Cluster):
         deadline = min(deadline, self.tick_at, self.drains_at)
         if self.unrecorded:
             deadline = min(deadline, self.now + PACE_SECONDS)
-        if busy and not is_on_hold:
+        if self.pool.handing or ((busy or self.pool.chores) and not is_on_hold):
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))
         elif deadline != self.wake_at:
