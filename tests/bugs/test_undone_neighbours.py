@@ -16,14 +16,14 @@ import pytest
 import zarr
 
 from tests.bugs.marks import expect, open_bug
-from tests.faults import half_writers
+from tests.faults import conftest, half_writers
 from tests.faults.rig import PATIENCE
 from tests.faults.test_compared_mounts import mounting
 from tests.support.tasks import Gate
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 
-pytestmark = pytest.mark.slow
+pytestmark, rerun = pytest.mark.slow, conftest.rerun
 crash, not_undone = half_writers.crash, half_writers.not_undone
 
 
