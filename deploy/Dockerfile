@@ -1,4 +1,4 @@
-# From the top of the repository: docker build -f deploy/Dockerfile -t tidegraph:0.4.0 .
+# From the top of the repository: docker build -f deploy/Dockerfile -t tidegraph:0.5.0 .
 #
 # Tasks import their libraries on the workers, so use the analysts' version of Python, and add
 # their libraries with --build-arg PACKAGES="...". Run it with `docker run --init`, so that

@@ -38,7 +38,7 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
       containers:
         - name: scheduler
-          image: tidegraph:0.4.0
+          image: tidegraph:0.5.0
           args: [scheduler]
           env: # rather than flags, so that commands run by `kubectl exec` find the cluster too
             - { name: TIDEGRAPH_CLUSTER_FILE, value: /data/cluster.json }

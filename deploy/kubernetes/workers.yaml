@@ -26,7 +26,7 @@ spec:
         fsGroup: 10001
       containers:
         - name: worker
-          image: tidegraph:0.4.0
+          image: tidegraph:0.5.0
           args: [worker]
           env: # the memory limit is the container's
             - { name: TIDEGRAPH_CLUSTER_FILE, value: /credentials/worker.json }

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Final, NamedTuple
 
-VERSION = "0.4.0"
+VERSION = "0.5.0"
 
 PYTHON = "Python {}.{}".format(*sys.version_info)
 """Functions travel as bytecode, which only processes that agree on this can run."""

@@ -29,7 +29,7 @@ from typing import Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 8
+PROTOCOL_VERSION: Final = 9
 
 REMAINS: Final = 1 << 62
 """The pack that stands for what a worker's process has left of its former incarnations."""

@@ -1,7 +1,12 @@
-"""How a state of format 3 or 4 differs from today's, which reads it through these tables.
+"""How a state of format 3, 4 or 5 differs from today's, which reads it through these tables.
 
 A change to what is saved needs one line here. ``tests/upgrade`` names any field that lacks it.
 A record that gains a field at its end, with a default, needs none.
+
+A scheduler that was stopped leaves no steps in its log, so its state opens whatever today's core
+would decide. A killed one's steps must decide as they did, or the state is refused untouched.
+A new policy that would decide otherwise can wait for the end of that replay, as
+``Pool.has_seats`` does: ``ADDED`` switches it off, and ``adopt`` on.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -90,9 +95,11 @@ def decode(data: bytes, type: type[_T]) -> _T:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(changed), type=type)
 
 
-def adopt_graphs(core: SchedulerCore) -> None:
+def adopt(core: SchedulerCore, earlier: int) -> None:
     """Once the log is replayed. A graph keeps to its libraries, all but Tidegraph."""
+    core.pool.has_seats = True
     for queues in (g.queues for g in core.graphs.values()):
+        queues.is_inherited |= earlier == 3  # also if only the log had it
         queues.versions = queues.versions and _with_this_release(queues.versions)
         queues.versions_for = {n: _with_this_release(x) for n, x in queues.versions_for.items()}
 

@@ -35,10 +35,11 @@ from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 from tidegraph.version import VERSION
 
-STATE_VERSION: Final = 5
+STATE_VERSION: Final = 6
 """Raise it when anything that is saved changes its meaning. New and renamed fields are noticed."""
 
-_EARLIER: Final = {2: "1cd855f5", 3: "b8afc49f", 4: "feddce34"}  # the ``fields`` that were released
+_EARLIER: Final = {2: "1cd855f5", 3: "b8afc49f", 4: "feddce34", 5: "408f22d0"}
+"""The ``fields`` that were released."""
 
 ABOUT: Final = "about.json"
 

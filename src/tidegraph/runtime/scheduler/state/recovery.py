@@ -307,11 +307,8 @@ def _read(path: Path, about: About) -> tuple[Recovered, int]:
         state = Recovered(path, core, decode(ledger, type=Ledger), logs, about.earlier)
         for step in steps:
             _replay(state, step, about)
-        for g in core.graphs.values():  # some of which only the log has
-            g.queues.is_inherited |= about.earlier == 3
         if about.earlier:
-            changes.adopt_graphs(core)
-            core.pool.has_seats = True
+            changes.adopt(core, about.earlier)
     return state, saved[-1] + len(logs)
 
 
