@@ -49,7 +49,16 @@ CASES = {
     "writing-4": ("2cd11efb", []),
     "survey-4": ("2cd11efb", []),
     "register-4": ("2cd11efb", []),
+    "datasets-5": ("f2495060", []),
+    "datasets-5-killed": ("f2495060", []),
+    "datasets-5-saved": ("f2495060", ["--checkpoint-dir=checkpoints"]),
+    "datasets-5-drained": ("f2495060", []),
+    "midway-5": ("f2495060", []),
+    "writing-5": ("f2495060", []),
+    "survey-5": ("f2495060", []),
+    "register-5": ("f2495060", []),
 }
+LATER = "2cd11efb", "f2495060"  # the releases that are tried with every Python and every script
 SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py", "surveyor.py", "registrar.py"
 PYTHON = "{}.{}".format(*sys.version_info)
 
@@ -137,7 +146,7 @@ def _stop_midway(worker: subprocess.Popen) -> dict[str, str]:
 
 
 def _leave_writers() -> dict[str, str]:
-    """That release conceals the fences of a graph with the analyst's own code."""
+    """2cd11efb conceals the fences of a graph with the analyst's own code."""
     x = da.arange(8, chunks=4)
     with Client("ada.json", progress=False) as client:
         broken = x.map_blocks(lambda block: block[9], meta=x._meta)
@@ -154,29 +163,34 @@ def _leave_writers() -> dict[str, str]:
 def write_state(case: str) -> None:
     """This runs on the earlier release."""
     ClusterFile("127.0.0.1:0", KEY).write("cluster.json")
-    scheduler = _scheduler(CASES[case][1])
-    worker = _command("worker", "--no-confine", f"--slots={6 if case == 'midway-4' else 1}")
+    kind = case.split("-")[0]
+    # Or its jobs would need the mounts of the machine that made it.
+    anywhere = ["--no-compare-mounts"] * (CASES[case][0] == "f2495060")
+    scheduler = _scheduler([*CASES[case][1], *anywhere])
+    worker = _command("worker", "--no-confine", f"--slots={6 if kind == 'midway' else 1}")
     try:
         for edit in ("add ada --weight 2", "add bob", "revoke bob"):
             assert _command("user", *edit.split()).wait() == 0
-        has_datasets = case.startswith("datasets")
+        has_datasets = kind == "datasets"
         jobs = _run_jobs("") if has_datasets or case in ("stopped", "mirrored", "killed") else {}
         if has_datasets:
             assert _command("user", "add", "grace").wait() == 0
+            if case.endswith("drained"):  # so that it publishes what cannot be made again
+                Path("checkpoints").mkdir()
             subprocess.run([sys.executable, HERE / "publisher.py"], check=True)
-            if CASES[case][0] == "2cd11efb":
+            if CASES[case][0] in LATER:
                 subprocess.run([sys.executable, HERE / "modeller.py"], check=True)
                 subprocess.run([sys.executable, HERE / SCRIPTS[2], "ada.json"], check=True)
-            if case.endswith("saved"):
+            if case.endswith(("saved", "drained")):
                 worker.terminate()  # which drains it
                 worker.wait()
         elif case == "sentinels":
             subprocess.run([sys.executable, HERE / SCRIPTS[2], "ada.json"], check=True)
-        elif case == "midway-4":
+        elif kind == "midway":
             jobs = _stop_midway(worker)
-        elif script := {"survey-4": "surveyor.py", "register-4": "registrar.py"}.get(case):
+        elif script := {"survey": "surveyor.py", "register": "registrar.py"}.get(kind):
             subprocess.run([sys.executable, HERE / script], check=True)
-        elif case == "writing-4":
+        elif kind == "writing":
             jobs = _leave_writers()
         elif case == "killed":  # so that some jobs are in its snapshot, and some only in its log
             scheduler.terminate()
@@ -193,15 +207,15 @@ def write_state(case: str) -> None:
     finally:
         scheduler.send_signal(signal.SIGKILL if "killed" in case else signal.SIGTERM)
         scheduler.wait()
-        worker.send_signal(signal.SIGKILL if case == "midway-4" else signal.SIGINT)
+        worker.send_signal(signal.SIGKILL if kind == "midway" else signal.SIGINT)
         worker.wait()
 
 
 def _without_secrets(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     users = ("cluster", "worker", "ada", "bob", "grace")
     left_out = ["cluster-logs", "gauges.py", "gate", "__pycache__", *(f"{x}.json" for x in users)]
-    is_kept = Path(member.name).name not in left_out
-    return member.replace(uid=0, gid=0, uname="", gname="", deep=False) if is_kept else None
+    member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
+    return None if Path(member.name).name in left_out else member
 
 
 def make(case: str) -> None:
@@ -226,6 +240,6 @@ if __name__ == "__main__":
         write_state(each)
         os._exit(0)  # with a client that is still open
     for each in () if sys.argv[1:] else CASES:
-        is_wanted = PYTHON == "3.11" or CASES[each][0] == "2cd11efb" or each == "sentinels"
+        is_wanted = PYTHON == "3.11" or CASES[each][0] in LATER or each == "sentinels"
         if is_wanted and not archive_of(each).exists():
             make(each)

@@ -8,6 +8,7 @@ import pytest
 
 from tests.upgrade.make_states import HOME
 from tests.upgrade.test_earlier_states import recover, unpack
+from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.runtime.scheduler.state import changes, files, upgrade
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry
 
@@ -34,10 +35,23 @@ def differences(core) -> set[str]:
     return found
 
 
-@pytest.mark.parametrize("case", ["datasets", "datasets-4", "datasets-4-saved", "midway-4"])
+_STOPPED = [
+    *("datasets", "datasets-4", "datasets-4-saved", "midway-4"),
+    *("datasets-5", "datasets-5-saved", "datasets-5-drained", "midway-5", "writing-5"),
+]
+
+
+@pytest.mark.parametrize("case", _STOPPED)
 def test_every_object_has_todays_fields_and_no_others(tmp_path, case):
     unpack(case, tmp_path)
     assert differences(recover(tmp_path).core) == set()
+
+
+@pytest.mark.parametrize("case", _STOPPED)
+def test_a_stopped_state_opens_whatever_the_core_would_decide(tmp_path, monkeypatch, case):
+    monkeypatch.setattr(SchedulerCore, "step", lambda *_: pytest.fail("a step was replayed"))
+    unpack(case, tmp_path)
+    assert recover(tmp_path).ledger.jobs()
 
 
 def test_one_line_adds_a_field_drops_one_or_changes_a_record(tmp_path, monkeypatch):
@@ -61,7 +75,7 @@ def test_the_record_of_a_half_written_file_is_kept(tmp_path):
 
 
 @pytest.mark.parametrize("step", ["write_private", "finish"], ids=["before", "after"])
-@pytest.mark.parametrize("case", ["datasets-4", "datasets-4-killed"])
+@pytest.mark.parametrize("case", ["datasets-4", "datasets-4-killed", "datasets-5"])
 def test_a_crash_in_the_upgrade_loses_nothing(tmp_path, monkeypatch, case, step):
     def contents(state) -> tuple:
         data = sorted((x.graph, msgspec.msgpack.encode(x)) for x in state.user_data())

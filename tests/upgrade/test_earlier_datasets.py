@@ -1,4 +1,4 @@
-"""The datasets and jobs in states of formats 3 and 4 open whole, and their recipes still hold.
+"""The datasets and jobs in states of formats 3 to 5 open whole, and their recipes still hold.
 
 If a change breaks these, mend the change or the migration. Never make the states again for that.
 """
@@ -11,7 +11,7 @@ import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE, Rig
 from tests.upgrade import publisher
-from tests.upgrade.make_states import CASES
+from tests.upgrade.make_states import CASES, LATER
 from tests.upgrade.test_earlier_states import (
     assert_collectable,
     for_this_python,
@@ -75,7 +75,7 @@ def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     history = {job["job"]: job["state"] for job in json.loads(capfd.readouterr().out)}
     assert (history[jobs["done"]], history[jobs["failed"]]) == ("done", "failed")
 
-    if CASES[case][0] == "2cd11efb":  # an earlier release's job may gain libraries
+    if CASES[case][0] in LATER:  # an earlier release's job may gain libraries
         restart_with_todays_libraries(rig)
     rig.add_worker("--resources=GPU=1")
     assert_datasets_are_whole(rig, serial)

@@ -21,7 +21,7 @@ def script(name: str, *arguments: object):
     return json.loads(subprocess.check_output(command, timeout=5 * PATIENCE))
 
 
-@pytest.mark.parametrize("case", for_this_python("datasets-4", "datasets-4-saved"))
+@pytest.mark.parametrize("case", for_this_python("datasets-4", "datasets-4-saved", "datasets-5"))
 def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
     """Only the second has any chunk on storage. No script that is running has those globals."""
     unpack(case, rig.folder)
@@ -29,9 +29,8 @@ def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
     modeller.place_module()
     serial = script("modeller.py", "answers")
     assert serial["changed"][:2] == [7, 12] and serial["cached"][0] == -500
-    serial["cached"] = list(
-        range(-600, -588)
-    )  # 2cd11efb got this wrong, and a dataset cannot change
+    if CASES[case][0] == "2cd11efb":  # it got this wrong, and a dataset cannot change
+        serial["cached"] = list(range(-600, -588))
     rig.start(0, AMPLE, *CASES[case][1])
     ada = connect(rig, "ada")
     assert ada.job(jobs["done"]).result(PATIENCE) == 6 * 66 + 7 * 12
@@ -49,7 +48,7 @@ def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
     assert "Traceback" not in rig.messages()
 
 
-@pytest.mark.parametrize("case", for_this_python("survey-4"))
+@pytest.mark.parametrize("case", for_this_python("survey-4", "survey-5"))
 def test_a_modules_sets_and_containers_are_as_they_were(rig, case):
     """The dataset's only worker has gone, so it must be made again, with the same fingerprint."""
     unpack(case, rig.folder)
@@ -64,7 +63,7 @@ def test_a_modules_sets_and_containers_are_as_they_were(rig, case):
         "gains": {"rain": 2, "snow": 10},
         "counts": [("rain", 2), ("snow", 1), "rain", "snow"],
         "settings": {"step": "2"},
-        "view": [[1, 2], True],
+        "view": [[1, 2], case == "survey-4"],  # f2495060 got this wrong
         "heights": [(7,)],
         "lone": json.loads((rig.folder / "survey.json").read_text())["lone"],
     }
@@ -73,7 +72,7 @@ def test_a_modules_sets_and_containers_are_as_they_were(rig, case):
     assert ada.submit(ada.get_dataset("survey")).result(PATIENCE) == serial
 
 
-@pytest.mark.parametrize("case", for_this_python("register-4"))
+@pytest.mark.parametrize("case", for_this_python("register-4", "register-5"))
 def test_an_import_finds_what_it_did_in_the_script_and_changes_nothing_twice(rig, case):
     unpack(case, rig.folder)
     jobs = json.loads((rig.folder / "module-jobs.json").read_text())
@@ -87,7 +86,7 @@ def test_an_import_finds_what_it_did_in_the_script_and_changes_nothing_twice(rig
     assert ada.job(jobs["late"]).result(PATIENCE) == ((steps, 9), 2)
 
 
-@pytest.mark.parametrize("case", for_this_python("midway-4"))
+@pytest.mark.parametrize("case", for_this_python("midway-4", "midway-5"))
 def test_a_job_that_was_half_done_is_finished(rig, case):
     jobs = unpack(case, rig.folder)
     rig.start(0, AMPLE)
@@ -98,7 +97,16 @@ def test_a_job_that_was_half_done_is_finished(rig, case):
     assert "Traceback" not in rig.messages()
 
 
-@pytest.mark.parametrize("case", for_this_python("sentinels", "datasets-4"))
+@pytest.mark.parametrize("case", for_this_python("writing-5"))
+def test_jobs_that_are_waiting_to_write_do_not_stop_an_upgrade(rig, case):
+    jobs = unpack(case, rig.folder)
+    rig.start(0, AMPLE)
+    restart_with_todays_libraries(rig)
+    ada = connect(rig, "ada", {"ada": 2})
+    assert not ada.job(jobs["plain"]).done() and not ada.job(jobs["long"]).done()
+
+
+@pytest.mark.parametrize("case", for_this_python("sentinels", "datasets-4", "datasets-5"))
 def test_sentinels_are_the_new_scripts_or_are_refused(rig, case):
     """0.2.0 kept no name for one that only a bag's items held. Once learnt, a name serves all."""
     unpack(case, rig.folder)

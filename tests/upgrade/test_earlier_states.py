@@ -5,6 +5,7 @@ If a change breaks these, mend the change or the migration. Never make the state
 
 import contextlib
 import json
+import re
 import shutil
 import sys
 import tarfile
@@ -28,6 +29,8 @@ from tidegraph.runtime.scheduler.state.folder import StateFolder
 from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.version import environment_of, library_versions
 
+_ROOT_DISK = '"mount": "/", "shown": ""'
+
 same_python = pytest.mark.skipif(
     sys.version_info[:2] != (3, 11), reason="a job is collected by the Python that submitted it"
 )
@@ -48,6 +51,9 @@ def unpack(case: str, folder: Path) -> dict[str, str]:
     private = folder / "cluster.json.private"
     for note in (*private.glob("state-*.json"), *private.glob("issued")):
         note.write_text(note.read_text().replace(str(HOME), str(folder)))
+    for register in private.glob("folders.json"):  # as if it had run here, on the root's disk
+        text = register.read_text().replace(str(HOME), str(folder))
+        register.write_text(re.sub(r'"mount": .*\s*"shown": ".*"', _ROOT_DISK, text))
     ClusterFile("127.0.0.1:0", KEY).write(folder / "cluster.json")
     return json.loads((folder / "jobs.json").read_text())
 
