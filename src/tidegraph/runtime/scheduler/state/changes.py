@@ -34,7 +34,11 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.changed": lambda _: [],
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
+    "Pool.chores": lambda _: {},
+    "Pool.exposed": lambda _: {},
+    "Pool.handing": lambda _: {},
     "Pool.has_seats": lambda _: False,
+    "Pool.restoring": lambda _: {},
     "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),
@@ -42,6 +46,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Repairs.finishing": lambda _: {},
     "Repairs.forced": lambda _: set(),
     "Repairs.going_on": lambda _: {},
+    "Repairs.replaced": lambda _: {},
     "Repairs.stops": lambda _: {},
     "User.finishing": lambda _: {},
     "User.stopping": lambda _: {},
@@ -50,6 +55,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
 
 DROPPED: Final[set[str]] = {
     "Attempts.refusers",
+    "Pool.handing_over",
     "Queues.wary_ticks",
     "Setback.lacked_library",
     "Unwinding",
