@@ -1,7 +1,12 @@
-"""How a state of format 3 or 4 differs from today's, which reads it through these tables.
+"""How a state of format 3, 4 or 5 differs from today's, which reads it through these tables.
 
 A change to what is saved needs one line here. ``tests/upgrade`` names any field that lacks it.
 A record that gains a field at its end, with a default, needs none.
+
+A scheduler that was stopped leaves no steps in its log, so its state opens whatever today's core
+would decide. A killed one's steps must decide as they did, or the state is refused untouched.
+A new policy that would decide otherwise can wait for the end of that replay, as
+``Pool.has_seats`` does: ``ADDED`` switches it off, and ``adopt`` on.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -30,7 +35,11 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.changed": lambda _: [],
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
+    "Pool.chores": lambda _: {},
+    "Pool.exposed": lambda _: {},
+    "Pool.handing": lambda _: {},
     "Pool.has_seats": lambda _: False,
+    "Pool.restoring": lambda _: {},
     "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),
@@ -38,6 +47,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Repairs.finishing": lambda _: {},
     "Repairs.forced": lambda _: set(),
     "Repairs.going_on": lambda _: {},
+    "Repairs.replaced": lambda _: {},
     "Repairs.stops": lambda _: {},
     "User.finishing": lambda _: {},
     "User.stopping": lambda _: {},
@@ -46,6 +56,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
 
 DROPPED: Final[set[str]] = {
     "Attempts.refusers",
+    "Pool.handing_over",
     "Queues.wary_ticks",
     "Setback.lacked_library",
     "Unwinding",
@@ -91,9 +102,11 @@ def decode(data: bytes, type: type[_T]) -> _T:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(changed), type=type)
 
 
-def adopt_graphs(core: SchedulerCore) -> None:
+def adopt(core: SchedulerCore, earlier: int) -> None:
     """Once the log is replayed. A graph keeps to its libraries, all but Tidegraph."""
+    core.pool.has_seats = True
     for queues in (g.queues for g in core.graphs.values()):
+        queues.is_inherited |= earlier == 3  # also if only the log had it
         queues.versions = queues.versions and _with_this_release(queues.versions)
         queues.versions_for = {n: _with_this_release(x) for n, x in queues.versions_for.items()}
 
