@@ -315,7 +315,14 @@ def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
 
 
-@pytest.mark.parametrize("how", ["with no access time", "written anyway"])
+@pytest.mark.parametrize(
+    "how",
+    [
+        "with no access time",
+        "written anyway",
+        pytest.param("unnoticed", marks=open_bug("V190: nothing tells this read from none")),
+    ],
+)
 def test_nor_is_any_other_file_that_was_read_drawn_again_unsaid(request, tmp_path, gate, how):
     def draw():
         if how == "written anyway" or not split.exists():
@@ -330,7 +337,8 @@ def test_nor_is_any_other_file_that_was_read_drawn_again_unsaid(request, tmp_pat
     future = client.submit(draw)
     gate.executor()
     time.sleep(0.05)  # for the file system's clock
-    read = split.read_bytes()
+    with open(os.open(split, os.O_RDONLY | os.O_NOATIME * (how == "unnoticed")), "rb") as file:
+        read = file.read()
     kill_at(gate)
     expect(future.exception(PATIENCE) or split.read_bytes() == read, "another has been drawn")
 

@@ -1,0 +1,308 @@
+"""A task that wrote files runs again only if that is safe, and waits only where tasks collide."""
+
+import fcntl
+import functools
+import gzip
+import logging
+import os
+import subprocess
+import sys
+import time
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.faults import half_writers, test_undoing
+from tests.faults.half_writers import for_ever, is_named, text, tree, unless_there
+from tests.faults.rig import PATIENCE
+from tests.faults.test_undoing import add, by_flock, by_mkdir, latest_aside
+from tests.support.waiting import eventually
+from tidegraph import keep_files, wait
+from tidegraph.eventlog.reader import find_logs
+from tidegraph.eventlog.replay import Replay
+from tidegraph.protocol.begun import ChangeLog, Stage
+from tidegraph.runtime.executor.files.recording import unrecorded
+
+crash, not_undone = half_writers.crash, half_writers.not_undone
+cluster, client, pause = test_undoing.cluster, test_undoing.client, test_undoing.pause
+
+
+# A run that was not undone.
+
+
+def by_a_map(path):
+    np.memmap(path, "u1", "r+")[0] += 1
+
+
+def by_a_shell(path):
+    subprocess.run(f"echo 1 >> {path}", shell=True, check=True)
+
+
+def by_emptying(path):
+    with path.open("r+") as file:
+        file.truncate(0)
+
+
+@pytest.mark.parametrize("update", [by_a_map, by_a_shell, by_emptying])
+def test_an_update_is_not_made_twice(client, tmp_path, crash, update):
+    for path in (serial := tmp_path / "serial", ours := tmp_path / "ours"):
+        path.write_text("0")
+    update(serial)
+    error = client.submit(lambda: (update(ours), crash())).exception(PATIENCE)
+    assert f"was refused: UnrepeatableRun: {ours}" in str(error)
+    assert ours.read_bytes() == serial.read_bytes()
+
+
+@pytest.mark.parametrize("update", [by_a_map, by_emptying])
+def test_its_author_may_allow_that_unless_an_input_has_gone(client, tmp_path, crash, update):
+    (path := tmp_path / "old").write_text("0")
+    error = client.submit(lambda: (update(path), crash()), retries=1).exception(PATIENCE)
+    assert (error, path.read_text()) == (None, "2") if update is by_a_map else is_named(path, error)
+
+
+def test_a_refused_call_can_be_submitted_anew(client, tmp_path, crash):
+    (path := tmp_path / "old").write_text("0")
+    future = client.submit(lambda: (by_a_map(path), crash()))
+    assert is_named(path, future.exception(PATIENCE))
+    path.write_text("0")
+    assert (future.retry() or future).exception(PATIENCE) is None and path.read_text() == "1"
+
+
+@pytest.mark.parametrize("by_renaming", [False, True])
+def test_a_file_is_not_converted_twice(client, tmp_path, crash, not_undone, by_renaming):
+    def convert():
+        (draft if by_renaming else path).write_text(path.read_text() + " converted")
+        if by_renaming:
+            draft.rename(path)
+        crash()
+
+    (path := tmp_path / "tas").write_text("raw")
+    draft = tmp_path / "draft"
+    assert is_named(path, client.submit(not_undone, convert).exception(PATIENCE))
+    assert path.read_text() == "raw converted"
+    client.recover_aside(latest_aside(client, tmp_path).id, tmp_path / "back")
+    assert Path(f"{tmp_path}/back{path}").read_text() == "raw"
+
+
+def test_a_large_old_output_is_written_afresh_and_the_rest_is_undone(client, tmp_path, crash):
+    (large := tmp_path / "large").write_bytes(bytes(5 << 20))
+    task = lambda: (unless_there(text, tmp_path / "day", bool), text(large, crash))  # noqa: E731
+    client.submit(task).result(PATIENCE)
+    assert tree(tmp_path) == dict.fromkeys(["day", "large"], b"1\n1\n")
+
+
+def test_a_file_that_a_rerun_skips_by_its_memory_stays(client, tmp_path):
+    def prepare():
+        if not hasattr(sys, "lab_weights"):  # as ``functools.cache`` would keep it
+            sys.lab_weights = path.write_text("1")
+            raise ValueError
+        del sys.lab_weights
+
+    path = tmp_path / "weights"
+    assert client.submit(prepare, retries=1).exception(PATIENCE) and path.read_text() == "1"
+
+
+def test_a_rerun_of_gunzip_takes_its_input(client, tmp_path, crash):
+    (path := tmp_path / "day.gz").write_bytes(gzip.compress(b"1"))
+    client.submit(lambda: (subprocess.run(["gunzip", path], check=True), crash())).result(PATIENCE)
+    assert tree(tmp_path) == {"day": b"1"}
+
+
+@pytest.mark.slow
+def test_a_new_folder_is_undone_though_it_has_a_log_and_others_files(rig, diary):
+    def simulate():
+        out.mkdir(exist_ok=True)
+        with unrecorded():
+            (out / "theirs").touch()
+        with closing(logging.FileHandler(out / "log")):
+            for day in range(40):
+                unless_there(text, out / str(day), bool)
+                add(out / "summary", day)
+        diary.wait("gate")
+
+    out = rig.folder / "out"
+    rig.start(1)
+    future = rig.client.submit(simulate)
+    eventually(diary.runs, PATIENCE)
+    rig.workers[0].kill()
+    rig.add_worker()
+    diary.open("gate")
+    future.result(PATIENCE)
+    assert (out / "summary").read_text().split() == [*map(str, range(40))]
+
+
+# Half-written files.
+
+
+@pytest.mark.parametrize("by_name", [False, True])
+def test_a_file_that_is_open_as_it_is_kept_is_not_whole(client, tmp_path, crash, by_name):
+    def midway():
+        keep_files(*[path] * by_name)
+        crash()
+
+    path = tmp_path / "day"
+    assert f"{path} may be" in str(client.submit(unless_there, text, path, midway).exception())
+
+
+def test_a_name_like_the_hidden_folders_is_undone(client, tmp_path, crash):
+    client.submit(unless_there, text, tmp_path / "a.tidegraph.csv", crash).result(PATIENCE)
+    assert tree(tmp_path) == {"a.tidegraph.csv": b"1\n1\n"}
+
+
+def test_a_half_file_is_met_by_whatever_lists_or_moves_its_folder(client, tmp_path, monkeypatch):
+    (folder := tmp_path / "staging").mkdir()
+    half_writers.begin(client, path := folder / "day").cancel(force=True)
+    for meet in (lambda: os.system(f"ls {folder} >/dev/null"), lambda: folder.rename(f"{folder}2")):
+        assert is_named(path, client.submit(meet).exception(PATIENCE))
+    monkeypatch.chdir(folder)
+    monkeypatch.syspath_prepend(folder)
+    (folder / "saved").touch()
+    assert client.submit(lambda: 1).result(PATIENCE) == 1  # though its modules are sought there
+
+
+@pytest.mark.slow
+def test_no_number_of_open_files_is_too_many_for_their_records(client, tmp_path):
+    def split():
+        files = [open(tmp_path / str(n), "w") for n in range(600)]  # noqa: SIM115
+        print(1, file=files[-1], flush=True)
+        for_ever()
+
+    future, last = client.submit(split), tmp_path / "599"
+    eventually(lambda: last.exists() and last.read_text(), PATIENCE)
+    future.cancel(force=True)
+    for path in (tmp_path / "0", last):
+        assert is_named(path, client.submit(path.exists).exception(PATIENCE))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["freeze", "kill"])
+def test_a_file_that_a_frozen_run_may_yet_update_is_not_updated_unsaid(rig, diary, fault):
+    def put(value):
+        with path.open("r+b", buffering=0) as file:
+            diary.wait("gate") if len(diary.runs()) == 0 else diary.note()
+            file.write(value)
+
+    (path := rig.folder / "cell").write_text("000")
+    rig.start(1, 4)
+    future = rig.client.submit(put, b"old")
+    eventually(diary.runs, PATIENCE)
+    getattr(first := rig.workers[0], fault)()
+    rig.add_worker()
+    errors = future.exception(PATIENCE), rig.client.submit(put, b"new").exception(PATIENCE)
+    first.thaw()
+    assert all(is_named(path, x) for x in errors) if fault == "freeze" else errors == (None, None)
+
+
+# A run that had finished.
+
+
+def sealed(rig):
+    logs = [x for x in find_logs(rig.folder, of_files_too=True) if x.kind == "files"]
+    notes = (x for log in logs for step in Replay(log) for x in step.instructions)
+    return any(type(x) is ChangeLog and x.stage is Stage.FINISHED for x in notes)
+
+
+def add_a_part(diary, folder, size=1):
+    (folder / f"part-{len(diary.runs('part'))}").write_text("1")
+    return diary.note(bytes(size))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("deaths", [1, 2])
+def test_a_finished_writer_outlasts_one_death_and_is_refused_after_two(rig, diary, deaths):
+    (out := rig.folder / "out").mkdir()
+    rig.start(2)
+    graph = {"part": (add_a_part, diary, out), "gate": (diary.wait, "open")}
+    graph |= {"both": (lambda part, _: len(part), "part", "gate")}
+    job = rig.client.submit(graph, "both")
+    eventually(lambda: sealed(rig), PATIENCE)
+    rig.restart()
+    writer = diary.runs("part")[0].worker
+    for worker in sorted(rig.workers, key=lambda x: x.pid != writer)[:deaths]:
+        worker.kill()
+    rig.add_worker()
+    diary.open("open")
+    error = job.exception(PATIENCE)
+    assert error is None if deaths == 1 else f"had finished and changed {out}/part-0" in str(error)
+    assert os.listdir(out) == ["part-0"] and len(diary.runs("part")) == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("size", [1, 1 << 20])
+def test_one_whose_result_has_no_copy_is_undone(rig, diary, size):
+    def write():
+        add(path, "row")
+        return diary.note(bytes(size))
+
+    path = rig.folder / "rows"
+    rig.start(1)
+    job = rig.client.submit(
+        {"a": (write,), "b": (functools.partial(diary.wait, "open", None), "a")}, "b"
+    )
+    eventually(lambda: diary.runs("b"), PATIENCE)
+    time.sleep(2)  # for a survey. A slower machine only tries less
+    rig.workers[0].kill()
+    rig.add_worker()
+    diary.open("open")
+    job.result(PATIENCE)
+    assert path.read_text() == "row\n" and len(diary.runs("a")) == 2
+
+
+# Turns.
+
+
+@pytest.mark.parametrize("locked", [by_flock, by_mkdir])
+def test_tasks_that_write_a_new_file_under_one_lock_do_not_wait(client, tmp_path, pause, locked):
+    def note(entry, then):
+        with locked(tmp_path):
+            path.write_text((path.read_text() if path.exists() else "") + entry)
+        then(False)
+
+    path = tmp_path / "ledger"
+    future = client.submit(note, "a", pause)
+    with pause.meanwhile():
+        client.submit(note, "b", bool).result(PATIENCE)
+    assert future.exception(PATIENCE) is None and path.read_text() == "ab"
+
+
+def test_locks_of_their_own_spare_them_no_turn(client, tmp_path):
+    def use(number):
+        with open(tmp_path / f"lock{number}", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            return test_undoing.through_scratch(tmp_path / "scratch", number)
+
+    assert client.gather(client.map(use, range(6))) == list(range(6))
+
+
+def test_a_task_holds_only_its_own_files_in_a_folder_that_it_has_filled(client, tmp_path, pause):
+    def fill():
+        out.mkdir()
+        for number in range(40):
+            text(out / str(number), bool)
+        pause(False)
+        return (out / "39").read_text()
+
+    out = tmp_path / "out"
+    future = client.submit(fill)
+    with pause.meanwhile():
+        client.submit(text, out / "raw", bool).result(PATIENCE)
+        client.submit((out / "raw").unlink).result(PATIENCE)
+        late = client.submit((out / "39").unlink)
+        with pytest.raises(TimeoutError):
+            wait([late], 1)
+    assert future.result(PATIENCE) == "1\n1\n" and late.exception(PATIENCE) is None
+
+
+def test_tasks_take_turns_at_a_scratch_file_that_each_reads_and_removes(client, tmp_path):
+    def use(number):
+        for _ in range(5):
+            path.write_text(str(number))
+            time.sleep(0.05)
+            assert path.read_text() == str(number)
+            path.unlink()
+            time.sleep(0.02)
+
+    path = tmp_path / "scratch"
+    assert client.gather(client.map(use, range(3))) == [None] * 3
