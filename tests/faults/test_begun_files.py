@@ -136,7 +136,7 @@ def test_writing_one_array_does_not_excuse_another_in_a_new_store(
             fill(group.create_array("v", shape=2, chunks=(1,), dtype="f8"), crash)
         group["w"] = np.ones(2)
 
-    assert is_named("/day/v", client.submit(not_undone, both).exception(PATIENCE))
+    assert is_named("/day/v", client.submit(not_undone, both, retries=1).exception(PATIENCE))
 
 
 @pytest.mark.slow
@@ -151,7 +151,7 @@ def test_neither_an_empty_folder_nor_new_attributes_excuse_an_array(
             fill(zarr.open(tmp_path, shape=2, chunks=(1,), zarr_format=version), crash)
         zarr.open(tmp_path).attrs["units"] = "K"
 
-    assert is_named(tmp_path, client.submit(not_undone, then_label).exception(PATIENCE))
+    assert is_named(tmp_path, client.submit(not_undone, then_label, retries=1).exception(PATIENCE))
 
 
 @pytest.mark.slow

@@ -8,7 +8,7 @@ import os
 import subprocess
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -19,7 +19,7 @@ from tests.faults.half_writers import for_ever, is_named, text, tree, unless_the
 from tests.faults.rig import PATIENCE
 from tests.faults.test_undoing import add, by_flock, by_mkdir, latest_aside
 from tests.support.waiting import eventually
-from tidegraph import keep_files, wait
+from tidegraph import TaskError, keep_files, wait
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay
 from tidegraph.protocol.begun import ChangeLog, Stage
@@ -224,8 +224,9 @@ def test_a_finished_writer_outlasts_one_death_and_is_refused_after_two(rig, diar
         worker.kill()
     rig.add_worker()
     diary.open("open")
-    error = job.exception(PATIENCE)
-    assert error is None if deaths == 1 else f"had finished and changed {out}/part-0" in str(error)
+    refusal = pytest.raises(TaskError, match=f"had finished and changed {out}/part-0")
+    with nullcontext() if deaths == 1 else refusal:
+        assert job.result(PATIENCE) == 1
     assert os.listdir(out) == ["part-0"] and len(diary.runs("part")) == 1
 
 

@@ -214,6 +214,8 @@ def test_where_tracing_is_refused_half_a_file_is_named_and_finished_ones_are_not
     assert is_named(second, submit(both).exception(PATIENCE))
     assert is_named(second, submit(second.read_bytes).exception(PATIENCE))
     submit(first.read_bytes).result(PATIENCE)
+    if write is by_a_program:  # whose writing nothing sees
+        second.unlink()
     submit(write, second, int).result(PATIENCE)
     submit(both).result(PATIENCE)
     kind = text if write is by_a_program else write
