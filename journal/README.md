@@ -72,6 +72,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [Let the kernel say what a run wrote](kernel-records-what-a-run-wrote.md)
 - [Undo a lost run for its rerun alone](undoing-behind-a-veil.md)
+- [When a task that wrote files may run again](when-a-writer-runs-again.md)
 - [Files that a lost run had begun](begun-files.md)
 - [Unknown code is presumed to have side effects](unknown-code-has-effects.md)
 - [Letting runs finish](letting-runs-finish.md)

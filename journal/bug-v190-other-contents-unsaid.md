@@ -41,3 +41,8 @@ Once it has ended, one knows which files were finished, so a third run could kee
 A second loss forgets that an added-to file is in doubt. That could be mended by a note in the veil.
 
 **Tests.** `tests/bugs/test_undone_neighbours.py` has the first and third rows as expected failures. The fixed cases are there and in `tests/faults/test_veiled_files.py`.
+
+## The fix in 0.5.0
+
+Other bytes now raise whether or not the rerun had found the file missing, and also if it is added to. An access time clears a file only on a machine's own disk that is not mounted `noatime`. An unclosed file that was read must begin with the same bytes. So on shared storage a killed loop of `cdo` fails unless it keeps its files.
+What remains is a reader with `O_NOATIME`, and a file not yet seen to be closed on a disk without those times. Both would need every killed `cdo` refused on every disk.

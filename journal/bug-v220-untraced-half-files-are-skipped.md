@@ -33,3 +33,7 @@ The task made the same calls from Python in both. The file has the same owner, a
 | Have the lost run's error say that its files must be checked by hand | Tonight's script does not read last night's error |
 
 **Test.** `test_where_tracing_is_refused_no_later_job_skips_a_half_written_file`, which is expected to fail for a program after a listing.
+
+## The fix in 0.5.0
+
+A worker that may not trace refuses users' own code, unless it has `--allow-untraced`. That is the one new refusal with no fault. The waiver keeps the partial cover above. `test_where_tracing_is_refused_own_code_needs_a_waiver` shows it.

@@ -12,3 +12,7 @@
 Another way is to copy the small results of runs that have removed or updated old files, and to raise if one is lost all the same. That refuses a task that only replaces its output.
 
 **Test.** `test_a_run_whose_result_is_lost_is_undone_or_not_repeated` is expected to fail.
+
+## The fix in 0.5.0
+
+A finished writer's result is pinned and copied, and its log stays until that is done. After that a rerun is refused. [The rule for running again](when-a-writer-runs-again.md) has the choices and their costs. `test_a_finished_writer_outlasts_one_death_and_is_refused_after_two` in `tests/faults/test_repeating.py` shows it.

@@ -12,3 +12,7 @@ A timeout, or a loss with no rerun, should do the same. A run that is repeated r
 **Not tried.** Dating the death only once every process of the run has gone.
 
 **Test.** `tests/bugs/test_hung_writes.py`, which needs root and a loop device.
+
+## The fix in 0.5.0
+
+A change in place no longer clears a mark. Only a removal, a new inode or birth time, a task's rewrite, or a newer `.NAME.whole` does. The cost is that `touch`, or a copy over the file, no longer mends it. `tests/bugs/test_hung_writes.py` now passes.

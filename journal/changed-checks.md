@@ -2149,3 +2149,17 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A scheduler that refuses to start may blame an I/O error | **Slightly weaker; restored.** It was accepted on a full disk too. Now each fault excuses only its own error, which has assertions |
 | The default faults and workloads have new members, and faults begin 3 s after all clients have started | More is tried, but an earlier seed no longer gives the same run |
 | The excuses for `UnfinishedFile` and for drains | Stricter for the earlier workloads and faults. Those for a full disk for data need that new fault |
+
+## For the rule on running a writer again
+
+| Change | Verdict |
+|---|---|
+| The fixture `in_place` is now `not_undone`, and shares a new file in place of updating an old one | As strict. An update is now refused before the rerun starts, which `test_an_update_is_not_made_twice` demands |
+| The tests of a database's journal and log, and four of resuming a Zarr array that was not undone, give `retries=1` | The same assertions, for the only tasks that may still do that |
+| Tests that matched "did without" match `UnrepeatableRun`, and the archive must now be untouched | Stricter |
+| A result that does not come again, and a rerun that hears nothing, must now raise and keep the file | They demanded T406 |
+| A status or a log with times that was read must now raise. Unread, they must pass as before | They demanded V190 |
+| A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
+| V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
+| V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
+| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` counts every destroyed original as set aside | As strict, with the same seeds |
