@@ -18,7 +18,7 @@ MUTATORS |= {"clear", "discard", "difference_update", "pop", "popitem", "remove"
 MUTATORS |= {"fill", "move_all", "reverse", "sort"}
 IN_PLACE = {"heappush", "heappop", "heapify", "at", "put", "copyto", "setattr"}
 # The ways into policy's own notes, the news that it takes, and what it may count or spend.
-POLICYS = {"pool", "runnable", "cutting", "profile", "queues", "cuts", "share"}
+POLICYS = {"pool", "runnable", "cutting", "working", "profile", "queues", "cuts", "share"}
 POLICYS |= {"touched", "stirred", "unblocked", "counters", "budget"}
 
 

@@ -99,6 +99,8 @@ class Cluster:
         self.repairing: dict[int, Graph] = {}
         self.changed: dict[int, Graph] = {}  # may be complete, failed or closed
 
+        self.working: dict[int, Graph] = {}  # have work, or had at the last tick; only a guide
+
         # News for policy.
         self.touched: dict[int, Worker] = {}  # its load or condition has changed
         self.stirred: dict[int, Graph] = {}  # it has fresh tasks, exposed values or a bill

@@ -17,6 +17,7 @@ def begin_round(s: Cluster) -> None:
     pool = s.pool
     graphs = [g for g in s.graphs.values() if g.running and g.failure is None]
     pool.ticks, pool.restoring = pool.ticks + 1, {}
+    s.working = {g.id: g for g in graphs if g.tally.outputs_left or g.deferred}
     turns = 1 + len(graphs) // GRAPHS_PER_SLICE
     pool.chores.update(
         (g.id, None)
@@ -33,8 +34,10 @@ def go_on(s: Cluster) -> None:
             _tend(s, g)
 
 
-def note_news(g: Graph) -> None:
+def note_news(s: Cluster, g: Graph) -> None:
     """Its sources may have been published, or let go."""
+    if g.tally.outputs_left:
+        s.working[g.id] = g
     g.cuts.tended_at = g.cuts.handed_at = -1
     for source in g.lending.sources.values():
         source.cuts.tended_at = -1

@@ -92,7 +92,7 @@ def choose(s: Cluster, ticking: bool) -> None:
 
 
 def _take_news(s: Cluster, g: Graph) -> None:
-    chores.note_news(g)
+    chores.note_news(s, g)
     fairness.settle(s, g)
     if g.fresh:
         affinity.queue_fresh(s, g)

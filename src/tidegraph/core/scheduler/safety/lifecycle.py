@@ -142,7 +142,7 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
                 repair.reclaim_output(s, source, output)
     if _is_small(g):
         _admit(s, g)
-        if any(other.has_work and not _is_small(other) for other in s.graphs.values()):
+        if any(other.has_work and not _is_small(other) for other in s.working.values()):
             s.small_graph_at = s.now
     else:
         s.admitting[g.id] = g
@@ -256,7 +256,7 @@ def _start(s: Cluster, g: Graph) -> None:
     g.running = s.must_sync = True
     s.await_sync(g)
     g.tally.outputs_left = len(g.outputs)
-    s.unblocked[g.id] = g
+    s.unblocked[g.id] = s.working[g.id] = g
     if g.submit.persist:
         s.stirred[g.id] = g
     imports.wake_watchers(s, g, list(g.lending.watchers))
@@ -442,7 +442,7 @@ def _is_at_risk(s: Cluster, g: Graph) -> bool:
 def _remove(s: Cluster, g: Graph) -> None:
     for table in (s.graphs, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
         table.pop(g.id, None)
-    for table in (s.runnable, s.cutting):  # policy's
+    for table in (s.runnable, s.cutting, s.working):  # policy's
         table.pop(g.id, None)
     s.detached.pop(g.id, None)
     if g.admitted:

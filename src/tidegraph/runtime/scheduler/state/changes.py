@@ -25,6 +25,7 @@ from tidegraph.version import VERSION
 
 ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
+    "Cluster.working": lambda old: dict(old.graphs),
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
     "Copies.sheltered": lambda _: {},

@@ -28,7 +28,7 @@ from tidegraph.core.scheduler.tuning import BALANCE_SECONDS
 
 def offer(s: Cluster, g: Graph) -> None:
     """Whatever held back a graph's tasks may have passed."""
-    if g.running:
+    if g.running and g.tally.done < len(g.state):
         s.runnable[g.id] = g
         for worker in (*g.queues.homes, *g.queues.following):
             if worker in s.accepting:

@@ -27,6 +27,8 @@ _GOLDEN: Final = 0.6180339887
 
 def reconsider(s: Cluster) -> None:
     s.pool.room_at = s.now + tuning.ROOM_SECONDS
+    if not any(g.profile.bulky or g.deferred for g in s.working.values()):
+        return
     capacity = _capacity(s)
     live = [g for g in s.graphs.values() if not g.setback.is_suspended]  # the others make way
     free = capacity - sum([g.tally.held_bytes for g in live])

@@ -175,7 +175,7 @@ def _fallback(s: Cluster, g: Graph, safe: list[Cut]) -> Cut | None:
 
 def _room(s: Cluster) -> int:
     """For one graph's newest cut."""
-    sharers = sum([g.has_work for g in s.graphs.values()])
+    sharers = sum([g.has_work for g in s.working.values()])
     return int(tuning.CUT_MEMORY_SHARE * s.memory_limit / max(1, sharers))
 
 

@@ -27,7 +27,7 @@ def size(s: Cluster) -> None:
     pool.unreported = {x: n for x, n in pool.unreported.items() if x in s.workers}
     _size_units(s)
     if not pool.pace and s.slots >= tuning.BUSY_SLOTS and rate > tuning.PACED_RATE:
-        briefest = min([g.profile.typical for g in s.graphs.values() if g.has_work], default=0)
+        briefest = min([g.profile.typical for g in s.working.values() if g.has_work], default=0)
         pool.pace = tuning.PACE_SECONDS * (briefest >= 3e6 * tuning.PACE_SECONDS)
 
 
@@ -49,7 +49,7 @@ def _size_units(s: Cluster) -> None:
         ample = min(brief // s.slots // tuning.WINDOWS_PER_BACKLOG, tuning.LONGEST_WINDOW_MICROS)
         pool.window_micros = max(pool.window_micros, ample)
     pool.is_busy = s.slots >= tuning.BUSY_SLOTS and runs > 1
-    at_work = [g for g in s.graphs.values() if g.profile.bulky and g.has_work]
+    at_work = [g for g in s.working.values() if g.profile.bulky and g.has_work]
     is_crowded = bool(pool.merging) or len(at_work) > 1
     is_paced = pool.is_busy or (is_crowded and s.slots >= tuning.BUSY_SLOTS)
     pool.pace = min(tuning.PACE_SECONDS, pool.window_micros / 1e7) if is_paced else 0.0
