@@ -186,3 +186,14 @@ def test_a_dataset_reaches_new_storage(had_storage):
     lab.add(1)
     lab.assert_all_is_kept()
     assert not lab.core.sheltered_bytes
+
+
+def test_values_are_restored_where_there_is_room():
+    lab = Lab(storage=True, checkpoint_seconds=0.0)
+    (holder,) = lab.add(1)
+    lab.publish(lab.keep(40, 2 * MB))
+    small = lab.add(2, memory_limit=20 * MB, disk=0)
+    lab.add(1)
+    holder.kill()
+    lab.assert_all_is_kept()
+    assert not any(w.core.counters["became full"] for w in small)
