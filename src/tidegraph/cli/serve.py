@@ -127,8 +127,8 @@ _scheduler = settings(
         "--drain-space",
         type=size,
         default="4GiB",
-        help="Without either, how much of the state's disk may hold the data of draining "
-        "workers that no other worker can take.",
+        help="How much of the state's disk may hold the data of draining workers, where "
+        "neither other workers nor storage take it.",
     ),
     setting(
         "--shared",
