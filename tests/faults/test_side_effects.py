@@ -64,7 +64,7 @@ def test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped(rig, di
     rig.start(1, AMPLE, NO_SPARES)
     graph = {"random": (diary.draw,), "write": (quick, "random")}
     graph |= {("slow", i): (slow_write, "random", "write") for i in range(2)}
-    job = rig.client.submit(graph, [("slow", 0), ("slow", 1)])
+    job = rig.client.submit(graph, [("slow", 0), ("slow", 1)], retries=1)
     holder = rig.host_of(rig.started("slow"))
     writer = rig.add_worker(link=True)
     rig.started("slow", 2)

@@ -4,7 +4,6 @@ import os
 import re
 
 from tidegraph.runtime.executor.files import programs, recording
-from tidegraph.runtime.executor.paths.unseen_paths import UnseenPathError
 from tidegraph.usercode.environment import Image
 
 drawn = ""
@@ -13,12 +12,16 @@ drawn = ""
 _holders: tuple[tuple[str, str], ...] = ()  # as ``Image.drawn``
 
 
+class NoTurns(RuntimeError):
+    pass
+
+
 def switch(image: Image | None) -> None:
     global drawn, _holders
     _holders = image.drawn if image else ()
     if _holders and not recording.is_on:
         name, _holders, drawn = _holders[0][1], (), ""
-        raise UnseenPathError(
+        raise NoTurns(
             f"this worker may not trace its tasks, so they could not take turns at a file that is "
             f"named after {name}, which is the script's in every task. Draw that name in the "
             "function, or allow ptrace there"
