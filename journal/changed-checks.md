@@ -2162,5 +2162,5 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
 | V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
 | V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
-| `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` gives `retries=1` | The same assertions. Without that, its finished writer is refused |
+| `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` and `test_a_store_is_not_repeated_over_a_later_tasks_change` give `retries=1` | The same assertions. Without that, their finished writers are refused |
 | `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` counts every destroyed original as set aside | As strict, with the same seeds |

@@ -314,6 +314,7 @@ def worker_without_namespaces(confined, shell, folder, *options):
         "worker",
         "--cluster-file",
         shell.cluster_file,
+        "--allow-untraced",  # since that task's recorder traces it already
         *options,
     ]
 

@@ -227,7 +227,8 @@ def test_a_store_is_not_repeated_over_a_later_tasks_change(rig, out):
     (block,) = stored.to_delayed()
     change = dask.delayed(lambda _: zarr.open_array(out).__setitem__(0, 2))(block)
     wait = waits_for(gate := rig.folder / "gate", started := rig.folder / "started")
-    job = rig.client.submit(dask.delayed(lambda *_: None)(block, dask.delayed(wait)(change)))
+    both = dask.delayed(lambda *_: None)(block, dask.delayed(wait)(change))
+    job = rig.client.submit(both, retries=1)  # or the change would not be made again
     eventually(started.exists, PATIENCE)
     eventually(lambda: job.progress().done == job.progress().total - 2, PATIENCE)
     rig.workers[0].kill()
