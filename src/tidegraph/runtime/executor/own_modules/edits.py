@@ -5,7 +5,10 @@ takes up a new graph, and a task fails if it imports what has changed since its 
 The analyst's own modules are spared both if they were shipped, or are kept in an edition.
 """
 
+import base64
 import contextlib
+import csv
+import functools
 import hashlib
 import math
 import os
@@ -31,6 +34,7 @@ _INHERITED: Final = [x for x in sys.path if x.endswith("/site-packages") and x n
 SITES: Final = tuple(f"{folder}/" for folder in (*_OWN_SITES, *_INHERITED))
 _FIXED: Final = f"{sysconfig.get_path('stdlib')}/", f"{Path(__file__).parents[3]}/"
 _MOST_SKEW_SECONDS: Final = 3600.0  # a file from further ahead shows that our own clock is wrong
+_LOOK_NS: Final = 10**9  # between looks at all of the libraries' files, which are thousands
 
 
 class Edits:
@@ -47,6 +51,7 @@ class Edits:
         self._files: dict[str, dict[str, Version]] = {}  # by folder of libraries, or "" for none
         self._digests: dict[str, bytes] = {}  # of the files that are in no such folder
         self._sites = {folder: version_of(folder) for folder in SITES}
+        self._looked_at = -math.inf
 
     def look(self, environment: Environment | None = None, age: float = -math.inf) -> None:
         """Note what has been imported since. Raises if other executors may have another version.
@@ -66,8 +71,9 @@ class Edits:
                     version = self._files.setdefault(folder, {}).setdefault(file, version)
                     if not folder and file not in self._digests:
                         self._digests[file] = _digest(file)
-                # Linking a library's file into another environment counts as a change to it.
-                changed = min(version[:1] + version_of(folder or file)[:1], default=0)
+                changed = version[0] if version else 0
+                if folder and changed > self.installed.at > 0:
+                    changed = _written_at(file, folder, version)
                 if (
                     (self.installed.at if folder else min(since, self.installed.at))
                     < changed
@@ -80,7 +86,10 @@ class Edits:
             is_workers = folder and not (environment and environment.own)
             reported = versions_of(name, self.installed.versions) if is_workers else {}
             reason = ""
-            if since < changed and (file in new or reported or not folder):
+            is_late = since < changed or (
+                since - _LOOK_NS < changed and folder and _is_unlisted(file, folder, changed)
+            )
+            if is_late and (file in new or reported or not folder):
                 reason = (
                     "this job was submitted, so its tasks could run two versions. Submit it again, "
                     "or ship the module with modules="
@@ -101,13 +110,17 @@ class Edits:
     def begin(self, installed: Installed) -> None:
         """In an executor, with what its worker told the scheduler."""
         self.installed = installed
-        self._changed = {k: x for k, x in self._changed.items() if x[1] > installed.at}
+        newer = ((k, folder, at) for k, (folder, at) in self._changed.items() if at > installed.at)
+        written = {k: (x, _written_at(k, x, version_of(k)) if x else at) for k, x, at in newer}
+        self._changed = {k: x for k, x in written.items() if x[1] > installed.at}
 
     def outdated(self) -> str:
         """A file that has changed since this process imported it, if there is one."""
+        if is_due := time.monotonic_ns() > self._looked_at + _LOOK_NS:
+            self._looked_at = time.monotonic_ns()
         for folder, files in self._files.items():
             listing = version_of(folder)
-            if not folder or listing != self._sites[folder]:  # as it is by any installer
+            if is_due or not folder or listing != self._sites[folder]:  # as it is by any installer
                 for file, version in files.items():
                     if (now := version_of(file))[1:] != version[1:]:
                         return file
@@ -125,6 +138,37 @@ class Edits:
         for module in map(sys.modules.get, new):
             if type(module) is ModuleType and type(file := vars(module).get("__file__")) is str:
                 yield from [file] * (not (shipped.holds(file) or module in shipped.at_home))
+
+
+def _is_unlisted(file: str, folder: str, changed: int) -> bool:
+    """Whether no installer changed it, so that another executor may not have looked since."""
+    return version_of(folder)[:1] < (changed - _LOOK_NS,) and changed in version_of(file)[:2]
+
+
+def _written_at(file: str, folder: str, version: Version) -> int:
+    """When a library's file got its contents. A link from elsewhere alters its times too."""
+    recorded = _records(folder, version_of(folder)).get(file.removeprefix(folder))
+    if not version:
+        return 0
+    if recorded is None:
+        return min(version[0], max(version[1], *version_of(os.path.dirname(file))[1:2]))
+    with contextlib.suppress(OSError), open(file, "rb") as opened:
+        digest = hashlib.file_digest(opened, "sha256").digest()
+        if recorded[0] == f"sha256={base64.urlsafe_b64encode(digest).decode().rstrip('=')}":
+            return min(version[0], recorded[1])
+    return version[0]
+
+
+@functools.lru_cache(maxsize=len(SITES))
+def _records(folder: str, _listing: Version) -> dict[str, tuple[str, int]]:
+    """The digest that each file was installed with, and when that was."""
+    found: dict[str, tuple[str, int]] = {}
+    for record in Path(folder).glob("*.dist-info/RECORD"):
+        with contextlib.suppress(OSError, ValueError, csv.Error):
+            at = record.parent.stat().st_ctime_ns
+            rows = csv.reader(record.read_text().splitlines())
+            found |= {path: (digest, at) for path, digest, _ in rows if digest}
+    return found
 
 
 def _digest(file: str) -> bytes:
