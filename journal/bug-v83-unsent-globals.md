@@ -44,4 +44,6 @@ By reading. None of this was built or measured. **I see a way for most of the re
 
 A copy of the view, as by `dict`, raises too. That refuses a helper which copies its caller's globals, in a script that has such a number and does not name it in that function. `typing` is spared.
 
-**Still open** for functions that 0.3.0 stored, which have no names with them. C code that compares with `is` still meets a stand-in, for which the tester saw no way either.
+Functions that 0.3.0 stored have no names with them. A helper now gets a view of their globals that raises for any absent name, and for a listing (`unsent.Partial`). That refuses one which only asks whether a flag is set. A graph that 0.3.0 itself saved is spared, so that it gives what it gave. The test is `test_a_helper_does_not_miss_a_global_of_another_scripts_function`.
+
+**Still open:** C code that compares with `is` meets a stand-in, for which the tester saw no way either.

@@ -151,6 +151,10 @@ with tidegraph.Client(sys.argv[1]) as client:
     job.wait()
     print(job.id)
 """
+WITHOUT_NAMES = """
+from tidegraph.values import roll_calls
+roll_calls.Names.__reduce__ = lambda _: (int, ())
+"""
 OPENS = """
 import json, sys, dask, library, tidegraph
 def outcome(call):
@@ -166,14 +170,21 @@ with tidegraph.Client(sys.argv[1]) as client:
 """
 
 
-def test_a_helper_does_not_miss_a_global_of_another_scripts_function(cluster, tmp_path):
+@pytest.mark.parametrize("has_names", [True, False])
+def test_a_helper_does_not_miss_a_global_of_another_scripts_function(cluster, tmp_path, has_names):
+    """Tidegraph 0.3.0 stored none, so that even a global that is absent must raise."""
+
     def run(source, *arguments):
         (tmp_path / "script.py").write_text(source)
         command = [sys.executable, tmp_path / "script.py", cluster.cluster_file, *arguments]
         return subprocess.check_output(command, timeout=240, text=True).strip()
 
     (tmp_path / "library.py").write_text(LIBRARY)
-    job = run(PUBLISHES)
+    job = run(WITHOUT_NAMES * (not has_names) + PUBLISHES)
     found = json.loads(run(OPENS, job)) + json.loads(run(OPENS, job, "plain", "used"))
+    if not has_names:
+        in_tasks = found[:2] + found[4:8]
+        assert ["there is no telling whether" in str(x) for x in in_tasks] == [True] * 6, found
+        return
     assert ["the global LIMIT was not sent" in str(x) for x in found[::2]] == [True] * 5, found
     assert found[1::2] == [2] * 5

@@ -218,8 +218,10 @@ def whose(named: dict[str, Any]) -> str:
 
 def _for_a_helper(named: dict[str, Any]) -> dict[str, Any]:
     """It finds what a module has too. A number that is not found raises, since ``is`` would not."""
-    added, numbers = named[_ADDED], set()
-    for name, place in added.fill(named).places.items():
+    added, numbers = named[_ADDED], set[str]()
+    if not (rest := added.fill(named)).is_whole:
+        return unsent.Partial(named, numbers)
+    for name, place in rest.places.items():
         if named[name] is not _waiting(name):
             continue
         if (found := _found_at(place)) is not None:
@@ -235,6 +237,7 @@ class _Rest(NamedTuple):
     waiting: dict[str, Any]  # the constants, and stand-ins for the others
     constants: set[str]
     places: dict[str, str]
+    is_whole: bool
 
 
 _waiting: Final = functools.cache(unsent.stand_in)  # one for each name
@@ -244,14 +247,18 @@ _waiting: Final = functools.cache(unsent.stand_in)  # one for each name
 def _rest_of(called: bytes, script: str, names: str) -> _Rest:
     """Of another script only the names are known, from the roll call or else as given."""
     every = dict(_decoded(called)) if called else {}
-    others = every.pop(_OTHERS, {})
+    is_whole, others = True, every.pop(_OTHERS, None)
     if not called.startswith(script.encode()):
+        # An earlier release's own graph must give what it gave.
+        is_whole = others is None or bool(names) or any(script in x for x in others.values())
+        others = others or {}
         names = next((x for x in others if script in others[x]), names)
         every = dict.fromkeys(names.split(), "")
     return _Rest(
         {name: _waiting(name) if type(x) is str else x for name, x in every.items()},
         {name for name, x in every.items() if type(x) is not str},
         {name: x for name, x in every.items() if type(x) is str and x},
+        is_whole,
     )
 
 

@@ -5,6 +5,7 @@ name that it works out, it is sent the names of all the rest, as its own global 
 If it can reach their very dictionary, as ``eval`` does, that gets a stand-in for each.
 """
 
+import builtins
 import dataclasses
 import dis
 import functools
@@ -231,6 +232,30 @@ class Wary(_View):
 
     def copy(self) -> dict[str, Any]:
         return dict(self.items())
+
+
+class Partial(Wary):
+    """Likewise, where the names of the script's other globals are not known."""
+
+    def __getitem__(self, name: str) -> Any:
+        self.__contains__(name)
+        return super().__getitem__(name)
+
+    def __contains__(self, name: Any) -> bool:
+        if name in self.named or name in vars(builtins) or str(name).startswith("__"):
+            return name in self.named
+        self._refuse(f"the global {name}")
+
+    def __iter__(self) -> NoReturn:
+        self._refuse("its other globals")
+
+    keys = Mapping.keys  # type: ignore[assignment]
+
+    def _refuse(self, what: str) -> NoReturn:
+        refuse_run(
+            f"Tidegraph 0.3.0 or earlier stored this function without the names of its script's "
+            f"globals, so there is no telling whether that had {what}. Make the data again"
+        )
 
 
 def stand_for_the_script() -> None:
