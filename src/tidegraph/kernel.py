@@ -32,6 +32,21 @@ def path_of(descriptor: int) -> str:
     return os.readlink(f"/proc/self/fd/{descriptor}")
 
 
+def path_mapped_at(address: int) -> str:
+    """Likewise of the file that is mapped there."""
+    if sys.platform == "darwin":
+        found = ctypes.create_string_buffer(1024)
+        ctypes.CDLL(None).proc_regionfilename(os.getpid(), ctypes.c_uint64(address), found, 1024)
+        return os.fsdecode(found.value)
+    with open("/proc/self/maps", "rb") as maps:
+        for line in maps:
+            span, *fields = line.rstrip(b"\n").split(None, 5)
+            start, end = (int(x, 16) for x in span.split(b"-"))
+            if start <= address < end:
+                return os.fsdecode(fields[4]) if fields[4:] else ""
+    return ""
+
+
 def memfd_create(name: str) -> int:
     return call("memfd_create", name.encode(), _CLOSE_ON_EXEC)
 

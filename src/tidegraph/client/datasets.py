@@ -7,11 +7,14 @@ A dataset is a pickle in which each persisted chunk is only its graph and its ta
 
 import contextlib
 import dataclasses
+import functools
+import itertools
 import operator
 import uuid
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from contextvars import ContextVar
+from pickle import PicklingError
 from typing import Any, Final
 
 from dask._collections import new_collection
@@ -26,9 +29,10 @@ from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures.future import Future
 from tidegraph.client.job import Job, PersistedOutputs, Plan
+from tidegraph.client.own_modules import module_images
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
-from tidegraph.errors import ClusterError, GraphError, GraphLost
+from tidegraph.errors import ClusterError, GraphError, GraphLost, TaskError
 from tidegraph.integrations.dask.collections import is_frame
 from tidegraph.integrations.dask.persisted import FutureKey, Persisted, PersistedKey
 from tidegraph.integrations.dask.renaming import after_its_data
@@ -36,10 +40,11 @@ from tidegraph.protocol.jobs import Attach, Close, GraphFailed, Publication
 from tidegraph.protocol.names import LONGEST_DATASET_NAME, LONGEST_TIMEOUT, MOST_READERS
 from tidegraph.protocol.views import DatasetView
 from tidegraph.protocol.wire import DATASET_BLOB, AskDatasets, AskSaved, Datasets
+from tidegraph.usercode import copying
 from tidegraph.usercode.environment import checked_for_this_python, for_this_python
 from tidegraph.values.classes import OfScript
 from tidegraph.values.codec import SuppliedPickler, decode, encode
-from tidegraph.values.roll_calls import Names
+from tidegraph.values.roll_calls import SCRIPT, Names
 
 _StandIn = Callable[[Any], Any]  # gives what to pickle for a collection
 
@@ -121,8 +126,10 @@ class Publishing:
             if found in self._datasets()[1] and session.ended is None:  # or else it has just gone
                 raise ClusterError(f"the scheduler cannot read dataset {name!r} from its disk")
         pickled = checked_for_this_python(labelled, f"dataset {name!r}", "this client")
-        classes, value, *_ = decode(pickled)  # an earlier release stored no ``Names``
-        if found.user == session.user:
+        classes, value, *rest = decode(pickled)  # ``Names`` and ``_for_readers``, if it has those
+        if found.user != session.user:
+            value = rest[1] if rest[1:] else value
+        else:
             decode(classes)
             earlier_sentinels.learn(connection, found.graph, pickled)
         token = _opening.set(_Published(self, session, found))
@@ -215,7 +222,51 @@ def _pack(client: Any, name: str, value: Any, is_shared: bool) -> tuple[list[Per
     submission.check_sources(owners.values(), _by_graph(keys), session)
     for owner in owners.values():
         owner.job.wait()
-    return keys, for_this_python(bytes(encode([bytes(encode(OfScript())), pickled, Names()])))
+    parts = [bytes(encode(OfScript())), pickled, Names()]
+    if is_shared:
+        try:
+            parts += _for_readers(client, value, ready, keys)
+        except (TypeError, PicklingError, TaskError) as error:
+            raise GraphError(f"dataset {name!r} cannot be copied for readers: {error}") from error
+    return keys, for_this_python(bytes(encode(parts)))
+
+
+def _for_readers(client: Any, value: Any, ready: dict[int, Any], keys: list[Any]) -> list[bytes]:
+    """Another pickle, if it has anything of the owner's modules. Its chunks are added to ``keys``."""
+    image, copies = module_images.capture(), dict[int, Any]()
+    publication = SCRIPT + (image.digest.hex() if image else "")
+    for identity, collection in ready.items():
+        if chunks := _copied_chunks(client, collection, publication):
+            copies[identity] = _renamed(collection, chunks)
+
+    def pickle(notes: copying.Notes) -> bytes:
+        notes.has_own |= bool(copies)
+        collections = ready | copies
+        extra = notes, keys, lambda x: collections.get(id(x), x)
+        return bytes(encode(value, None, _ReadersPickler, extra))
+
+    return list(filter(None, [copying.copy_of(publication, pickle)]))
+
+
+def _copied_chunks(client: Any, collection: Any, publication: str) -> dict[Any, Persisted]:
+    """In place of those that need it, by their keys."""
+    meta = getattr(collection, "_meta", None)
+    if type(meta).__module__.partition(".")[0] == "numpy" and not meta.dtype.hasobject:  # type: ignore[union-attr]
+        return {}
+    chunks = _chunks(collection) or {}
+    checks = {
+        (f"check-{publication}", at): (copying.needs_a_copy, x) for at, x in enumerate(chunks)
+    }
+    answers = client._start_unnoticed(chunks | checks, list(checks)).result()
+    if not (needy := list(itertools.compress(chunks, answers))):
+        return {}
+    name, copy = f"readers-{uuid.uuid4().hex}", functools.partial(copying.for_readers, publication)
+    graph = chunks | {(name, at): (copy, key) for at, key in enumerate(needy)}
+    from dask.bag import Bag  # which is slow to import
+
+    copied = _chunks(client.persist(Bag(graph, name, len(needy)), optimize_graph=False)) or {}
+    next(iter(copied.values())).key.owner.job.wait()  # type: ignore[union-attr]
+    return dict(zip(needy, copied.values(), strict=True))
 
 
 def _chunks(collection: Any) -> dict[Any, Persisted] | None:
@@ -231,12 +282,13 @@ def _chunks(collection: Any) -> dict[Any, Persisted] | None:
     return None
 
 
-def _renamed(collection: Any) -> Any:
+def _renamed(collection: Any, replaced: dict[Any, Persisted] | None = None) -> Any:
     """Dask names chunks by their recipe, and would take Monday's and Tuesday's to be the same."""
     if isinstance(collection, Delayed) and _chunks(collection) is None:
         return after_its_data(collection)
     if not (is_dask_collection(collection) and (chunks := _chunks(collection))):
         return collection
+    chunks |= replaced or {}
     names = {x: f"{key_split(x)}-{uuid.uuid4().hex}" for x in set(map(get_name_from_key, chunks))}
     graph = {replace_name_in_key(key, names): chunk for key, chunk in chunks.items()}
     if is_frame(collection):
@@ -279,6 +331,10 @@ class _Pickler(SuppliedPickler):
         if isinstance(obj, Expr):  # under its old name, Dask would give any old one that is alive
             return type(obj), tuple(obj.operands)
         return super().reducer_override(obj)
+
+
+class _ReadersPickler(copying.Copying, _Pickler):
+    pass
 
 
 def _by_graph(keys: Iterable[Any]) -> dict[int, list[int]]:

@@ -41,3 +41,6 @@ class Plan(NamedTuple):
     aliases: dict[str, str]  # other names that the script has given them in ``sys.modules``
     parts: list[Part]
     inline: bytes
+    classes: dict[str, tuple[str, int]] | None = None
+    """By cloudpickle's ids, the places of those that their names do not find. None until 0.5.0."""
+    renewals: int = 0  # see ``Part.has_lost_objects`` in ``client.own_modules.image_parts``

@@ -12,12 +12,15 @@ import re
 import site
 import sys
 import warnings
-from collections.abc import Iterable, Iterator
-from importlib.machinery import ModuleSpec, SourceFileLoader
+import zipfile
+from collections.abc import Iterable, Iterator, Mapping
+from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final
 from urllib.parse import unquote
+
+from tidegraph.values import authors
 
 INSTALLED: Final = (
     os.path.dirname(os.__file__),
@@ -29,30 +32,64 @@ PLUGIN: Final = "tidegraph_dask_plugin"
 LIBRARY: Final = "__tidegraph_library__"
 """A module or package that sets this is imported by each executor, as if it were installed."""
 
+REPLACEMENT: Final = "__tidegraph_replacement__"
+"""The one global of a module that stands for another kind of object in ``sys.modules``."""
+
 _IMPORTS, _LOADS = (
     re.compile(
         b"\\x%02x*[%b]" % (dis.EXTENDED_ARG, re.escape(bytes(map(dis.opmap.__getitem__, x))))
     )
     for x in (("IMPORT_NAME", "IMPORT_FROM"), ("LOAD_NAME",))
 )
+_COMPILED: Final = tuple(EXTENSION_SUFFIXES)
 _SEEDING: Final = frozenset({"seed", "setstate", "set_state"})
 _NO_CODE: Final = compile("", "", "exec")
 
+_holders: Final[dict[str, ModuleType]] = {}
+
 
 def own_modules(among: Iterable[str] | None = None) -> dict[str, ModuleType]:
-    """Those that Python's own loader ran from source, with their namespace packages."""
+    """With their namespace packages."""
     every: dict[str, Any] = sys.modules.copy()
     found = {
-        name: every[name]
+        name: _as_a_module(name, every[name])
         for name in (every if among is None else among)
-        if issubclass(type(module := every.get(name)), ModuleType)
-        and _is_own(spec := ModuleType.__getattribute__(module, "__dict__").get("__spec__"))
-        and spec.name == name != PLUGIN
-        and not _is_marked(name)
+        if is_imaged(name, every)
     }
     above = {x for name in found for x in _lineage(name)} & every.keys() - found.keys()
     bare = {x: every[x] for x in sorted(above) if getattr(every[x], "__file__", None) is None}
     return bare | found
+
+
+def is_imaged(name: str, loaded: Mapping[str, Any] = sys.modules) -> bool:
+    """What has no place of its own is judged by that of the file which it replaces."""
+    if (module := loaded.get(name)) is None or name in (PLUGIN, *authors.SCRIPT):
+        return False
+    is_module = issubclass(type(module), ModuleType)
+    spec = ModuleType.__getattribute__(module, "__dict__").get("__spec__") if is_module else None
+    if spec is None and type(name) is str:
+        above = name.rpartition(".")[0]
+        path = getattr(loaded.get(above), "__dict__", {}).get("__path__", ()) if above else None
+        spec = _replaced(name, path and tuple(path), id(module))
+    return _is_own(spec) and spec.name == name and not _is_marked(name)  # type: ignore[union-attr]
+
+
+@functools.cache
+def _replaced(name: str, path: tuple[str, ...] | None, _identity: int) -> ModuleSpec | None:
+    return None if name in sys.stdlib_module_names else PathFinder.find_spec(name, path)
+
+
+def _as_a_module(name: str, loaded: Any) -> ModuleType:
+    if issubclass(type(loaded), ModuleType):
+        return loaded  # type: ignore[no-any-return]
+    if name not in _holders or as_loaded(_holders[name]) is not loaded:
+        setattr(_holders.setdefault(name, ModuleType(name)), REPLACEMENT, loaded)
+    return _holders[name]
+
+
+def as_loaded(module: ModuleType) -> Any:
+    """What ``sys.modules`` has for it."""
+    return ModuleType.__getattribute__(module, "__dict__").get(REPLACEMENT, module)
 
 
 def is_own(module: Any) -> bool:
@@ -61,10 +98,15 @@ def is_own(module: Any) -> bool:
     return spec is not None and (_is_own(spec) or spec.origin is None)
 
 
+def would_be_own(name: str) -> bool:
+    """Of a top-level module that has not been imported."""
+    return name not in sys.modules and _is_own(PathFinder.find_spec(name))
+
+
 def is_library(name: str) -> bool:
     """Of a loaded module: whether it is compiled, installed or marked as one."""
     file = str(getattr(sys.modules.get(name), "__dict__", {}).get("__file__") or ".py")
-    return not file.endswith(".py") or file.startswith(NOT_OWN) or _is_marked(name)
+    return not file.endswith((".py", ".pyc")) or file.startswith(NOT_OWN) or _is_marked(name)
 
 
 def _is_marked(name: str) -> bool:
@@ -76,14 +118,19 @@ def _lineage(name: str) -> list[str]:
 
 
 def _is_own(spec: Any) -> bool:
-    """Not if an installer put it there, wherever that is, as with ``pip install --target``."""
-    if type(spec) is not ModuleSpec or type(spec.loader) is not SourceFileLoader:
+    """Not if an installer put it there, wherever that is, as with ``pip install --target``.
+
+    Nor a test that pytest has rewritten, which holds that session's state.
+    """
+    if not (isinstance(spec, ModuleSpec) and spec.has_location):
         return False
     if (file := str(spec.origin)).startswith(NOT_OWN) or "/site-packages/" in file:
         return False
-    if file.startswith(_libraries_in_place()):
+    if file.startswith(_libraries_in_place()) or file.endswith(_COMPILED) or ".egg/" in file:
         return False
-    depth = spec.name.count(".") + 1 + file.endswith("/__init__.py")
+    if type(spec.loader).__module__.startswith("_pytest."):
+        return False
+    depth = spec.name.count(".") + 1 + file.endswith(("/__init__.py", "/__init__.pyc"))
     return spec.name.partition(".")[0] not in _installed_in(file.rsplit("/", depth)[0])
 
 
@@ -110,10 +157,11 @@ def _libraries_in_place() -> tuple[str, ...]:
 def _installed_in(folder: str) -> set[str]:
     """A project that is installed in place has no such record beside it."""
     names = set()
-    with contextlib.suppress(OSError, ValueError):
-        for info in (x for x in os.listdir(folder) if x.endswith(".dist-info")):
+    with contextlib.suppress(OSError, ValueError, zipfile.BadZipFile):
+        root: Any = zipfile.Path(folder) if os.path.isfile(folder) else Path(folder)
+        for info in (x for x in root.iterdir() if x.name.endswith(".dist-info")):
             with contextlib.suppress(OSError, ValueError):
-                names.update(re.findall(r"(?m)^\w+", Path(folder, info, "RECORD").read_text()))
+                names.update(re.findall(r"(?m)^\w+", (info / "RECORD").read_text()))
     return names
 
 
@@ -219,8 +267,18 @@ def _compiled(name: str, loader: Any, _identity: int) -> CodeType | None:
     try:
         with warnings.catch_warnings(action="ignore"):  # the import has shown them
             return loader.get_code(name)  # type: ignore[no-any-return]
-    except (OSError, ImportError, SyntaxError, ValueError):  # it has been removed or edited
+    except Exception:  # it has been removed or edited, or its loader is unusual
         return None
+
+
+def has_source(module: ModuleType) -> bool:
+    """Whether its loader could show it, as that of a lone ``.pyc`` cannot."""
+    spec = vars(module).get("__spec__")
+    if spec is None or not spec.has_location or str(spec.origin).endswith(".py"):
+        return True
+    with contextlib.suppress(Exception):
+        return spec.loader.get_source(spec.name) is not None
+    return False
 
 
 def found_after(finder: Any, *wanted: Any) -> ModuleSpec | None:

@@ -19,7 +19,15 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import authors, earlier_runs, lineage, makers, sentinels, subclass_lists
+from tidegraph.values import (
+    authors,
+    earlier_runs,
+    lineage,
+    makers,
+    own_definitions,
+    sentinels,
+    subclass_lists,
+)
 from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
@@ -285,6 +293,17 @@ def name_by_maker(kind: type) -> None:
         by_class[kind], cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[tracker] = tracker, kind
 
 
+def tracker_of_own(kind: type) -> str:
+    """In a client, for a class of an own module that its name does not find."""
+    _defined.add(kind)
+    return str(cloudpickle._get_or_create_tracker_id(kind))
+
+
+def note_of_image(kind: type, tracker: str) -> None:
+    """In an executor, for its copy."""
+    cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS[kind] = tracker
+
+
 class OfScript:
     """Gives others the names of this script's classes and sentinels: see ``earlier_runs``."""
 
@@ -315,6 +334,8 @@ def _find_or_make(
     tracker: str, make: Callable[..., type], arguments: Any, names: list[str] | None = None
 ) -> Any:
     """Cloudpickle makes a class even if it has one, which its bases might register instead."""
+    if own_definitions.running and (held := own_definitions.running.class_with(tracker)):
+        return held
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
     if isinstance(found := earlier_runs.find(tracker), type):
@@ -331,6 +352,8 @@ def _find_or_make(
 
 
 def _define(kind: type, definition: tuple[Any, ...]) -> None:
+    if subclass_lists.is_of_image(kind):
+        return
     set_state, state, redefine, *newer = definition
     subclasses, registers = newer or ((), [])  # a saved recipe may be from before those
     redefine &= makers.running is not None  # a client's classes are newer than any recipe's

@@ -15,7 +15,7 @@ The first byte tells the layout:
     (uint64), the pickle, then each aligned buffer.
 ``S``
     The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``,
-    ``nans`` and ``_EqualStringsAsOne``.
+    ``nans`` and ``EqualStringsAsOne``.
 ``X``
     The value of an exchange's split: see ``pieces``.
 """
@@ -41,10 +41,12 @@ from tidegraph.values import (
     compiled,
     definitions,
     frames,
+    generic_models,
     makers,
     moved,
     nans,
     origins,
+    own_definitions,
     randomness,
     scripts,
     sentinels,
@@ -101,7 +103,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     redefines_classes = False  # a recipe's copy of a class is current; a value's may be old
     names_sentinels = False  # a new name in a value would differ each time that it is made
-    stops_at_classes = False  # or functions, that travel by value: see ``_EqualStringsAsOne``
+    stops_at_classes = False  # or functions, that travel by value: see ``EqualStringsAsOne``
+    refers = False  # to the image's objects, as a call may: see ``own_definitions``
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -117,6 +120,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._cells: dict[int, tuple[Any, Any]] = {}  # by id, each with its stand-in
         self._pandas_owners: dict[int, Any] = {}  # by id
         self._pandas_searched = 0
+        self._strays: dict[int, Any] = {}  # modules that go by value, by the ids of their globals
+        self.referred: dict[int, own_definitions.Place] = {}  # by id, as an earlier pass found
         self.shared: sharing.Shared = {}  # as an earlier pass found
         self.skips_pandas = False  # in a pass that only looks for other arrays
 
@@ -133,6 +138,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return sys.modules["pyarrow"].py_buffer, (view,)
             self.from_arrow.append(obj)
             return NotImplemented
+        if self.refers and callable(obj) and (place := self._place_of(obj)):
+            return place.__reduce__()
+        if issubclass(type(obj), types.ModuleType) and own_definitions.is_stray(obj):
+            self._strays[id(vars(obj))] = obj
+            return own_definitions.reduce_stray(obj)
         if type(obj) is object:
             self._globals = self._globals or sentinels.Globals()
             return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)
@@ -166,6 +176,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced
+        made = issubclass(type(obj), type) and generic_models.subscript_of(obj)
+        if made and own_definitions.has_module(made[0].__module__):
+            return generic_models.reduce(*made)
         if type(obj) is types.CodeType:
             return with_own_names(*self.dispatch_table[types.CodeType](obj))
         if not self.names_sentinels:  # it is a task's result, and may be made again
@@ -186,8 +199,19 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if not self.names_sentinels:
                 name_globals_apart(reduced[2][1])
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
+            shared = own_definitions.shared_with(obj) if self.refers else {}
+            if shared.keys() - self.referred.keys():
+                raise _MetShared(shared)
+            if module := self._strays.get(id(obj.__globals__)) or own_definitions.module_of(obj):
+                return own_definitions.attach(obj, module, reduced)
             return scripts.attach(obj, reduced, self.departure, is_value=not self.redefines_classes)
         return reduced
+
+    def _place_of(self, obj: Any) -> own_definitions.Place | None:
+        is_definition = issubclass(type(obj), type | types.FunctionType)
+        if is_definition and cloudpickle.cloudpickle._should_pickle_by_reference(obj):
+            return None
+        return own_definitions.place_of(obj)
 
     def name_stream(self, source: Any) -> str | None:
         return makers.name_of(source)
@@ -240,7 +264,18 @@ class _MetAClass(Exception):
     pass
 
 
-class _EqualStringsAsOne(sets.StandingIn, ValuePickler):
+class _MetShared(Exception):
+    """With the places of what must be referred to, wherever the value holds it."""
+
+
+class _Referring(sets.StandingIn):
+    referred: dict[int, own_definitions.Place]
+
+    def persistent_id(self, obj: Any) -> Any:
+        return self.referred.get(id(obj)) or super().persistent_id(obj)
+
+
+class EqualStringsAsOne(sets.StandingIn, ValuePickler):
     """For a result that holds a class or function by value, so that its bytes do not vary.
 
     A pickle shows whether two equal strings are one object. For a class's names that depends on
@@ -258,9 +293,9 @@ class _EqualStringsAsOne(sets.StandingIn, ValuePickler):
 
 
 @functools.cache
-def _with_stand_ins(pickler: Any) -> Any:
+def _with_stand_ins(pickler: Any, mixed: type = sets.StandingIn) -> Any:
     """A slower kind of this pickler, which is asked about every object."""
-    return type(pickler.__name__, (sets.StandingIn, pickler), {})
+    return type(pickler.__name__, (mixed, pickler), {})
 
 
 class _Unpickler(moved.Unpickler):
@@ -310,23 +345,36 @@ def encode(
     try:
         return _pickle(value, origin_of, pickler, extra)
     except _MetAClass:
-        pass
-    return _pickle(value, origin_of, _EqualStringsAsOne, extra)
+        referred = None
+    except _MetShared as met:
+        referred = met.args[0]
+    if referred is None:
+        return _pickle(value, origin_of, EqualStringsAsOne, extra)
+    while True:
+        try:
+            return _pickle(value, origin_of, _with_stand_ins(pickler, _Referring), extra, referred)
+        except _MetShared as met:
+            referred |= met.args[0]
 
 
 def _pickle(
-    value: object, origin_of: origins.OriginOf | None, pickler: Any, extra: tuple[Any, ...]
+    value: object,
+    origin_of: origins.OriginOf | None,
+    pickler: Any,
+    extra: tuple[Any, ...],
+    referred: dict[int, own_definitions.Place] | None = None,
 ) -> bytes | Parts:
     file = io.BytesIO()
     found: list[pickle.PickleBuffer] = []
     first = pickler(*extra, file, 5, found.append)
     first.origin_of = None if sharing.is_pandas(value) else origin_of
     first.departure = scripts.Departure(value)
-    first.stops_at_classes = pickler is ValuePickler
+    first.stops_at_classes, first.referred = pickler is ValuePickler, referred or {}
     first.dump(value)
     pickled = file.getvalue()
-    layout = WITH_SETS if pickler is _EqualStringsAsOne else BUFFERED
-    shared = sharing.find_shared(first, functools.partial(_outside_pandas, value, pickler, extra))
+    layout = WITH_SETS if isinstance(first, sets.StandingIn) else BUFFERED
+    others = functools.partial(_outside_pandas, value, pickler, extra, first.referred)
+    shared = sharing.find_shared(first, others)
     has_missed = layout == BUFFERED and (nans.PICKLED in pickled or sets.were_met(first, pickled))
     if has_missed:
         pickler, layout = _with_stand_ins(pickler), WITH_SETS
@@ -334,7 +382,7 @@ def _pickle(
         file, found = io.BytesIO(), []
         second = pickler(*extra, file, 5, found.append)
         second.shared, second.origin_of = shared, first.origin_of
-        second.departure = first.departure
+        second.departure, second.referred = first.departure, first.referred
         second.dump(value)
         pickled = file.getvalue()
     elif layout == BUFFERED and not found:
@@ -345,11 +393,11 @@ def _pickle(
     return _join([table, pickled], buffers)
 
 
-def _outside_pandas(value: object, pickler: Callable[..., Any], extra: Any) -> list[Any]:
+def _outside_pandas(value: object, pickler: Any, extra: Any, referred: Any) -> list[Any]:
     if sharing.is_pandas(value):
         return []
     scout = pickler(*extra, io.BytesIO(), 5, [].append)
-    scout.skips_pandas = True
+    scout.skips_pandas, scout.referred = True, referred
     scout.dump(value)
     return sharing.with_arrow(scout)
 

@@ -13,10 +13,11 @@ from typing import Any, Final, Generic
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import undoing
+from tidegraph.values import subclass_lists, undoing
 from tidegraph.values.unsent import Refusing, codes_in
 
 _HOOK: Final = "__init_subclass__"
+_OF_METACLASS: Final = "__prepare__", "__new__", "__init__"
 _EVERY_CLASSES: Final = frozenset({"__module__", "__doc__", "__dict__"})
 _CONTAINERS: Final = (dict, list, set, frozenset, tuple)
 _PLAIN: Final = (*_CONTAINERS, str, bytes, int, float, itertools.count, types.GetSetDescriptorType)
@@ -31,24 +32,40 @@ _registered: Final["weakref.WeakKeyDictionary[type, list[str]]"] = weakref.WeakK
 def without_repeated_hooks(meta: type, bases: tuple[Any, ...]) -> Iterator[None]:
     """While a copy of a subclass is made. What those did for the original has travelled too.
 
-    They still run if one may reach a library, since what it did there has not. So does a metaclass.
+    A script's still run if one may reach a library, since what it did there has not. So does its
+    metaclass. No own module's does.
     """
     bases = types.resolve_bases(bases)  # such as ``Base[int]``
     ancestors = [kind for base in bases if isinstance(base, type) for kind in base.__mro__]
+    hooks = [(x, _HOOK) for x in ancestors] + [(x, y) for x in meta.__mro__ for y in _OF_METACLASS]
+    with (
+        _without([x for x in hooks if subclass_lists.is_of_image(x[0])]),
+        _without_scripts_hooks(meta, ancestors),
+    ):
+        yield
+
+
+@contextlib.contextmanager
+def _without(attributes: list[tuple[type, str]]) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for owner, name in attributes:
+            if name in vars(owner):
+                stack.callback(type.__setattr__, owner, name, vars(owner)[name])
+                type.__delattr__(owner, name)
+        yield
+
+
+@contextlib.contextmanager
+def _without_scripts_hooks(meta: type, ancestors: list[type]) -> Iterator[None]:
     owners = [x for x in ancestors if _HOOK in vars(x) and x not in (object, Generic)]
     are_safe = all(owner in copies and _keeps_to_copies(owner, ancestors) for owner in owners)
-    hooks = {owner: vars(owner)[_HOOK] for owner in owners if are_safe}
-    for owner in hooks:
-        type.__delattr__(owner, _HOOK)
-    running = [x for x in (*owners, *meta.__mro__) if x in copies and x not in hooks]
-    try:
-        with (
-            undoing.changes_to([meta, *ancestors], copies) if running else contextlib.nullcontext()
-        ):
-            yield
-    finally:
-        for owner, hook in hooks.items():
-            type.__setattr__(owner, _HOOK, hook)
+    skipped = owners if are_safe else []
+    running = [x for x in (*owners, *meta.__mro__) if x in copies and x not in skipped]
+    with (
+        _without([(owner, _HOOK) for owner in skipped]),
+        undoing.changes_to([meta, *ancestors], copies) if running else contextlib.nullcontext(),
+    ):
+        yield
 
 
 def has_hooks(kind: type) -> bool:

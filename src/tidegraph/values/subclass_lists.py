@@ -66,6 +66,10 @@ def note_of_image(kind: type) -> None:
     _of_images[identity] = weakref.ref(kind, lambda _: _of_images.pop(identity, None)), image
 
 
+def is_of_image(kind: type) -> bool:
+    return id(kind) in _of_images
+
+
 def watch() -> None:
     """In an executor. An attribute on each class would show in ``vars``, and alter a protocol."""
     (attributes,) = gc.get_referents(vars(type))

@@ -37,6 +37,7 @@ from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
 from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
 from tidegraph.client.job import Job, Plan
+from tidegraph.client.own_modules import module_images
 from tidegraph.client.session import Session
 from tidegraph.errors import (
     CannotRetry,
@@ -155,6 +156,7 @@ class Dispatcher:
 
     # For any thread.
 
+    @module_images.one_image()
     def start(
         self,
         client: object,

@@ -130,7 +130,7 @@ def _encode(value: object, inputs: dict[Key, int], given: _Generators) -> bytes:
 
 
 class _Pickler(ValuePickler):
-    redefines_classes = names_sentinels = True
+    redefines_classes = names_sentinels = refers = True
 
     def __init__(self, inputs: dict[Key, int], given: _Generators, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -166,7 +166,7 @@ class _Pickler(ValuePickler):
 
 
 class _DataPickler(_Pickler):
-    redefines_classes = False
+    redefines_classes = refers = False
 
     def _copy(self, owner: Any, tasks: tuple[tuple[int, int], ...]) -> Any:
         return owner.values_of(tasks)

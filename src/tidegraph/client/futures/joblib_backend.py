@@ -6,9 +6,10 @@ import contextvars
 import functools
 import itertools
 import sys
+import threading
 import weakref
-from collections.abc import Callable
-from typing import Any, Final
+from collections.abc import Callable, Iterator
+from typing import Any, Final, NamedTuple
 
 from dask.sizeof import sizeof
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
@@ -16,6 +17,7 @@ from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 from tidegraph.client import kept_classes, notices
 from tidegraph.client.futures import cancelling, dispatcher, freezing
 from tidegraph.client.futures.random_states import Relay
+from tidegraph.client.own_modules import module_images
 from tidegraph.graph.recipes import entangled
 from tidegraph.usercode import settings
 from tidegraph.values import encode
@@ -23,8 +25,17 @@ from tidegraph.values import encode
 _WORTH_SCATTERING: Final = 1 << 20  # bytes
 _MOST_WORK: Final = 10_000  # for NumPy, to tell whether two views overlap
 
-_caller: Final[contextvars.ContextVar[tuple[object, bytes]]] = contextvars.ContextVar("caller")
-"""One call of a ``Parallel``, and the settings that were in force when it began."""
+
+class _Caller(NamedTuple):
+    """One call of a ``Parallel``, and what was in force when it began."""
+
+    call: object
+    settings: bytes
+    thread: threading.Thread
+    thread_values: list[tuple[Any, dict[str, Any]]]
+
+
+_caller: Final = contextvars.ContextVar[_Caller]("caller")
 
 
 class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
@@ -54,13 +65,16 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         """Later batches come from the callbacks of earlier ones, which pass their context on."""
         context = contextvars.copy_context()
         call = getattr(callback, "parallel_call_id", None)
-        is_later = (known := context.get(_caller)) is not None and known[0] == call
+        is_later = (known := context.get(_caller)) is not None and known.call == call
         if not is_later:
-            context.run(_caller.set, (call, settings.capture(notices.warn_ignored)))
+            captured = settings.capture(notices.warn_ignored)
+            thread = threading.current_thread(), module_images.thread_values()
+            context.run(_caller.set, _Caller(call, captured, *thread))
         try:
             own = context.copy()
             own.run(dispatcher.is_under_way.set, is_later)
-            own.run(self._prepare, func)
+            with _as_in_thread_of(own[_caller]):
+                own.run(self._prepare, func)
             future = self._relay.submit(func, lambda *lent: own.copy().run(self._start, *lent))
         except Exception as error:  # in a callback's thread, nobody would hear of it
             future = concurrent.futures.Future()
@@ -86,7 +100,7 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         self.reset_batch_stats()
 
     def _prepare(self, batch: Any) -> None:
-        settings.pinned.set(_caller.get()[1])
+        settings.pinned.set(_caller.get().settings)
         given = {id(v): v for _, args, named in batch.items for v in (*args, *named.values())}
         parts = given | {0: [called for called, _, _ in batch.items]}
         state_of = functools.cache(lambda name: entangled.state_of(parts[name]))
@@ -105,7 +119,8 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
 
     def _start(self, borrower: Any, lend: freezing.Lender) -> Any:
         freezing.lender.set(lend)
-        return self._executor.submit(borrower)
+        with _as_in_thread_of(_caller.get()):
+            return self._executor.submit(borrower)
 
     def _shared(self, value: Any, is_alone: Callable[[int], bool]) -> Any:
         """A future for it, if an earlier batch had the same object with the same contents.
@@ -126,6 +141,24 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         if known[2] is None:
             known = met[name] = known[0], digest, self._client.scatter([value])[0]
         return known[2]
+
+
+@contextlib.contextmanager
+def _as_in_thread_of(caller: _Caller) -> Iterator[None]:
+    """So that the modules' image has that thread's values."""
+    given = caller.thread_values if caller.thread is not threading.current_thread() else []
+    own = [(local, vars(local).copy()) for local, _ in given]
+    _assign(given)
+    try:
+        yield
+    finally:
+        _assign(own)
+
+
+def _assign(thread_values: list[tuple[Any, dict[str, Any]]]) -> None:
+    for local, values in thread_values:
+        vars(local).clear()
+        vars(local).update(values)
 
 
 def _are_apart(first: entangled.State, second: entangled.State) -> bool:

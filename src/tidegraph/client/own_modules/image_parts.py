@@ -6,6 +6,7 @@ objects are pickled to tell.
 
 import abc
 import array
+import collections
 import enum
 import functools
 import gc
@@ -14,29 +15,31 @@ import itertools
 import operator
 import pickle
 import sys
+import threading
 import types
 from collections.abc import Callable, Collection
 from typing import Any, Final, NamedTuple
 
-from xxhash import xxh3_128, xxh3_128_digest
+from xxhash import xxh3_128_digest
 
 from tidegraph.client.own_modules import set_orders
+from tidegraph.client.own_modules.outlines import Outline
 from tidegraph.values import classes, sets, sharing, unsent
+from tidegraph.values.codec import ATOMS
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging import images
+from tidegraph.values.imaging.image_attributes import state_of
 from tidegraph.values.imaging.image_loading import Reference
-from tidegraph.values.imaging.images import Call, ImagePickler, Outliner
+from tidegraph.values.imaging.images import Call, ImagePickler
 
 LARGE: Final = 1 << 16  # bytes of a piece that goes by its digest
 LONGEST_ATOM: Final = 1024  # of a text that goes with the numbers
 
 _KEEPERS: Final = "re", "numpy", "typing", "types", "zoneinfo"
-_IMMUTABLE: Final = frozenset(  # or else never changed, and so not pickled to tell
-    {"datetime", "pathlib", "typing", "_thread.lock", "_thread.RLock", "re.Pattern"}
-    | {"types.GenericAlias", "types.UnionType", "builtins.range", "builtins.method"}
-    | {"collections._tuplegetter", "_collections._tuplegetter", "builtins.mappingproxy"}
-)
 _CONTAINERS: Final = frozenset(map(id, (list, dict, set)))
+_STANDARD: Final = dict, list, collections.deque, types.SimpleNamespace
+_HANDLES: Final = "tidegraph.client.", "tidegraph.integrations.dask.persisted"
+_MARK: Final = "tidegraph: never seen"
 _MOST_SEARCHED: Final = 1000  # items of a container, for a number
 _TRIES: Final = 3  # since another thread may change what is being pickled
 
@@ -56,7 +59,7 @@ class Setting(NamedTuple):
 
 class Part:
     def __init__(self, name: str, steps: list[Step], setting: Setting) -> None:
-        self.name, self.steps, self._own = name, steps, setting.own
+        self.name, self.steps = name, steps
         pickler, pieces = _pickled(steps, setting)
         self.pieces = [_copy(piece, setting.copies) for piece in pieces]
         self.references = pickler.references
@@ -69,22 +72,34 @@ class Part:
         }
         self.met = [x for _, x in memo.values()]
         self._sized = [x for x in self.met if id(type(x)) in _CONTAINERS]
-        self._dicts = [x for x in (*self._sized, *pickler.plain) if type(x) is dict]
-        self._opaque = [x for x in pickler.opaque if id(x) not in pickler.named]
+        opaque = [x for x in pickler.opaque if id(x) not in pickler.named]
         self._named = [x for x in pickler.opaque if id(x) in pickler.named]
-        self._opaque += (x for x in self.met if type(x) is bytearray)
+        opaque += (x for x in self.met if type(x) is bytearray)
         # Other objects may be copied twice, so that no module needs another for an equal value.
         shared = {*map(id, self._sized), *map(id, pickler.plain)}
-        shared.update(id(x) for x in self._opaque if _has_identity(x))
+        shared.update(id(x) for x in opaque if _has_identity(x))
         shared.update(
             x for x in memo.keys() & setting.held.keys() if _is_shared_as_a_global(memo[x][1])
         )
         self.exports: dict[int, Reference] = {
             x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
         }
-        self._opaque = [x for x in self._opaque if not _is_immutable(type(x))]
+        self.of_threads = [x for x in opaque if issubclass(type(x), threading.local)]
+        self.has_handles = any(str(type(x).__module__).startswith(_HANDLES) for x in opaque)
+        holders = [*self._sized, *pickler.plain]
+        holders += (x for x in opaque if issubclass(type(x), _STANDARD))
+        self._holders = [x for x in holders if type(x) is not dict]
+        self._dicts = [x for x in holders if issubclass(type(x), dict)]
+        self._cells = [x for x in pickler.plain if type(x) is types.CellType]
+        self._half_filled = list(filter(_has_empty_slots, pickler.plain))
+        attributes = {id(vars(x)) for x in pickler.plain if type(x) is types.FunctionType}
+        empty = (x for x in self._dicts if not dict.__len__(x) and id(x) not in attributes)
+        self._empty = list(map(_with_table, empty))
+        self._room = _rooms(self._empty)
         self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
-        self._digest, self._contents = self._digest_now(), self._contents_now()
+        self._contents = self._contents_now()
+        watched = {*map(id, pickler.plain), *self.references}.difference(map(id, opaque))
+        self._outline = Outline(setting.own, opaque, watched, memo)
 
     @functools.cached_property
     def orders(self) -> list[tuple[set_orders.Order, bool]]:
@@ -129,34 +144,62 @@ class Part:
 
     def is_current(self) -> bool:
         (sizes, contents), (before, earlier) = self._contents_now(), self._contents
-        return sizes == before and are_same(contents, earlier) and self._is_outline_current()
+        is_same = sizes == before and are_same(contents, earlier)
+        return is_same and not self._was_cleared() and self._outline.is_current()
 
-    def _is_outline_current(self) -> bool:
-        return not self._opaque or self._digest_now() == self._digest
+    def has_lost_objects(self) -> bool:
+        """Whether tasks' copies are of no more use, though a new pickle might have the same bytes.
+
+        An equal object may stand for another file, or lack what tasks have cached in its copy.
+        """
+        gone = {*map(id, self._contents[1])}.difference(map(id, self._contents_now()[1]))
+        return self._was_cleared() or any(
+            type(self.memo[x][1]) not in ATOMS for x in gone & self.memo.keys()
+        )
+
+    def _was_cleared(self) -> bool:
+        return any(map(operator.lt, _rooms(self._empty), self._room))
 
     def _contents_now(self) -> tuple[list[object], list[Any]]:
-        contents = gc.get_referents(*self._sized, *self.definitions)
-        contents += itertools.chain.from_iterable(self._dicts)  # the collector omits text keys
-        return [self._is_abstract and abc.get_cache_token(), *map(len, self._sized)], contents
+        """The collector omits a dictionary's text keys, and the values of an object's own."""
+        contents = gc.get_referents(*self._holders)
+        contents += itertools.chain.from_iterable(map(dict.keys, self._dicts))
+        contents += itertools.chain.from_iterable(map(dict.values, self._dicts))
+        sizes: list[object] = [self._is_abstract and abc.get_cache_token()]
+        sizes += map(len, self._sized)
+        sizes += map(dict.__len__, self._dicts)
+        sizes += map(len, map(gc.get_referents, self._cells))
+        sizes += ((x.__name__, x.__qualname__) for x in self.classes)
+        sizes += ([name for _, name, _ in state_of(x)[1]] for x in self._half_filled)
+        return sizes, contents
 
-    def _digest_now(self) -> bytes:
-        digest, file, buffers = xxh3_128(), io.BytesIO(), list[pickle.PickleBuffer]()
-        try:
-            Outliner(self._own, file, buffers.append).dump(self._opaque)
-        except Exception as error:  # which the next pickle will report
-            return repr(error).encode()
-        for piece in (file.getbuffer(), *(x.raw() for x in buffers)):
-            digest.update(piece)
-        return digest.digest()
+
+def _has_empty_slots(obj: Any) -> bool:
+    """A value may then move to another, which the collector would not show."""
+    return 0 < (count := _slots_in(type(obj))) != len(state_of(obj)[1]) and count > 1
+
+
+def _slots_in(kind: type) -> int:
+    bases = (vars(x) for x in kind.__mro__ if "__slots__" in vars(x))
+    return sum(type(x) is types.MemberDescriptorType for each in bases for x in each.values())
+
+
+def _rooms(dicts: list[Any]) -> list[int]:
+    return list(map(dict.__sizeof__, dicts))
+
+
+def _with_table(empty: dict[Any, Any]) -> dict[Any, Any]:
+    """Tasks may have filled their copies, and ``clear`` shows only by taking this table away.
+
+    No other thread can run between the two steps.
+    """
+    steps: list[Any] = [dict.setdefault, dict.pop]
+    list(map(operator.call, steps, (empty, empty), (_MARK, _MARK)))
+    return empty
 
 
 def are_same(first: Collection[Any], second: Collection[Any]) -> bool:
     return len(first) == len(second) and all(map(operator.is_, first, second))
-
-
-def _is_immutable(kind: type) -> bool:
-    module = str(kind.__module__)
-    return module.partition(".")[0] in _IMMUTABLE or f"{module}.{kind.__name__}" in _IMMUTABLE
 
 
 def _has_identity(obj: Any) -> bool:

@@ -5,6 +5,7 @@ modules' first parts come first, and so on, since unpickling a value may run any
 A part is pickled again only once it has changed.
 """
 
+import contextlib
 import itertools
 import marshal
 import pickle
@@ -13,9 +14,11 @@ import sys
 import threading
 import types
 import zlib
-from collections.abc import Iterable
-from typing import Any, Final
+from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
+from typing import Any, Final, NamedTuple
 
+from cloudpickle import cloudpickle
 from msgspec.structs import replace
 from xxhash import xxh3_128_digest
 
@@ -32,10 +35,12 @@ from tidegraph.usercode import image_plan, imports
 from tidegraph.usercode.environment import Environment, Image
 from tidegraph.usercode.image_plan import SHARED_PART, Piece, Plan
 from tidegraph.values import (
+    classes,
     codec,
     definitions,
     lent_orders,
     nans,
+    own_definitions,
     roll_calls,
     scripts,
     streams,
@@ -44,6 +49,7 @@ from tidegraph.values import (
 from tidegraph.values.imaging import image_attributes, image_logs, image_numba
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging.image_loading import Reference
+from tidegraph.values.own_definitions import Place
 from tidegraph.values.subclass_lists import Imported, in_script
 
 _OF_IMPORTS: Final = frozenset(
@@ -76,7 +82,7 @@ class _Module:
         self.spec = self.named.get("__spec__")
         self.is_whole = not getattr(self.spec, "_initializing", False)  # its import may compute
         self.generation: int = earlier.generation + 1 if earlier else 0
-        self.imported = imports.imported_by(module)
+        self.imported, self.has_source = imports.imported_by(module), imports.has_source(module)
         ran = imports.may_have_run(module)
         self.ran = [code for code, _ in ran]
         self.seeded = [(streams.seed, *x) for x in streams.shared_states(imports.may_seed(ran))]
@@ -115,11 +121,19 @@ class _Module:
         return [*self.overloads, *steps, *self.seeded] if phase == _VALUES else steps
 
 
+class _Taken(NamedTuple):
+    image: Image | None
+    known: dict[int, Reference]
+    unfit: set[str]
+    parts: list[Part]  # which keep those ids from being used again
+
+
 class _Images:
     def __init__(self) -> None:
         self._lock = threading.RLock()
         self._imported: object = None
         self._own: dict[str, types.ModuleType] = {}
+        self._loaded: dict[str, Any] = {}  # what ``sys.modules`` has for those
         self._aliases: dict[str, str] = {}  # their other names in ``sys.modules``
         self._modules: dict[str, _Module] = {}
         self._parts: dict[tuple[str, int], Part] = {}
@@ -133,6 +147,15 @@ class _Images:
         self._image: Image | None = None
         self._sets: frozenset[str] | None = None  # the globals that are, if any order is lent
         self._is_capturing = False
+        self._known: dict[int, Reference] = {}  # what the parts share, by id
+        self._unfit: set[str] = set()  # parts that calls must not refer to
+        self._renewals = 0
+
+    def take(self) -> _Taken:
+        with self._lock:
+            if (image := self.capture()) is None:
+                return _Taken(None, {}, set(), [])
+            return _Taken(image, self._known, self._unfit, list(self._parts.values()))
 
     def capture(self, needs_code: bool = True, settings: bytes = b"") -> Image | None:
         """A graph of only libraries' code gets only the names, unless something may lead there."""
@@ -142,7 +165,7 @@ class _Images:
             is_named = any(x in imports.plugins() or _is_named_in(x, settings) for x in tops)
             if not self._own:
                 self._modules, self._parts, self._holders, self._image = {}, {}, {}, None
-                self._places, self._sets = {}, None
+                self._places, self._sets, self._known = {}, None, {}
             elif not (needs_code or is_named):
                 return Image(b"", " ".join(self._own))
             elif not self._is_capturing:  # or else an object's own pickling has used the cluster
@@ -156,9 +179,10 @@ class _Images:
     def _find_modules(self) -> None:
         modules = list(sys.modules.values())
         is_same = (imported := (len(modules), id(modules[-1]))) == self._imported
-        if not (is_same and all(sys.modules.get(k) is x for k, x in self._own.items())):
+        if not (is_same and all(sys.modules.get(k) is x for k, x in self._loaded.items())):
             self._imported, self._own = imported, imports.own_modules()
-            names = {id(x): name for name, x in self._own.items()}
+            self._loaded = {name: imports.as_loaded(x) for name, x in self._own.items()}
+            names = {id(x): name for name, x in self._loaded.items()}
             every = sys.modules.copy().items()
             aliases = {k: names[id(x)] for k, x in every if id(x) in names and k not in self._own}
             if aliases != self._aliases:
@@ -177,10 +201,19 @@ class _Images:
         if is_same and not (rebound or stale):
             self._image = image
             return
+        self._renewals += any(self._parts[key].has_lost_objects() for key in stale) or any(
+            key[0] in rebound and self._has_lost_globals(key[0], part)
+            for key, part in self._parts.items()
+        )
         if before.keys() - self._modules.keys():  # whose objects no longer go by value
             self._parts = {}
         self._pickle(rebound, stale | {(SHARED_PART, _VALUES)} if logs != self._logs else stale)
         self._image = self._packed()
+
+    def _has_lost_globals(self, name: str, part: Part) -> bool:
+        now = self._modules[name].globals
+        bound = (step[2:] for step in part.steps if step[0] is loading.bind)
+        return any(type(x) not in codec.ATOMS and now.get(key) is not x for key, x in bound)
 
     def _module(self, name: str, module: types.ModuleType) -> _Module:
         known = self._modules.get(name)
@@ -214,12 +247,12 @@ class _Images:
                 )
                 self._parts[name, phase] = part
                 known.update(part.exports)
-        self._holders = {}
+        self._holders, self._known = {}, known
         for part in reversed(self._parts.values()):
             self._holders |= dict.fromkeys(part.memo, part)
-        classes = [x for part in self._parts.values() for x in part.classes]
-        self._hooked = hooked_classes.refusals(classes, setting.own)
-        self._enrolled, orders = class_registrations.steps(classes, setting.own), self._ordering()
+        kinds = [x for part in self._parts.values() for x in part.classes]
+        self._hooked = hooked_classes.refusals(kinds, setting.own)
+        self._enrolled, orders = class_registrations.steps(kinds, setting.own), self._ordering()
         for name in orders | self._enrolled:
             steps = [*orders.get(name, ()), *self._enrolled.get(name, ())]
             self._parts[name, _ORDERS] = Part(f"{name}/{_ORDERS}", steps, setting)
@@ -292,13 +325,28 @@ class _Images:
             image_plan.Part(part.name, key[0], pieces[key], sorted(wanted[part.name]))
             for key, part in self._parts.items()
         ]
-        plan = Plan(modules | {SHARED_PART: shared}, self._aliases, parts, blobs.pop(b"", b""))
+        every, inline = modules | {SHARED_PART: shared}, blobs.pop(b"", b"")
+        plan = Plan(every, self._aliases, parts, inline, self._unnamed(), self._renewals)
+        refused = _needing({name for name, x in modules.items() if x.refusal}, modules)
+        self._unfit = {
+            part.name
+            for (name, _), part in self._parts.items()
+            if part.has_handles or name in refused or name == SHARED_PART
+        }
         head = pickle.dumps(plan, 5)
         set_up = [k for k, x in self._modules.items() if callable(x.globals.get(loading.SET_UP))]
         is_per_graph = any(part.has_scripts_classes for part in self._parts.values())
         about = " ".join([*modules, *self._aliases]), " ".join(set_up), is_per_graph
         drawn = drawn_names.patterns(set_ups.sources())
         return Image(xxh3_128_digest(head), *about, head, tuple(blobs.items()), drawn)
+
+    def _unnamed(self) -> dict[str, tuple[str, int]]:
+        return {
+            classes.tracker_of_own(x): (part.name, part.memo[id(x)][0])
+            for part in self._parts.values()
+            for x in part.classes
+            if id(x) in part.memo and not cloudpickle._should_pickle_by_reference(x)
+        }
 
     def _imports_of(self, module: _Module) -> dict[str, None]:
         named = [module.name.rpartition(".")[0], *(module.imported or ())]
@@ -308,6 +356,12 @@ class _Images:
         top, named = module.name.partition(".")[0], module.named
         libraries = [x for x in module.imported or () if x.partition(".")[0] not in self._own]
         enrolled = module.name in self._enrolled
+        refusal = self._refusals.get(module.name) or self._hooked.get(module.name, "")
+        if not (module.has_source or (module.imported is not None and not libraries)):
+            refusal = (
+                f"{module.name} has no source, so there is no telling whether it has set a library "
+                f"up. Have each worker import it, with {module.name}.{imports.LIBRARY} = True"
+            )
         return image_plan.Module(
             file=str(named.get("__file__") or ""),
             path=list(named["__path__"]) if "__path__" in named else None,
@@ -316,7 +370,7 @@ class _Images:
             children=module.children,
             needs=[x for x in needs if x != module.name],
             libraries=libraries,
-            refusal=self._refusals.get(module.name) or self._hooked.get(module.name, ""),
+            refusal=refusal,
             is_plugin=top in imports.plugins() or bool(module.overloads or enrolled),
         )
 
@@ -335,6 +389,13 @@ class _Images:
 
     def heirs(self) -> Imported:
         return in_script([x for part in self._parts.values() for x in part.classes], self._own)
+
+
+def _needing(names: set[str], modules: dict[str, image_plan.Module]) -> set[str]:
+    """These, and those that are loaded only with one of them."""
+    while more := {k for k, x in modules.items() if not names.isdisjoint(x.needs)} - names:
+        names |= more
+    return names
 
 
 def _is_named_in(top: str, pickled: bytes) -> bool:
@@ -390,15 +451,49 @@ def _laid_out(
 
 
 _images: Final = _Images()
-capture: Final = _images.capture
 heirs: Final = _images.heirs
 place_of: Final = _images.place_of
 scripts.code_for_tasks = _images.code_for_tasks
+own_definitions.is_own = imports.is_imaged
+
+_taken: Final = ContextVar[list[_Taken] | None]("taken", default=None)  # one at most
+
+
+@contextlib.contextmanager
+def one_image() -> Iterator[None]:
+    """For a submission, whose calls may refer to what that holds. It is taken when it is needed."""
+    taken, place = _taken.set([]), own_definitions.place_in_image.set(_place_in_image)
+    try:
+        yield
+    finally:
+        own_definitions.place_in_image.reset(place)
+        _taken.reset(taken)
+
+
+def _take() -> _Taken:
+    if (taken := _taken.get()) is None:
+        return _images.take()
+    taken[:] = taken or [_images.take()]
+    return taken[0]
+
+
+def _place_in_image(obj: Any) -> Place | None:
+    kind, part, index = (taken := _take()).known.get(id(obj), (None, "", 0))
+    return Place(part, index) if kind == loading.SHARED and part not in taken.unfit else None
+
+
+def capture(needs_code: bool = True, settings: bytes = b"") -> Image | None:
+    return _take().image if needs_code or _taken.get() else _images.capture(False, settings)
+
+
+def thread_values() -> list[tuple[Any, dict[str, Any]]]:
+    """What this thread has in each ``threading.local`` of the modules."""
+    return [(x, vars(x).copy()) for part in _images.take().parts for x in part.of_threads]
 
 
 def has_any(names: Iterable[str]) -> bool:
     """Whether one of these top-level modules is the analyst's own."""
-    return any(imports.is_own(sys.modules.get(name)) for name in names)
+    return any(imports.is_imaged(x) or imports.is_own(sys.modules.get(x)) for x in names)
 
 
 def set_apart(environment: Environment) -> tuple[Environment, bytes, dict[bytes, bytes]]:

@@ -13,7 +13,7 @@ import types
 from collections.abc import Hashable
 from typing import Any, Final
 
-from tidegraph.values import authors, sharing, unsent
+from tidegraph.values import authors, own_definitions, sharing, unsent
 from tidegraph.values.codec import ATOMS, ValuePickler
 
 State = dict[Hashable, object]
@@ -115,6 +115,9 @@ class _Scout(ValuePickler):
         if (parts := _parts(obj)) is None:
             return super().reducer_override(obj)
         if parts and type(obj) is types.FunctionType:
+            shared = own_definitions.shared_with(obj)
+            self.assigned.update((id(x), x) for x in parts if id(x) in shared)
+            parts = [x for x in parts if id(x) not in shared]
             names = _assigned(obj, _globals(obj))
             self.assigned.update(dict.fromkeys((id(obj.__globals__), name) for name in names))
         return object, (), parts or None  # as its state, which may lead back to it
@@ -124,11 +127,12 @@ def _parts(item: Any) -> list[Any] | None:
     """What to look at within an object, or None for all that its pickle has."""
     kind = type(item)
     if kind is types.FunctionType:
-        if _is_imported(item):
+        if _is_imported(item) or own_definitions.place_of(item):
             return []
         own = item.__closure__, item.__defaults__, item.__kwdefaults__, vars(item) or None
-        return [*own, *map(item.__globals__.get, _globals(item))]
-    if _is_leaf(kind):  # type: ignore[arg-type]
+        names = () if own_definitions.module_of(item) else _globals(item)
+        return [*own, *map(item.__globals__.get, names)]
+    if _is_leaf(kind) or (callable(item) and own_definitions.place_of(item)):  # type: ignore[arg-type]
         return []
     package = str(kind.__module__).partition(".")[0]
     if package == "numpy" and isinstance(item, sys.modules["numpy"].ndarray):

@@ -348,7 +348,7 @@ class _Twin(NamedTuple):
 class _Pickler(ValuePickler):
     """Sends apart the functions, classes and large arrays that small objects may have in common."""
 
-    redefines_classes = names_sentinels = True
+    redefines_classes = names_sentinels = refers = True
 
     def __init__(
         self, pool: LiteralPool, root: object, whole: bool, refused: frozenset[int], *arguments: Any

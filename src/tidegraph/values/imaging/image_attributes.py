@@ -46,7 +46,8 @@ def left_out(
     """Each with its value, and whether it replaces one that the copy has made for itself."""
     kind: Any = type(obj)
     is_mixed = is_own(kind)
-    if not (kind.__dictoffset__ or is_mixed) or issubclass(kind, type | types.FunctionType):
+    is_definition = issubclass(kind, type | types.FunctionType | types.ModuleType)
+    if not (kind.__dictoffset__ or is_mixed) or is_definition:
         return []
     named, slots = state_of(obj)
     state = reduced[2] if reduced[2:] and type(reduced[2]) is dict else {}

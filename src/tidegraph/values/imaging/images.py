@@ -31,6 +31,7 @@ from tidegraph.values import (
     arrays,
     authors,
     definitions,
+    generic_models,
     randomness,
     sentinels,
     set_tables,
@@ -324,6 +325,7 @@ class ImagePickler(sets.StandingIn, Outliner):
         steps += (
             Call(image_registries.enter, *x) for x in image_registries.entries(kind, self.own)
         )
+        steps += [Call(generic_models.note, kind)] * bool(generic_models.subscript_of(kind))
         made = type(kind), kind.__name__, kind.__bases__, body, virtual is not None
         rest = steps, list(state), virtual
         return loading.new_class, made, rest, None, None, loading.finish_class

@@ -14,8 +14,9 @@ import os
 import pkgutil
 import stat
 import sys
+import time
 import weakref
-from typing import Any, Final, NoReturn
+from typing import Any, Final, NamedTuple, NoReturn
 
 from tidegraph import kernel
 from tidegraph.errors import GraphError
@@ -32,6 +33,39 @@ _OF_DIALECTS: Final = (
     *("quotechar", "quoting", "skipinitialspace", "strict"),
 )
 _OF_VARIABLES: Final = "mask", "scale", "always_mask", "chartostring"
+_REPLACED: Final = "its file was replaced or removed after it was opened"
+
+_mapped: Final = weakref.WeakKeyDictionary[Any, "_File"]()  # by ``mmap``
+
+
+class _File(NamedTuple):
+    """One that the script has open, as it was when we first saw that."""
+
+    path: str
+    inode: int
+    size: int
+    written: int
+    seen: int
+
+
+@functools.cache
+def _first_seen(path: str, inode: int) -> _File:
+    status = os.stat(path)
+    return _File(path, inode, status.st_size, status.st_mtime_ns, time.time_ns())
+
+
+def _of_file(path: str, make: Any, arguments: tuple[Any, ...], *rest: Any) -> Any:
+    """A reduction that opens the file which now has this name, and no later one."""
+    return unless_replaced, (tuple(_first_seen(path, os.stat(path).st_ino)), make, arguments), *rest
+
+
+def unless_replaced(described: Any, make: Any, arguments: tuple[Any, ...]) -> Any:
+    """A worker may have its own copy, which is older or has kept the original's time."""
+    status = os.stat((file := _File(*described)).path)
+    is_alike = (status.st_size, status.st_mtime_ns) == (file.size, file.written)
+    if status.st_ino != file.inode and status.st_ctime_ns > file.seen and not is_alike:
+        raise OSError(f"{file.path} has been replaced since the script opened it")
+    return make(*arguments)
 
 
 def reduce_file(file: Any) -> Any:
@@ -51,7 +85,7 @@ def reduce_file(file: Any) -> Any:
         raise TypeError("it is no file that has a name")
     text = (file.encoding, file.errors, _newline_of(file)) if is_text else ()
     if not file.writable():
-        return reopen, (path, "r", text, file.tell(), file.name)
+        return _of_file(path, reopen, (path, "r", text, file.tell(), file.name))
     if not fcntl.fcntl(number, fcntl.F_GETFL) & os.O_APPEND:
         if file.readable() or file.tell() != status.st_size:
             raise TypeError("it is being updated in place")
@@ -102,15 +136,28 @@ def reduce_csv_writer(writer: Any) -> Any:
 
 
 def reduce_mapped(array: Any) -> Any:
-    """For a memmap, or a plain view of one. Any other array gives ``NotImplemented``."""
+    """For a memmap or a plain view of one, if its file has a name. Or else ``NotImplemented``."""
     whole, numpy = sharing.owner(array), sys.modules["numpy"]
     if type(whole) is not numpy.memmap or type(array) not in (numpy.memmap, numpy.ndarray):
         return NotImplemented
-    if whole.mode in (None, "c") or not array.size or not os.path.exists(whole.filename or ""):
+    if whole.mode in (None, "c") or not array.size or not (path := _mapped_path(whole)):
         return NotImplemented
     start = whole.offset + array.ctypes.data - whole.ctypes.data
-    where = str(whole.filename), "r+" if array.flags.writeable else "r"
-    return remap, (type(array), *where, (array.shape, array.dtype), start, array.strides)
+    where, form = (path, "r+" if array.flags.writeable else "r"), (array.shape, array.dtype)
+    return _of_file(path, remap, (type(array), *where, form, start, array.strides))
+
+
+def _mapped_path(whole: Any) -> str:
+    """Its name, unless that is now another file's."""
+    path = str(whole.filename or "")
+    if not os.path.exists(path):
+        return ""
+    if _mapped.get(whole._mmap) != (now := _first_seen(path, os.stat(path).st_ino)):
+        mapped = kernel.path_mapped_at(whole.ctypes.data)
+        if not (os.path.exists(mapped) and os.path.samefile(mapped, path)):
+            return ""
+        _mapped[whole._mmap] = now
+    return path
 
 
 def remap(kind: Any, path: str, mode: Any, form: Any, start: int, strides: Any) -> Any:
@@ -143,11 +190,14 @@ def reduce_database(database: Any) -> Any:
     shadows = sorted(x for x in replaced if x[0] != "like")
     state = {name: getattr(database, name) for name in _OF_DATABASES if hasattr(database, name)}
     made = type(database), paths["main"], database.serialize() if is_copied else b""
-    return (
-        reconnect,
-        (*made, detect_types, pragmas, shadows),
-        (getattr(database, "__dict__", None), state),
-    )
+    attributes = getattr(database, "__dict__", None), state
+    reduced = reconnect, (*made, detect_types, pragmas, shadows), attributes
+    if not (path := paths["main"]):
+        return reduced
+    numbers = _descriptors_named(os.path.basename(os.path.realpath(path)))
+    if not any(os.path.samestat(os.fstat(x), os.stat(path)) for x in numbers):
+        raise TypeError(_REPLACED)
+    return _of_file(path, *reduced)
 
 
 def _added_functions(database: Any) -> set[tuple[str, int]]:
@@ -220,7 +270,8 @@ def new_cursor(database: Any, columns: Any) -> Any:
 def reduce_hdf5(file: Any) -> Any:
     if file.mode != "r":
         raise TypeError("it is open for writing")
-    return type(file), (_unchanged_path(file.id.get_vfd_handle()), "r")
+    path = _unchanged_path(file.id.get_vfd_handle())
+    return _of_file(path, type(file), (path, "r"))
 
 
 def reduce_hdf5_group(group: Any) -> Any:
@@ -235,14 +286,15 @@ def reduce_netcdf(dataset: Any) -> Any:
     if type(dataset).__name__ != "Dataset" or not dataset.isopen():
         raise TypeError("it is closed, or no one file")
     path = dataset.filepath()
-    if "://" not in path:
-        numbers = _descriptors_named(os.path.basename(os.path.realpath(path)))
-        if any(fcntl.fcntl(x, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY for x in numbers):
-            raise TypeError("it is open for writing")
-        if len(paths := set(map(_unchanged_path, numbers))) != 1:
-            raise TypeError("it is no one file that has a name")
-        path = paths.pop()
-    return type(dataset), (path,), settings, None, None, _set_variables
+    if "://" in path:
+        return type(dataset), (path,), settings, None, None, _set_variables
+    numbers = _descriptors_named(os.path.basename(os.path.realpath(path)))
+    if any(fcntl.fcntl(x, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY for x in numbers):
+        raise TypeError("it is open for writing")
+    if len(paths := set(map(_unchanged_path, numbers))) != 1:
+        raise TypeError("it is no one file that has a name")
+    path = paths.pop()
+    return _of_file(path, type(dataset), (path,), settings, None, None, _set_variables)
 
 
 def reduce_netcdf_variable(variable: Any) -> Any:
@@ -276,5 +328,5 @@ def _descriptors_named(name: str) -> list[int]:
 
 def _unchanged_path(number: int) -> str:
     if not os.fstat(number).st_nlink:
-        raise TypeError("its file was replaced or removed after it was opened")
+        raise TypeError(_REPLACED)
     return kernel.path_of(number)

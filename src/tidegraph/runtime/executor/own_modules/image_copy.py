@@ -166,7 +166,10 @@ def _empty(name: str, planned: Module, lacking: list[str]) -> ModuleType:
     file, path = planned.file, planned.path
     original = file or next(iter(path or ()), "")
     loader: Any = SourceFileLoader(name, file) if file else None
-    if original and not shipped.can_read(original):
+    if (archive := shipped.archive_of(original)) and shipped.can_read(archive):
+        above = os.path.dirname(original if path is None or not file else os.path.dirname(file))
+        loader = loader and zipimporter(above)
+    elif original and not shipped.can_read(original):
         depth = name.count(".") + 1 + bool(file and path is not None)
         above, *steps = original.rsplit("/", depth)
         if (lacked := near_modules.note_lacking(above)) and lacked not in lacking:

@@ -1,8 +1,7 @@
 """Give tasks the analyst's own modules from their graph's image. None of them is run here.
 
 A module is loaded when a task first imports it, and kept for later graphs that have the same image.
-An own module that only tasks import is run as usual. If it imports one of the image's, it is kept
-or dropped with that.
+An own module that only tasks import is run as usual, and is kept or dropped with the image.
 """
 
 import collections
@@ -10,18 +9,28 @@ import contextlib
 import sys
 import threading
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from importlib.machinery import ModuleSpec
 from types import FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor.own_modules import near_modules, old_modules
+from tidegraph.runtime.executor.own_modules.as_loaded import AsLoaded
 from tidegraph.runtime.executor.own_modules.image_copy import ImageCopy, Pull
 from tidegraph.usercode import imports
 from tidegraph.usercode.environment import Environment, Image, ModuleState, unpack_preamble
 from tidegraph.usercode.image_plan import SHARED_PART
-from tidegraph.values import codec, lent_orders, roll_calls, scripts, subclass_lists, unsent
+from tidegraph.values import (
+    classes,
+    codec,
+    lent_orders,
+    own_definitions,
+    roll_calls,
+    scripts,
+    subclass_lists,
+    unsent,
+)
 from tidegraph.values.imaging import handles, image_logs
 from tidegraph.values.imaging.image_loading import SET_UP
 
@@ -38,6 +47,7 @@ class _Kept:
         self.aside: dict[str, ModuleType] = {}  # while another's graph runs
         self.on_entry: list[Any] = []  # see ``handles``
         self.orders: lent_orders.Places = {}
+        self.as_loaded: dict[str, AsLoaded] = {}  # by module
 
 
 class Images:
@@ -58,6 +68,7 @@ class Images:
         self._count = 0  # of all modules then
         self._lock = threading.Lock()
         roll_calls.in_image, scripts.vet_module = self._held, self._vet
+        own_definitions.running = self
 
     def switch(self, environment: Environment, modules: object, graph: int) -> None:
         """Call this after switching ``modules``, whose finder must come behind this one.
@@ -105,6 +116,8 @@ class Images:
             for name in names:
                 vars(copy.loaded[name])[SET_UP]()
             self._set_up = copy
+            kept.as_loaded.clear()
+            _note_loaded(kept, copy)
         if kept.copy is not None:
             self._apply_the_rest(kept.copy)
 
@@ -172,7 +185,7 @@ class Images:
         if _is_librarys_import():
             assert self.current is not None
             self._plugins.setdefault(name, self.current.image.digest)
-        sys.modules[name] = copy.module(name)
+        sys.modules[name] = imports.as_loaded(copy.module(name))
 
     def _copy(self) -> ImageCopy:
         kept = self.current
@@ -200,6 +213,8 @@ class Images:
             for name in copy.loaded.keys() - self._plugins.keys()
             if copy.plan.modules[name].is_plugin and self.current
         }
+        if self.current is not None:
+            _note_loaded(self.current, copy)
         self._apply_the_rest(copy)
         return copy
 
@@ -219,34 +234,51 @@ class Images:
         if is_sent and (refusal := self._copy().refusal(name)):
             unsent.refuse_run(refusal)
 
+    def has_module(self, name: str) -> bool:
+        copy = self.current and self.current.copy
+        return bool(copy and copy.plan.classes is not None and name in copy.loaded)
+
+    def changed_by_tasks(self, module: str, names: Iterable[str]) -> dict[str, Any]:
+        as_loaded = self.current and self.current.as_loaded.get(module)
+        return as_loaded.changed(names) if as_loaded else {}
+
+    def class_with(self, tracker: str) -> type | None:
+        if not (self.current and self.current.image.digest) or self._states:
+            return None
+        if (place := (self._copy().plan.classes or {}).get(tracker)) is None:
+            return None
+        found = self._held(*place)
+        if found is None:
+            found = own_definitions.held(*place)
+        return found if issubclass(type(found), type) else None
+
     def _held(self, part: str, index: int) -> Any:
         return self.current and self.current.copy and self.current.copy.held(part, index)
 
 
+def _note_loaded(kept: _Kept, copy: ImageCopy) -> None:
+    for name in copy.loaded.keys() - kept.as_loaded.keys():
+        kept.as_loaded[name] = AsLoaded(ModuleType.__getattribute__(copy.loaded[name], "__dict__"))
+    for tracker, place in (copy.plan.classes or {}).items():
+        if issubclass(type(kind := copy.held(*place)), type):
+            classes.note_of_image(kind, tracker)
+
+
 def _publish(name: str, module: ModuleType, copy: ImageCopy) -> None:
-    sys.modules[name] = module
+    sys.modules[name] = imports.as_loaded(module)
     above, _, last = name.rpartition(".")
     if above in copy.loaded and last in copy.plan.modules[above].children:
-        vars(copy.loaded[above])[last] = module
+        vars(copy.loaded[above])[last] = sys.modules[name]
 
 
 def _take_out(names: set[str]) -> dict[str, ModuleType]:
-    """These modules, with what is below them and the own ones that have imported any."""
-    tops = {name.partition(".")[0] for name in names}
+    """These modules, with what is below them and the own ones, which may hold any."""
     own = imports.own_modules(libraries.uninherited())
-    others = {k: x for k, x in own.items() if k.partition(".")[0] not in tops}
-    while importers := [k for k, x in others.items() if _imports_any(x, tops)]:
-        tops.update(name.partition(".")[0] for name in importers)
-        others = {k: x for k, x in others.items() if k.partition(".")[0] not in tops}
+    tops = {name.partition(".")[0] for name in (*names, *own)}
     prefixes = tuple(x for x in tops if x in sys.modules)
     below = [x for x in list(sys.modules) if x.startswith(prefixes) and x.partition(".")[0] in tops]
     found = [x for x in below if x in names or not imports.is_library(x)]
     return {name: sys.modules.pop(name) for name in found}
-
-
-def _imports_any(module: ModuleType, tops: set[str]) -> bool:
-    named = imports.names_imported_by(module)
-    return named is None or any(x.partition(".")[0] in tops for x in named)
 
 
 def _is_librarys_import() -> bool:

@@ -155,6 +155,13 @@ def can_read(path: Any) -> bool:
     return False
 
 
+def archive_of(path: str) -> str:
+    """The zip file that it is in, if any."""
+    with unwatched():
+        above = (str(x) for x in pathlib.Path(path).parents)
+        return next(filter(os.path.isfile, above), "")
+
+
 def has(root: str, name: str) -> bool:
     """Whether the archive at ``root`` has this file or folder."""
     with unwatched():
