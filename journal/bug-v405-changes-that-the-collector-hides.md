@@ -8,7 +8,7 @@
 
 **Fix.** Every dictionary is compared by its own keys and values, and slots, cells and classes' names are compared too. A check that fails counts as a change. It also stops at objects that are compared by identity, so a chain no longer fails it (`client/own_modules/outlines.py`).
 
-The script's `clear()` of a dictionary that only tasks had filled, a lead, was missed too. It changes nothing in an empty one, unless that has a table to give up. So each empty dictionary is given one, by adding a key and taking it out, and its size then shows the call. A list gives up its room at once, and a set's table would alter its later order, so those stay (V553).
+The script's `clear()` of a dictionary that only tasks had filled, a lead, was missed too. It changes nothing in an empty one, unless that has a table to give up. So each empty dictionary is given one, by adding a key and taking it out, and its size then shows the call. A list gives up its room as it is emptied, but keeps what it made for an iterator that fails. A set's table would alter its later order, so sets stay (V553).
 
 **Cost.** A value that is too deep to check is pickled at each submission.
 

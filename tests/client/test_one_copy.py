@@ -113,6 +113,28 @@ def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind):
         assert dask.delayed(helper.is_same)(kept).compute()
 
 
+IN_A_LIST = pytest.param(
+    "T = [enum.Enum('other', 'A')]\ndef make(): return T[0].A",
+    marks=open_bug("V552: only a global, or an entry or attribute of one, is looked for again"),
+    id="in a list",
+)
+
+
+@pytest.mark.parametrize("source", [CLASSES["enumeration"], CLASSES["in a table"], IN_A_LIST])
+def test_a_later_run_of_the_script_finds_such_a_class_again(lone, load, source):
+    pathlib.Path("h.py").write_text(f"import dataclasses, enum\n{source}")
+    publish = "client.publish_dataset(k=dask.delayed(h.make)().persist(), override=True)"
+    run_script(lone, f"import dask, h\n{publish}")
+    script = """
+        import dask, h, pathlib
+        kept = client.get_dataset("k")
+        in_task = dask.delayed(lambda x: x == h.make())(kept).compute()
+        pathlib.Path("same").write_text(str(in_task and kept.compute() == h.make()))
+    """
+    run_script(lone, script)
+    expect(pathlib.Path("same").read_text() == "True", "it was of another class")
+
+
 @pytest.mark.parametrize("fit", ["global M; M = [5]", "M.append(5)", "S.x = [5]", "A[:] = 5"])
 def test_a_returned_function_keeps_a_global_that_its_task_has_changed(run, load, fit):
     helper = load(f"""
@@ -188,6 +210,10 @@ CHANGES = {
         f"{READER}X = {{}}\ndef get(): return X.setdefault('k', Reader().value)",
         "h.X.clear()",
     ),
+    "list that only tasks had filled is cleared": (
+        f"{READER}X = []\ndef get(): return X.append(Reader().value) or X[0]",
+        "h.X.clear()",
+    ),
     "table that only tasks had filled is replaced": (
         f"{READER}X = {{}}\ndef get(): return X.setdefault('k', Reader().value)",
         "h.X = {}",
@@ -203,6 +229,14 @@ def test_a_change_reaches_tasks(run, load, kind):
     pathlib.Path("file").write_text("new")
     exec(CHANGES[kind][1], {"h": helper})
     assert run(helper.get) == helper.get() != before
+
+
+@open_bug("V553: clearing an empty set leaves no trace")
+def test_clearing_a_set_that_only_tasks_have_filled_reaches_them(run, load):
+    helper = load("X = set()\ndef get(): return X.add(len(X)) or len(X)")
+    run(helper.get)
+    helper.X.clear()
+    expect(run(helper.get) == 1, "the task's set was not cleared")
 
 
 def test_what_has_not_changed_keeps_its_image(load):
@@ -322,7 +356,8 @@ assert [x.kelvin() for x in column.compute()] == [283, 293]
 assert model.compute()() == dask.delayed(lambda f: f())(model).compute() == 283
 assert b"hidden" not in bytes(tidegraph.values.encode(lone))
 for method in ("locked", "imported"):
-    assert "only the dataset's owner" in str(client.submit(lambda: getattr(lone, method)()).exception())
+    error = client.submit(lambda: getattr(lone, method)()).exception()
+    assert "only the dataset's owner" in str(error), error
 """
 
 

@@ -232,7 +232,7 @@ def _pack(client: Any, name: str, value: Any, is_shared: bool) -> tuple[list[Per
 
 
 def _for_readers(client: Any, value: Any, ready: dict[int, Any], keys: list[Any]) -> list[bytes]:
-    """Another pickle, if it has anything of the owner's modules. Its chunks are added to ``keys``."""
+    """Another pickle, if it has anything of the own modules. Its chunks are added to ``keys``."""
     image, copies = module_images.capture(), dict[int, Any]()
     publication = SCRIPT + (image.digest.hex() if image else "")
     for identity, collection in ready.items():

@@ -39,6 +39,7 @@ _ATOMS: Final = (int, float, bool, str, bytes, type(None))
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
+_of_own: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # see ``tracker_of_own``
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 
 
@@ -293,9 +294,14 @@ def name_by_maker(kind: type) -> None:
         by_class[kind], cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[tracker] = tracker, kind
 
 
-def tracker_of_own(kind: type) -> str:
+def tracker_of_own(kind: type, path_to: Callable[[type], list[str]]) -> str:
     """In a client, for a class of an own module that its name does not find."""
     _defined.add(kind)
+    trackers = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
+    if kind not in _of_own and kind not in lineage.copies:
+        _of_own.add(kind)
+        trackers[kind] = own_definitions.new_tracker(kind, path_to(kind))
+        cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[trackers[kind]] = kind
     return str(cloudpickle._get_or_create_tracker_id(kind))
 
 
@@ -338,7 +344,7 @@ def _find_or_make(
         return held
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
-    if isinstance(found := earlier_runs.find(tracker), type):
+    if isinstance(found := earlier_runs.find(tracker) or own_definitions.namesake(tracker), type):
         _defined.add(found)
         return found
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)

@@ -9,14 +9,20 @@ its id. Saved jobs and results name the functions here.
 import builtins
 import gc
 import importlib
+import itertools
+import json
 import sys
 import types
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple, Protocol
 
 from tidegraph.errors import GraphError
 from tidegraph.values import authors, compiled, randomness, roll_calls, streams, unsent
+
+
+_OWN: Final = "own:"  # begins a class's id
+_serial: Final = itertools.count()
 
 
 class Place(NamedTuple):
@@ -130,6 +136,34 @@ def attach(function: Any, module: Any, reduced: tuple[Any, ...]) -> tuple[Any, .
 def _attached(module: Any, is_apart: bool, make: Any, code: types.CodeType, *rest: Any) -> Any:
     named = vars(_module(module) if type(module) is str else module)
     return make(code, named.copy() if is_apart else named, *rest)
+
+
+def new_tracker(kind: type, path: list[str]) -> str:
+    """An id for a class. The ``path`` is a module, a global, and perhaps a key or an attribute."""
+    return _OWN + json.dumps([roll_calls.SCRIPT, next(_serial), kind.__name__, *path])
+
+
+def namesake(tracker: str) -> type | None:
+    """What is now where a class of an earlier run of the script was, as for one with a name."""
+    if not tracker.startswith(_OWN):
+        return None
+    script, _, name, *path = json.loads(tracker.removeprefix(_OWN))
+    present = roll_calls.of_script if running else roll_calls.SCRIPT.encode()
+    if not path or present.startswith(script.encode()):
+        return None
+    try:
+        found = _module(path[0])
+    except ImportError:
+        return None
+    for step in path[1:]:
+        found = entries_of(found).get(step)
+    return found if issubclass(type(found), type) and found.__name__ == name else None
+
+
+def entries_of(holder: Any) -> Mapping[Any, Any]:
+    if issubclass(type(holder), type | types.ModuleType):
+        return vars(holder)
+    return holder if type(holder) is dict else {}
 
 
 def is_stray(module: Any) -> bool:

@@ -85,6 +85,7 @@ class Refusing:
     __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __iter__ = __len__ = _refuse
     __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __matmul__ = _refuse
     __truediv__ = __rtruediv__ = __rmatmul__ = __eq__ = __str__ = __repr__ = _refuse
+    __enter__ = __exit__ = _refuse
 
 
 def codes_in(code: types.CodeType) -> list[types.CodeType]:

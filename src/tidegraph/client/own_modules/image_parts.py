@@ -7,6 +7,7 @@ objects are pickled to tell.
 import abc
 import array
 import collections
+import contextlib
 import enum
 import functools
 import gc
@@ -18,7 +19,7 @@ import sys
 import threading
 import types
 from collections.abc import Callable, Collection
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple, NoReturn
 
 from xxhash import xxh3_128_digest
 
@@ -95,6 +96,7 @@ class Part:
         attributes = {id(vars(x)) for x in pickler.plain if type(x) is types.FunctionType}
         empty = (x for x in self._dicts if not dict.__len__(x) and id(x) not in attributes)
         self._empty = list(map(_with_table, empty))
+        self._empty += (_with_room(x) for x in self._sized if type(x) is list and not x)
         self._room = _rooms(self._empty)
         self._is_abstract = any(isinstance(x, abc.ABCMeta) for x in self.classes)
         self._contents = self._contents_now()
@@ -184,11 +186,11 @@ def _slots_in(kind: type) -> int:
     return sum(type(x) is types.MemberDescriptorType for each in bases for x in each.values())
 
 
-def _rooms(dicts: list[Any]) -> list[int]:
-    return list(map(dict.__sizeof__, dicts))
+def _rooms(containers: list[Any]) -> list[int]:
+    return [(list if type(x) is list else dict).__sizeof__(x) for x in containers]
 
 
-def _with_table(empty: dict[Any, Any]) -> dict[Any, Any]:
+def _with_table(empty: dict[Any, Any]) -> Any:
     """Tasks may have filled their copies, and ``clear`` shows only by taking this table away.
 
     No other thread can run between the two steps.
@@ -196,6 +198,24 @@ def _with_table(empty: dict[Any, Any]) -> dict[Any, Any]:
     steps: list[Any] = [dict.setdefault, dict.pop]
     list(map(operator.call, steps, (empty, empty), (_MARK, _MARK)))
     return empty
+
+
+def _with_room(empty: list[Any]) -> list[Any]:
+    """Likewise. A list keeps the room that it has made for an iterator that fails."""
+    with contextlib.suppress(LookupError):
+        empty.extend(_Failing())
+    return empty
+
+
+class _Failing:
+    def __len__(self) -> int:
+        return 1
+
+    def __iter__(self) -> "_Failing":
+        return self
+
+    def __next__(self) -> NoReturn:
+        raise LookupError
 
 
 def are_same(first: Collection[Any], second: Collection[Any]) -> bool:

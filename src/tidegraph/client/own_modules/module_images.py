@@ -342,11 +342,22 @@ class _Images:
 
     def _unnamed(self) -> dict[str, tuple[str, int]]:
         return {
-            classes.tracker_of_own(x): (part.name, part.memo[id(x)][0])
+            classes.tracker_of_own(x, self._path_to): (part.name, part.memo[id(x)][0])
             for part in self._parts.values()
             for x in part.classes
             if id(x) in part.memo and not cloudpickle._should_pickle_by_reference(x)
         }
+
+    def _path_to(self, kind: type) -> list[str]:
+        if id(kind) in self._places:
+            return self._places[id(kind)].split(":", 1)
+        home = self._modules.get(str(kind.__module__))
+        for name, holder in home.globals.items() if home else ():
+            if not issubclass(type(holder), types.ModuleType):
+                for key, x in list(own_definitions.entries_of(holder).items()):
+                    if x is kind and type(key) is str:
+                        return [kind.__module__, name, key]
+        return []
 
     def _imports_of(self, module: _Module) -> dict[str, None]:
         named = [module.name.rpartition(".")[0], *(module.imported or ())]
