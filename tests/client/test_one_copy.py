@@ -361,21 +361,35 @@ for method in ("locked", "imported"):
 """
 
 
-@pytest.mark.slow
-def test_a_datasets_reader_gets_copies_of_the_owners_definitions(tmp_path):
+@pytest.fixture(scope="module")
+def run_as(tmp_path_factory):
     def run_as(user, text):
         begin = f"import tidegraph\nclient = tidegraph.Client('{rig.folder}/{user}.json')\n"
-        (script := tmp_path / user / "script.py").write_text(begin + text)
-        subprocess.run([sys.executable, script], cwd=script.parent, check=True, timeout=PATIENCE)
+        (script := homes[user] / "script.py").write_text(begin + text)
+        command = [sys.executable, script]
+        return subprocess.check_output(command, cwd=script.parent, text=True, timeout=PATIENCE)
 
     readers = {"utils.py": "class Reading: pass\nMISSING = object()", "config.py": "OFFSET = 0"}
-    (tmp_path / "lab").mkdir()
-    with Rig(tmp_path / "lab") as rig:
+    homes = {user: tmp_path_factory.mktemp(user) for user in ("ada", "bob")}
+    with Rig(tmp_path_factory.mktemp("lab")) as rig:
         rig.start(2)
         for user, files in (("ada", OWNERS), ("bob", readers)):
             add_user(rig.cluster_file, user).write(rig.folder / f"{user}.json")
-            (tmp_path / user).mkdir()
             for name, text in files.items():
-                (tmp_path / user / name).write_text(text)
-        run_as("ada", PUBLISH)
-        run_as("bob", READ)
+                (homes[user] / name).write_text(text)
+        yield run_as
+
+
+@pytest.mark.slow
+def test_a_datasets_reader_gets_copies_of_the_owners_definitions(run_as):
+    run_as("ada", PUBLISH)
+    run_as("bob", READ)
+
+
+@pytest.mark.slow
+@open_bug("V551: what 0.4.0 published does not say which of its names are the owner's")
+def test_so_does_the_reader_of_an_earlier_releases_dataset(run_as):
+    as_then = "import tidegraph.client.datasets as d, utils\nd._for_readers = lambda *_: []\n"
+    run_as("ada", as_then + "client.publish_dataset(old=utils.Reading(1), readers='bob')")
+    printed = run_as("bob", "print(hasattr(client.get_dataset('old', owner='ada'), 'kelvin'))")
+    expect(printed.split() == ["True"], "it took the reader's class")
