@@ -20,7 +20,6 @@ from typing import Any, Final, NamedTuple, Protocol
 from tidegraph.errors import GraphError
 from tidegraph.values import authors, compiled, randomness, roll_calls, streams, unsent
 
-
 _OWN: Final = "own:"  # begins a class's id
 _serial: Final = itertools.count()
 
