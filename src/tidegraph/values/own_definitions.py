@@ -13,7 +13,7 @@ import itertools
 import json
 import sys
 import types
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple, Protocol
 
@@ -159,7 +159,7 @@ def namesake(tracker: str) -> type | None:
     return found if issubclass(type(found), type) and found.__name__ == name else None
 
 
-def entries_of(holder: Any) -> Mapping[Any, Any]:
+def entries_of(holder: Any) -> Any:
     if issubclass(type(holder), type | types.ModuleType):
         return vars(holder)
     return holder if type(holder) is dict else {}
