@@ -21,7 +21,7 @@ import cloudpickle
 
 from tidegraph.errors import GraphError
 from tidegraph.usercode import accessors, options, surroundings, warning_filters
-from tidegraph.values import arrow_tokens, moved, set_keys, units
+from tidegraph.values import arrow_tokens, moved, set_keys, shared_seeds, units
 
 Values = dict[str, Any]
 
@@ -30,6 +30,7 @@ _CLIENTS_OWN: Final = frozenset({"scheduler", "get", "pool", "distributed", "sch
 _ACCESSORS: Final = "registered accessors"  # among a library's options
 _UNCHANGED: Final = "unchanged options"  # likewise
 _REGISTERED: Final = "registered options"  # likewise
+_SPARED: Final = "spared the seed"  # likewise
 _FOR_FILES: Final = "agg", "cairo", "pdf", "pgf", "ps", "svg"  # Matplotlib's backends
 _FROM_THE_SHELL: Final = ("future.", "mode.copy_on_write", "mode.data_manager")  # pandas' defaults
 _NUMPY_DEFAULTS: Final = {
@@ -63,6 +64,8 @@ def capture(warn: Callable[[str], None]) -> bytes:
         module = sys.modules.get(module_of(key))
         if options.is_imported(module) and (values := library.read(module)):
             found[key] = values
+    if "random" in found:
+        found |= {f"{name}:{_SPARED}": {_SPARED: True} for name in shared_seeds.JITTERING}
     for name, conventional in options.loaded().items():
         found[name] = found.get(name, {}) | conventional.read()
     for name, pair in list(options.registered.items()):
@@ -92,6 +95,8 @@ def module_of(key: str) -> str:
 def applied(key: str, module: Any, packed: bytes | Values) -> Any:
     """Gives a context manager. In a job that 0.3.0 stored, the values are not pickled apart."""
     values = moved.loads(packed) if isinstance(packed, bytes) else packed
+    if _SPARED in values:
+        return shared_seeds.spared(module)
     if _REGISTERED in values:
         return options.registered_applied(values.pop(_REGISTERED), values)
     return (LIBRARIES[key].applied if key in LIBRARIES else options.applied)(module, values)
@@ -242,12 +247,21 @@ def _numba_applied(numba: Any, values: Values) -> Iterator[None]:
 
 
 def _read_decimal(decimal: Any) -> Values:
-    context, default = decimal.getcontext(), decimal.DefaultContext
-    now = {name: getattr(context, name) for name in ("prec", "rounding", "Emin", "Emax", "clamp")}
+    context = decimal.getcontext()
+    default = _usual_context(decimal)
+    names = "prec", "rounding", "Emin", "Emax", "clamp", "capitals"
+    now = {name: getattr(context, name) for name in names}
     changed = {name: value for name, value in now.items() if value != getattr(default, name)}
     if context.traps != default.traps:
         changed["traps"] = dict(context.traps)
     return changed
+
+
+@functools.cache
+def _usual_context(decimal: Any) -> Any:
+    """As Python starts with. The script may have changed ``DefaultContext`` too."""
+    traps = [decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow]
+    return decimal.Context(28, decimal.ROUND_HALF_EVEN, -999_999, 999_999, 1, 0, [], traps)
 
 
 def _decimal_applied(decimal: Any, values: Values) -> Any:
@@ -338,6 +352,8 @@ LIBRARIES: Final = {
     "numba": Library(_read_numba, _numba_applied),
     "pint": Library(units.read, units.applied),
     "decimal": Library(_read_decimal, _decimal_applied, per_thread=True),
+    "random": Library(shared_seeds.read_python, shared_seeds.applied),
+    "numpy.random": Library(shared_seeds.read_numpy, shared_seeds.applied),
     "time": Library(_read_time, _time_applied),
     "logging": Library(_read_logging, _logging_applied),
     "sys": _limit("getrecursionlimit", "setrecursionlimit", 1000),

@@ -16,7 +16,7 @@ _KINDS: Final = {
     "files and storage": """
         netCDF4 h5py h5netcdf tables zarr numcodecs cfgrib eccodes gribapi fsspec s3fs gcsfs boto3
         botocore requests urllib3 aiohttp charset_normalizer pooch intake openpyxl lxml sqlalchemy
-        lz4 zstandard""",
+        lz4 zstandard icechunk""",
     "climate and maps": """
         cftime cf_units cf_xarray pint pint_xarray iris xclim metpy gsw xesmf pyproj shapely cartopy
         geopandas pyogrio fiona rasterio rioxarray affine regionmask h3 astropy""",

@@ -41,6 +41,7 @@ from tidegraph.values import (
     compiled,
     definitions,
     frames,
+    lossy_pickles,
     makers,
     moved,
     nans,
@@ -101,6 +102,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     redefines_classes = False  # a recipe's copy of a class is current; a value's may be old
     names_sentinels = False  # a new name in a value would differ each time that it is made
+    amends_pickles = True  # as 0.4.0 did not: see ``lossy_pickles``
     stops_at_classes = False  # or functions, that travel by value: see ``_EqualStringsAsOne``
 
     def __init__(self, *arguments: Any) -> None:
@@ -152,6 +154,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.from_pandas.append(obj)
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
+            return reduced
+        if self.amends_pickles and (reduced := lossy_pickles.reduce(obj)) is not NotImplemented:
             return reduced
         if streams.is_bare(obj):
             self.bits[id(getattr(obj, "_seed_seq", None))] = False

@@ -45,6 +45,24 @@ def check(obj: Any, callers: tuple[Any, ...] = ()) -> dict[str, Any]:
     return marks
 
 
+def check_callback(callback: Any) -> None:
+    """A ``cfunc`` was compiled as it was made, and only its code shows the globals of that time."""
+    how, signature = callback._compiler, callback._sig
+    marks = {name: _mark(x, ()) for name, x in _named_by(how.py_func) if _is_frozen(x)}
+    if marks and callback not in _checked:
+        twin = type(callback)(
+            how.py_func, (signature.args, signature.return_type), how.locals, how.targetoptions
+        )
+        twin.compile()
+        is_same = _literals_in(twin._library) == _literals_in(callback._library)
+        _checked[callback] = marks if is_same else {}
+    if marks != _checked.get(callback, marks):
+        raise ValueError(
+            f"{' or '.join(marks)} has changed since numba compiled {callback.__name__}. "
+            "Define that function again"
+        )
+
+
 def _named_by(function: Any) -> Iterator[tuple[str, Any]]:
     code, named = function.__code__, function.__globals__
     found = [(name, named[name]) for name in unsent.names_in(code).used if name in named]
@@ -121,5 +139,9 @@ def _compiled_again(dispatcher: Any, result: Any) -> Any:
 
 
 def _literals(result: Any) -> set[str]:
+    return _literals_in(result.library)
+
+
+def _literals_in(library: Any) -> set[str]:
     """Of the only form of its code that numba's cache keeps."""
-    return set(_LITERAL.findall(str(result.library._get_module_for_linking())))
+    return set(_LITERAL.findall(str(library._get_module_for_linking())))

@@ -34,7 +34,7 @@ _SEEDS: Final = ("seed", "setstate", "set_state")
 REFUSAL: Final = (
     "this task drew from a random generator that other tasks were given too. Each has a copy, so "
     "they would all draw the same numbers: give each task a seed, or a generator from spawn(). "
-    "If a module of yours calls seed() as it is imported, move that into its functions"
+    "If your script calls seed(), or a module of yours as it is imported, move that into the tasks"
 )
 
 Parts = dict[int, bool]
@@ -96,9 +96,14 @@ def refusing(value: Any) -> Any:
 
 
 def of_module(generator: Any, name: str) -> Any:
-    """A copy to ``arm``. A module outlasts its graphs, so all its client's tasks are compared."""
+    """A copy to ``arm``. A module outlasts its graphs, so all its client's tasks are compared.
+
+    There is none of a ``Generator`` whose bits something else holds, and may draw from.
+    """
     _note_bits(generator, parts := Parts())
-    if any(parts.values()) and sys.getrefcount(_bits(generator)) == 2:  # its own, and the argument
+    if any(parts.values()):
+        if sys.getrefcount(_bits(generator)) > 2:  # its own, and the argument
+            return None
         generator = type(generator)(_watch_bits(_bits(generator)))
     made = _guarded(generator, name, "modules")
     disarm(made)

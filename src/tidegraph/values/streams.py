@@ -18,15 +18,18 @@ import sys
 from collections.abc import Callable, Collection, Iterator
 from typing import Any, Final
 
+from tidegraph import seeding
 from tidegraph.values import randomness
 
 _BARE: Final = frozenset({"SeedSequence", "MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64"})
+_PYTHONS: Final = random.Random, seeding.Watched
 _USES: Final = ("spawn", "random_raw", "advance", "capsule", "ctypes", "cffi")
 
 SHARED: Final = "shared"
 """The name of the streams behind ``random.random`` and ``numpy.random.normal``."""
 
 watched: Final[list["Stream"]] = []
+lent: Final[list["Scripts"]] = []
 
 share: Callable[[str, bytes], bool] | None = None
 """Set by an executor. Like ``randomness.claim``, but in the name of all who call it."""
@@ -52,6 +55,9 @@ class Stream:
     def has_moved(self) -> bool:
         return bool(state_of(self.source) != self.last)
 
+    def forget(self) -> None:
+        self.last = state_of(self.source)
+
     def settle(self) -> bool:
         """Gives whether none of its numbers has been used."""
         if not self.has_moved():
@@ -73,6 +79,55 @@ class Stream:
             return False
         self.was_refused = True
         raise RuntimeError(randomness.REFUSAL)
+
+
+class Scripts(Stream):
+    """A shared one that the script has seeded. Each task finds it as the script left it."""
+
+    is_serial = True  # or else the script has drawn since, and this is not its state
+    is_tasks = False  # the running one has seeded it
+
+    def __init__(self, source: Any, put_back: Callable[[], None], seeding: int) -> None:
+        self._put_back = put_back
+        super().__init__(source, SHARED, f"seeding {seeding}", is_modules=True)
+
+    def reinstate(self) -> None:
+        unwatch(self.source)
+        watched.append(self)
+        self.forget()
+
+    def forget(self) -> None:
+        self.is_tasks = False
+        self._put_back()
+        self.begin()
+
+    def settle(self) -> bool:
+        now, is_tasks = state_of(self.source), self.is_tasks or was_seeded(self.source)
+        if now == self.last and not is_tasks:
+            return True
+        self.forget()
+        if is_tasks or randomness.claim is None:
+            return True
+        if now == self.after_unused and share is not None:
+            share(self._scope, b"")  # the serial run has moved on, so no task may draw after this
+        elif not (self.is_serial and randomness.claim(self._scope, b"")):
+            raise RuntimeError(randomness.REFUSAL)
+        return True
+
+
+def unwatch(source: Any) -> list[Stream]:
+    """Gives those that were watching it."""
+    found = [x for x in watched if x.source is source]
+    watched[:] = [x for x in watched if x.source is not source]
+    return found
+
+
+def note_seeding(source: Any) -> None:
+    """By the running task, of a shared one whose mark is about to be renewed."""
+    for stream in unwatch(source):
+        if stream in lent:
+            stream.is_tasks = True
+            watched.append(stream)
 
 
 @contextlib.contextmanager
@@ -105,7 +160,7 @@ def forget() -> None:
     """When it raises instead. What it drew must not be blamed on the next."""
     randomness.forget()
     for stream in watched:
-        stream.last = state_of(stream.source)
+        stream.forget()
 
 
 def state_of(source: Any) -> tuple[Any, ...]:
@@ -124,34 +179,20 @@ def state_of(source: Any) -> tuple[Any, ...]:
 
 def mark(source: Any) -> None:
     """So that ``was_seeded`` can tell, even if it is seeded to the state that it has."""
-    if isinstance(source, random.Random):
-        source.__class__ = _Random
+    if type(source) in _PYTHONS:
+        source.__class__ = seeding.Watched
         vars(source)["_is_seeded"] = False
+    elif isinstance(source, random.Random):  # the analyst's subclass, which it must keep
+        randomness.mark(source)
     elif was_seeded(source):
         source.__setstate__((source.state, sys.modules["numpy.random"].SeedSequence(0)))
 
 
 def was_seeded(source: Any) -> bool:
     """A ``RandomState``'s ``seed`` takes the sequence from its bits."""
+    if isinstance(source, random.Random) and type(source) not in _PYTHONS:
+        return "seed" not in vars(source)
     return bool(getattr(source, "_is_seeded", getattr(source, "_seed_seq", source) is None))
-
-
-def _note_seeding(self: Any, name: str, value: Any) -> None:
-    """Both set an attribute, even through a method that was bound before its class changed."""
-    if sys._getframe(1).f_code.co_name in ("seed", "setstate"):
-        vars(self)["_is_seeded"] = True
-    object.__setattr__(self, name, value)
-
-
-_Random: Final[Any] = type(
-    "Random",
-    (random.Random,),
-    {
-        "__module__": "random",
-        "__setattr__": _note_seeding,
-        "__reduce__": lambda self: (random.Random, (), self.getstate()),
-    },
-)
 
 
 def shared_states(libraries: Collection[str]) -> list[tuple[str, Any]]:
@@ -164,12 +205,22 @@ def shared_states(libraries: Collection[str]) -> list[tuple[str, Any]]:
 
 
 def seed(library: str, state: Any) -> None:
-    """In an executor, as the script's import of a module did."""
-    if library == "random":
+    """In an executor, as the script's import of a module did, unless its later state is here."""
+    module = importlib.import_module("random" if library == "random" else "numpy.random")
+    if any(isinstance(x.source, random.Random) == (module is random) for x in lent):
+        return
+    if module is random:
         random.setstate(state)
     else:
-        (numpys := importlib.import_module("numpy.random")).seed(0)  # so that ``was_seeded``
-        numpys.set_state(state)
+        module.seed(0)  # so that ``was_seeded``
+        module.set_state(state)
+
+
+def is_source(obj: Any) -> bool:
+    """Whether a ``Stream`` can watch it."""
+    if issubclass(kind := type(obj), random.Random):
+        return not (issubclass(kind, random.SystemRandom) or randomness.is_copy(obj))
+    return is_bare(obj)
 
 
 def is_bare(obj: Any) -> bool:

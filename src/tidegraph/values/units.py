@@ -11,6 +11,7 @@ from typing import Any, Final
 Values = dict[str, Any]
 
 _TABLES: Final = ("_units", "_prefixes", "_dimensions")
+_ADDER: Final = "_helper_single_adder"
 _OPTIONS: Final = (
     *("force_ndarray", "force_ndarray_like", "default_as_delta", "case_sensitive"),
     *("autoconvert_offset_to_baseunit", "auto_reduce_dimensions", "autoconvert_to_preferred"),
@@ -59,15 +60,23 @@ def applied(pint: Any, values: Values) -> Iterator[None]:
     tables = {name: dict(getattr(registry, name)) for name in _TABLES}
     _install(registry, values["options"], values["changes"], values["is_from_file"])
     pint.set_application_registry(registry)
+    vars(registry)[_ADDER] = functools.partial(_add, registry, values["changes"])
     try:
         yield
     finally:
+        vars(registry).pop(_ADDER, None)
         pint.set_application_registry(before)
         for name, table in tables.items():
             for key in getattr(registry, name).keys() - table.keys():
                 getattr(registry, name).pop(key, None)
                 registry._units_casei[key.lower()].discard(key)
         _install(registry, options, tables, values["is_from_file"])
+
+
+def _add(registry: Any, changes: Values, key: str, value: Any, *tables: Any) -> None:
+    """A library such as MetPy defines its units as it is imported, and the script's have those."""
+    if not any(table.get(key) == value for table in changes.values()):
+        getattr(type(registry), _ADDER)(registry, key, value, *tables)
 
 
 def _install(registry: Any, options: Values, tables: Values, is_from_file: bool) -> None:

@@ -312,7 +312,7 @@ class _Images:
             file=str(named.get("__file__") or ""),
             path=list(named["__path__"]) if "__path__" in named else None,
             generation=module.generation,
-            names=list(module.globals),
+            names=[x for x in list(named) if x in module.globals or x in module.children],
             children=module.children,
             needs=[x for x in needs if x != module.name],
             libraries=libraries,

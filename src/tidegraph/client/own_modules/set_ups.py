@@ -45,6 +45,7 @@ SCRIPT_ONLY: Final = "# tidegraph: script only"
 _CARRIED: Final = re.compile(  # or else of no concern to a task
     r"(os\.(environb?|register_at_fork)|sys|warnings|logging|atexit|signal|gc|faulthandler|tracemalloc|resource|numba"
     r"|select|selectors|cloudpickle\.[\w.]*register_pickle_by_value"
+    r"|loguru\.logger\.(trace|debug|info|success|warning|error|critical|exception|log)"
     r"|dotenv|colorama|coloredlogs|decimal\.[gs]etcontext|pandas\.options|dask\.(config|diagnostics)"
     r"|csv\.field_size_limit|socket\.setdefaulttimeout|urllib3\.disable_warnings|tidegraph"
     r"|pint\.set_application_registry|(pandas|xarray)\.[\w.]*register_\w+(accessor|converters))\b"

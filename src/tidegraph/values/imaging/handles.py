@@ -5,6 +5,7 @@ import concurrent.futures
 import contextvars
 import functools
 import gc
+import importlib
 import logging
 import struct
 import sys
@@ -22,8 +23,6 @@ IsWhole = Callable[[Any], bool]
 
 on_entry: list[Callable[[], object]] = []
 """In an executor: what the thread that runs tasks calls when this image becomes the running one."""
-
-_NO_DEFAULT: Final = object()
 
 
 def reduce(obj: Any, own: Container[str], is_whole: IsWhole) -> Any:
@@ -97,8 +96,10 @@ def _fill_local(local: Any, how: tuple[dict[str, Any], bool]) -> None:
 
 
 def _variable(variable: Any) -> Any:
-    default = contextvars.Context().run(variable.get, _NO_DEFAULT)
-    named = {} if default is _NO_DEFAULT else {"default": default}
+    try:
+        named = {"default": contextvars.Context().run(variable.get)}
+    except LookupError:
+        named = {}
     values = [variable.get()] if variable in contextvars.copy_context() else []
     make: Any = functools.partial(contextvars.ContextVar, **named)
     return make, (variable.name,), values, None, None, _fill_variable
@@ -169,6 +170,24 @@ def _weak_table(table: Any) -> Any:
     return type(table), (), None, None, iter(list(table.items()))
 
 
+def _wrapper(wrapper: Any) -> Any:
+    """One of wrapt's, which passes for the function in it. Its own attributes have a prefix."""
+    if wrapper._self_parent is not None:
+        raise TypeError("it is a bound method under a wrapt decorator")
+    own = (x for x in gc.get_referents(wrapper) if type(x) is dict)
+    state = {k: x for each in own for k, x in each.items() if k.startswith("_self_")}
+    kind = None if type(wrapper).__module__ == "_wrappers" else type(wrapper)  # which has no name
+    made = kind, wrapper.__wrapped__, wrapper._self_wrapper, wrapper._self_enabled
+    return _new_wrapper, made, (None, state) if state else None
+
+
+def _new_wrapper(kind: Any, *arguments: Any) -> Any:
+    above = (kind or importlib.import_module("wrapt").FunctionWrapper).__mro__
+    base = [x for x in above if x.__name__ == "FunctionWrapper"][-1]
+    base.__init__(made := base.__new__(kind or base), *arguments)
+    return made
+
+
 def _type_parameter(parameter: Any) -> Any:
     """Its own pickle is only a name."""
     if parameter.__module__ == "typing" and getattr(typing, parameter.__name__, 0) is parameter:
@@ -228,9 +247,11 @@ _TABLE: Final[dict[str, Callable[[Any], Any]]] = {
     "netCDF4.Variable": open_files.reduce_netcdf_variable,
     **dict.fromkeys(("numba.Dict", "numba.List"), image_numba.reduce_container),
     "numba._CustomPickled": image_numba.reduce_definition,
+    "numba.CFunc": image_numba.reduce_callback,
     "numba.StencilFunc": image_numba.reduce_stencil,
     "numba.BaseContext": _refused("it holds compiled code"),
     "llvmlite.ObjectRef": _refused("it holds compiled code"),
+    **dict.fromkeys(("wrapt.FunctionWrapper", "_wrappers.FunctionWrapper"), _wrapper),
     "pint.UnitRegistry": _registry,
     "pint.PlainQuantity": lambda x: (type(x), (x._magnitude, x._units)),
     "pint.PlainUnit": lambda x: (type(x), (x._units,)),

@@ -65,9 +65,20 @@ def left_out(
             continue
         elif not any(name in _names_of(x) for x in droppers):
             found.append((name, value, is_mixed and name[:1] != "_"))
-        elif not has_own_pickle and name[:1] != "_" and _is_plain(value):
-            found.append((name, value, False))
+        elif not has_own_pickle and name[:1] != "_" and is_plain(value):
+            found.append((name, value, True))
     return found
+
+
+def is_from_hash(kind: type, name: str) -> bool:
+    """Whether a method that assigns this attribute also calls ``hash``."""
+    codes = (code for base in kind.__mro__ for code in _names_of(base).codes)
+    named = (x for x in codes if name in x.co_names or _has_text(x, name))
+    return any(
+        "hash" in x.co_names or "__hash__" in x.co_names
+        for x in named
+        if x.co_name != "__hash__" or (name, True) in _stores(x)
+    )
 
 
 def note_imports(ran: list[types.CodeType]) -> None:
@@ -119,7 +130,7 @@ class _Names:
         held = [*own.values(), *gc.get_referents(*own.values())]  # as in a property
         held += [vars(x).get("__wrapped__") for x in held if type(x) is types.FunctionType]
         functions = (x for x in held if type(x) is types.FunctionType)
-        self._codes = [code for x in functions for code in unsent.codes_in(x.__code__)]
+        self.codes = [code for x in functions for code in unsent.codes_in(x.__code__)]
         self._answers: dict[str, bool] = {}
 
     def __contains__(self, name: str) -> bool:
@@ -127,15 +138,15 @@ class _Names:
             self._answers[name] = name in self._declared or any(
                 (name in code.co_names and (name, True) in _stores(code))
                 or (_has_text(code, name) and _may_set(code))
-                for code in self._codes
+                for code in self.codes
             )
         return self._answers[name]
 
 
-def _is_plain(value: Any, depth: int = 2) -> bool:
+def is_plain(value: Any, depth: int = 2) -> bool:
     if (kind := type(value)) is list or kind is tuple or kind is dict:
         items = [*value, *value.values()] if kind is dict else value
-        return depth > 0 and all(_is_plain(x, depth - 1) for x in items)
+        return depth > 0 and all(is_plain(x, depth - 1) for x in items)
     is_array = kind.__module__ == "numpy" and not getattr(
         getattr(value, "dtype", 0), "hasobject", 1
     )

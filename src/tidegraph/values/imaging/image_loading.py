@@ -9,6 +9,7 @@ import builtins
 import contextlib
 import copy
 import ctypes
+import functools
 import gc
 import importlib
 import itertools
@@ -17,7 +18,7 @@ import pickle
 import pkgutil
 import sys
 import types
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import IO, Any, Final
 
 from tidegraph.errors import GraphError
@@ -26,27 +27,42 @@ from tidegraph.values import sets, subclass_lists, unsent
 SET_UP: Final = "__tidegraph_setup__"
 """A module's function of this name is called in each executor, once the module is there."""
 
-MODULE, GLOBALS, ATOM, SHARED, PATH = range(5)
+MODULE, GLOBALS, ATOM, SHARED, PATH, MARKER = range(6)
 """What the first item of a ``Reference`` may be."""
 
 Reference = tuple[int, Any, Any]
 """To a module or its dictionary by its name, to a number or a text by its place and its
-``marshal``, to an object by an earlier part's name and its index in that one's memo, or to a file
-of an own package by its path."""
+``marshal``, to an object by an earlier part's name and its index in that one's memo, to a file
+of an own package by its path, or to a library's number or text by its place and its ``marshal``."""
 
 ATTRIBUTE, ITEM, MEMBER = range(3)
 Route = tuple[tuple[int, Any], ...]
 """From a library's module to an entry of its tables. Each step is one of those, and its key."""
 
-_HEAP_TYPE: Final = 1 << 9
+HEAP_TYPE: Final = 1 << 9
 _SEARCHERS: Final = "tidegraph", "cloudpickle", "tblib", "traceback", "reprlib"
 _REMEDY: Final = (
     f"Make it in the task, in a function under functools.cache, or in its module's {SET_UP}()"
 )
+_OPERATORS: Final = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
+_OTHERS: Final = """getattr setattr delattr call array getitem setitem delitem iter next reversed len
+    contains bool enter exit aenter aexit aiter anext await eq ne lt le gt ge neg pos abs invert int
+    float complex index round trunc floor ceil str repr bytes format fspath reduce instancecheck
+    subclasscheck mro_entries"""
+_USES: Final = (
+    *(f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r")),
+    *(f"__{name}__" for name in _OTHERS.split()),
+)
+
+broken: Final[dict[int, tuple[Any, str]]] = {}
+"""By id: what the load under way has left half made, each with the reason."""
 
 
 class Unsendable(unsent.Refusing):
     """In place of a value that could not be pickled or loaded. Any use raises."""
+
+    def __init__(self, reason: str) -> None:
+        object.__setattr__(self, "_reason", reason)
 
     def _refuse(self, *arguments: Any, **_: Any) -> Any:
         """A search of a module's globals, as for ``__wrapped__``, may rightly pass over it."""
@@ -57,11 +73,7 @@ class Unsendable(unsent.Refusing):
             raise GraphError(reason)
         unsent.refuse_run(reason)
 
-    __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __delitem__ = _refuse
-    __iter__ = __next__ = __len__ = __contains__ = __bool__ = __enter__ = __exit__ = _refuse
-    __eq__ = __str__ = __repr__ = __format__ = __fspath__ = __reduce__ = __add__ = _refuse
-    __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __matmul__ = __rmatmul__ = _refuse
-    __truediv__ = __rtruediv__ = __instancecheck__ = __subclasscheck__ = _refuse
+    locals().update(dict.fromkeys(_USES, _refuse))
     __hash__ = object.__hash__
 
 
@@ -69,19 +81,58 @@ class _Unimported(Unsendable):
     """In place of a library that this worker lacks, or of something in it."""
 
     def __init__(self, error: Exception) -> None:
-        self._error, self._reason = error, str(error)
+        vars(self).update(_error=error, _reason=str(error))
 
     def _refuse(self, *_: Any, **__: Any) -> Any:
         raise self._error.with_traceback(None)
 
-    locals().update(
-        dict.fromkeys((k for k, x in vars(Unsendable).items() if x is Unsendable._refuse), _refuse)
-    )
+    locals().update(dict.fromkeys(_USES, _refuse))
     __hash__ = object.__hash__
 
 
 def is_refused(value: Any) -> bool:
     return issubclass(type(value), Unsendable)
+
+
+@functools.cache
+def _refusing_too(kind: Any, names: tuple[str, ...]) -> Any:
+    return type(kind.__name__, (kind,), dict.fromkeys(names, kind._refuse))
+
+
+def as_descriptor(value: Any, methods: tuple[str, ...]) -> Any:
+    """A stand-in has the original's ``__get__`` and ``__set__``, or Python would pass it by."""
+    if not is_refused(value):
+        return value
+    made = object.__new__(
+        _refusing_too(_Unimported if type(value) is _Unimported else Unsendable, methods)
+    )
+    object.__setattr__(made, "__dict__", object.__getattribute__(value, "__dict__"))
+    return made
+
+
+def spoil(obj: Any, reason: str) -> None:
+    """Others may hold it already. If C code lays it out, it can only be reported."""
+    try:
+        vars(object)["__class__"].__set__(obj, Unsendable)
+        object.__setattr__(obj, "_reason", reason)
+    except TypeError:
+        broken[id(obj)] = obj, reason
+
+
+def refuse_holders(named: dict[str, Any], among: Mapping[int, tuple[Any, str]]) -> None:
+    """Put a stand-in for each of a module's globals that leads to one of those."""
+    for name, value in list(named.items()):
+        items, seen = [value] * (name != "__builtins__"), {id(value)}
+        for item in items:  # which grows
+            if id(item) in among:
+                named[name] = Unsendable(among[id(item)][1])
+                break
+            if type(item) is types.FunctionType:
+                held = [item.__closure__, item.__defaults__, item.__kwdefaults__, vars(item)]
+            else:
+                held = [] if issubclass(type(item), types.ModuleType) else gc.get_referents(item)
+            items += (x for x in held if id(x) not in seen)
+            seen.update(map(id, held))
 
 
 class ImageUnpickler(pickle.Unpickler):
@@ -105,6 +156,15 @@ def atom(marshalled: bytes) -> Any:
     return sys.intern(value) if type(value) is str else value
 
 
+def marker(place: str, marshalled: bytes) -> Any:
+    """A library's own number or text, which its code may compare by identity."""
+    value = atom(marshalled)
+    with contextlib.suppress(Exception):
+        if marshal.dumps(own := pkgutil.resolve_name(place), 2) == marshalled:
+            return own
+    return value
+
+
 def library(name: str) -> Any:
     try:
         return importlib.import_module(name)
@@ -125,11 +185,15 @@ def bind(named: dict[str, Any], name: str, value: Any) -> None:
     named[name] = value
 
 
-def attempt(place: str, make: Any, arguments: tuple[Any, ...]) -> Any:
+def attempt(place: str, make: Any, arguments: tuple[Any, ...], kind: str = "") -> Any:
+    """``kind`` is the name of the original's class, if the copy's must have it."""
     if type(make) is _Unimported:
         return make
     try:
-        return _never_finalised(make(*arguments))
+        made = _never_finalised(make(*arguments))
+        if kind and type(made).__name__ != kind and not is_refused(made):
+            raise TypeError(f"the pickle of a {kind} gives a {type(made).__name__}")
+        return made
     except ImportError as error:
         return _Unimported(error)
     except Exception as error:
@@ -151,8 +215,7 @@ def attempt_to_fill(obj: Any, how: tuple[str, Any, Any, list[Any], list[Any], li
         if attributes:
             _add_attributes(obj, attributes)
     except Exception as error:
-        object.__setattr__(obj, "__class__", Unsendable)  # or the whole module is refused
-        obj._reason = f"{place} could not be rebuilt ({error!r})"
+        spoil(obj, f"{place} could not be rebuilt ({error!r})")
 
 
 def _add_attributes(obj: Any, attributes: list[tuple[str, Any, bool]]) -> None:
@@ -224,7 +287,7 @@ def new_class(meta: Any, name: str, bases: Any, body: dict[str, Any], is_abstrac
     """No metaclass or ``__init_subclass__`` runs, since the class comes with what they did."""
     if lacking := list(filter(is_refused, (meta, *bases))):
         return lacking[0]
-    above = {id(x): x for base in bases for x in base.__mro__ if x.__flags__ & _HEAP_TYPE}
+    above = {id(x): x for base in bases for x in base.__mro__ if x.__flags__ & HEAP_TYPE}
     hook = "__init_subclass__"
     hooks = [(x, vars(x)[hook]) for x in above.values() if hook in vars(x)]
     try:
@@ -281,14 +344,17 @@ def enrol(module: str, route: Route, value: Any) -> None:
 
 
 def new_object(kind: Any, native: Any, arguments: tuple[Any, ...]) -> Any:
-    return kind if is_refused(kind) else _never_finalised(native.__new__(kind, *arguments))
+    if is_refused(kind):
+        return kind
+    return attempt(f"a {kind.__name__}", native.__new__, (kind, *arguments))
 
 
 def new_or_bare(kind: Any) -> Any:
-    try:
-        return kind.__new__(kind)
-    except TypeError:  # it wants arguments
-        return native_base(kind).__new__(kind)
+    """Without its arguments, a ``__new__`` may raise or choose another class."""
+    with contextlib.suppress(TypeError):
+        if type(made := kind.__new__(kind)) is kind:
+            return made
+    return native_base(kind).__new__(kind)
 
 
 def native_base(kind: type) -> Any:
@@ -308,6 +374,15 @@ def fill_object(obj: Any, state: tuple[Any, list[tuple[Any, str, Any]]]) -> None
             vars(obj).update(named)
     for base, name, value in slots:
         vars(base)[name].__set__(obj, value)
+
+
+def fill_descriptor(obj: Any, state: tuple[Any, tuple[Any, ...], Any]) -> None:
+    """Of a ``property``, a ``classmethod`` or a ``staticmethod``, or of a subclass of one."""
+    native, functions, attributes = state
+    if not is_refused(obj):
+        with contextlib.suppress(AttributeError):  # it has slots, and no room for a docstring
+            native.__init__(obj, *functions)
+        fill_object(obj, attributes)
 
 
 def fill_container(obj: Any, state: tuple[Any, Any, Any]) -> None:

@@ -54,6 +54,20 @@ def reduce_stencil(stencil: Any) -> Any:
     return make, (stencil.kernel_ir.func_id.func,)
 
 
+def reduce_callback(callback: Any) -> Any:
+    """A ``cfunc`` has its code's address. It is compiled again, and its pointer with it."""
+    compiled.check_callback(callback)
+    how, signature = callback._compiler, callback._sig
+    options = dict(how.targetoptions) | {"locals": dict(how.locals)}
+    return _callback, (how.py_func, signature.return_type, signature.args, options)
+
+
+def _callback(function: Any, returned: Any, arguments: Any, options: dict[str, Any]) -> Any:
+    import numba
+
+    return numba.cfunc(returned(*arguments), **options)(function)
+
+
 def reduce_definition(wrapped: Any) -> Any:
     """Numba pickles a compiled function apart, and fails if that names a jitclass."""
     try:

@@ -8,9 +8,12 @@ An image is many pickles. One refers to what an earlier one holds, so what is sh
 """
 
 import _abc  # type: ignore[import-not-found]
+import collections
 import contextlib
 import copyreg
 import dataclasses
+import datetime
+import decimal
 import enum
 import functools
 import gc
@@ -31,8 +34,10 @@ from tidegraph.values import (
     arrays,
     authors,
     definitions,
+    kept_hashes,
     randomness,
     sentinels,
+    set_keys,
     set_tables,
     sets,
     sharing,
@@ -46,14 +51,24 @@ from tidegraph.values.imaging import (
     image_numba,
     image_registries,
     image_structs,
+    image_tables,
 )
 from tidegraph.values.imaging import image_loading as loading
-from tidegraph.values.imaging.image_attributes import HOOKS, left_out, state_of
+from tidegraph.values.imaging.image_attributes import (
+    HOOKS,
+    is_from_hash,
+    is_plain,
+    left_out,
+    state_of,
+)
 from tidegraph.values.imaging.image_loading import Reference, Unsendable, native_base
 
 _LAYOUT: Final = types.MemberDescriptorType, types.GetSetDescriptorType
 _DATA: Final = "builtins", "collections", "numpy", "pandas", "xarray", "datetime", "pathlib"
-_METHODS: Final = types.FunctionType, property, staticmethod, classmethod
+_DESCRIPTORS: Final = property, staticmethod, classmethod
+_METHODS: Final = types.FunctionType, *_DESCRIPTORS
+_BINDING: Final = "__get__", "__set__", "__delete__"
+_FIXED: Final = datetime.date, datetime.time, datetime.datetime, datetime.timedelta, decimal.Decimal
 _OF_FUNCTIONS: Final = (
     *("__name__", "__qualname__", "__module__", "__doc__"),
     *("__defaults__", "__kwdefaults__", "__annotations__", "__dict__"),
@@ -87,6 +102,7 @@ class Outliner(CommonPickler):
         self.has_scripts_classes = False
         self.place = "a value"  # the global that is being pickled
         self._is_trial = False
+        self._by_own_pickle: dict[int, str] = {}  # by id, with the names of their classes
         self._namespaces: dict[int, dict[str, Any]] = {}
 
     def reducer_override(self, obj: Any) -> Any:
@@ -106,7 +122,8 @@ class Outliner(CommonPickler):
                     self.named.add(id(obj))
                 is_librarys = id(obj) in self.named or reduced[0] is loading.named_if_equal
                 added = [] if is_librarys else left_out(obj, reduced, self._is_analysts)
-                return _tolerantly(self.place, reduced, added)
+                checked = self._by_own_pickle.pop(id(obj), "")
+                return _tolerantly(self.place, reduced, added, checked)
         except RecursionError:
             raise
         except Exception as error:
@@ -133,10 +150,11 @@ class Outliner(CommonPickler):
         if kind is types.CellType:
             self.plain.append(obj)
             return loading.new_cell, (), gc.get_referents(obj), None, None, loading.fill_cell
-        if kind in (staticmethod, classmethod):
-            return kind, (obj.__func__,)
         if kind is property:
             return kind, (obj.fget, obj.fset, obj.fdel, obj.__doc__)
+        if issubclass(kind, _DESCRIPTORS) and (native := native_base(kind)) in _DESCRIPTORS:
+            self.plain.append(obj)
+            return _reduce_descriptor(obj, kind, native)
         if issubclass(kind, types.ModuleType) and sys.modules.get(name := obj.__name__) is obj:
             return loading.library, (name,)
         if kind is object:
@@ -150,8 +168,8 @@ class Outliner(CommonPickler):
             self.plain += obj, *(x for x in gc.get_referents(obj) if issubclass(type(x), dict))
             self.opaque += [obj] * (not is_whole)
             return reduced
-        is_plain = self._is_own(kind) or any(kind is x for x in _OF_DATACLASSES)
-        if is_plain and (reduced := _reduce_object(obj, kind, self._can_ignore_hooks)):
+        is_known = self._is_own(kind) or any(kind is x for x in _OF_DATACLASSES)
+        if is_known and (reduced := _reduce_object(obj, kind, self._can_ignore_hooks)):
             self.plain.append(obj)
             return reduced
         return None
@@ -222,6 +240,8 @@ class Outliner(CommonPickler):
         reduced = reduce(obj) if reduce else obj.__reduce_ex__(5)
         if type(reduced) is str or (reduced[0] is getattr and self._is_module(reduced[1][0])):
             return self._by_name(obj, kind)
+        if kind.__flags__ & loading.HEAP_TYPE:
+            self._by_own_pickle[id(obj)] = kind.__name__
         if reduced[0] is vars(copyreg)["__newobj__"] and not reduced[1][1:]:
             return loading.new_or_bare, *reduced[1:]
         return image_numba.amended(obj, reduced)
@@ -241,9 +261,17 @@ class Outliner(CommonPickler):
         return loading.new_object, made, state_of(obj), None, None, loading.fill_object
 
     def _in_library(self, obj: Any, kind: type) -> str:
-        is_data = str(kind.__module__).partition(".")[0] in _DATA
-        if self._is_own(kind) or (is_data and kind is not types.MappingProxyType):
+        """Data goes by value wherever it is, but a marker of NumPy's or xarray's does not."""
+        if self._is_own(kind) or not (place := self._place_in_library(obj)):
             return ""
+        package = str(kind.__module__).partition(".")[0]
+        if package not in _DATA or kind is types.MappingProxyType:
+            return place
+        is_marker = type(kind.__hash__) is types.FunctionType or kind.__hash__ is object.__hash__
+        is_at_home = place.partition(":")[0].partition(".")[0] == package != "pathlib"
+        return place if is_marker and is_at_home and not issubclass(kind, Collection) else ""
+
+    def _place_in_library(self, obj: Any) -> str:
         module, name = _held_by_libraries(len(sys.modules), self.own).get(id(obj), ("", ""))
         is_there = module and vars(sys.modules.get(module, sys)).get(name) is obj
         return f"{module}:{name}" if is_there else ""
@@ -281,17 +309,40 @@ class ImagePickler(sets.StandingIn, Outliner):
         """``held`` are the ids of the modules' globals, and ``packages`` their folders."""
         self._known, self._held, self._packages = known, held, packages
         self.references: dict[int, Reference] = {}  # those that it has used
+        self._in_libraries = _held_by_libraries(len(sys.modules), own)
         self._room = 8 * set_tables.MOST_ARRANGED**2
         super().__init__(own, file, keep)
 
     def persistent_id(self, obj: Any) -> Any:
-        if (identity := id(obj)) in self._known:
+        if (identity := id(obj)) in self._in_libraries and (marker := self._marker(obj)):
+            return marker
+        if identity in self._known:
             reference = self.references[identity] = self._known[identity]
             return reference
         if (kind := type(obj)) is str:
             is_path = self._packages and obj.startswith(self._packages)
             return (loading.PATH, marshal.dumps(obj, 2), None) if is_path else None
+        is_table = kind is dict or kind is set or kind is frozenset
+        if is_table and identity not in self._stand_ins and image_tables.has_own_keys(obj):
+            self._stand_ins[identity] = (
+                image_tables.Dictionary(obj)
+                if kind is dict
+                else image_tables.Checked(self.stand_in_for(obj))
+            )
+        if is_table and identity in self._stand_ins:
+            return self._stand_ins[identity]
         return super().persistent_id(obj) if id(kind) in _STOOD_IN_FOR else None
+
+    def _marker(self, obj: Any) -> Reference | None:
+        """Such as ``argparse.SUPPRESS`` or ``numpy.inf``. A name needs only to be interned."""
+        if (kind := type(obj)) is str:
+            is_shared = len(obj) < 2 or obj.startswith(self._packages)
+        else:
+            is_shared = not (kind is float and obj == obj) and not (kind is int and abs(obj) > 256)
+        if is_shared or not (place := self._place_in_library(obj)) or place.endswith("__"):
+            return None
+        is_interned = kind is str and sys.intern(obj[:1] + obj[1:]) is obj
+        return loading.MARKER, b"" if is_interned else place.encode(), marshal.dumps(obj, 2)
 
     def stand_in_for(self, members: Any) -> sets.StandIn:
         """A plain set that keeps its order takes much room, so only the first few are plain."""
@@ -319,8 +370,8 @@ class ImagePickler(sets.StandingIn, Outliner):
         if "_abc_impl" in own:
             virtual = [x for held in _abc._get_dump(kind)[0] if (x := held()) is not None]
         # Methods come first, since the objects among the other attributes may need them.
-        names = sorted(state, key=lambda name: type(state[name]) not in _METHODS)
-        steps = [Call(loading.assign, kind, name, state[name]) for name in names]
+        names = sorted(state, key=lambda name: not issubclass(type(state[name]), _METHODS))
+        steps = [Call(loading.assign, kind, name, _attribute(state[name])) for name in names]
         steps += (
             Call(image_registries.enter, *x) for x in image_registries.entries(kind, self.own)
         )
@@ -332,7 +383,8 @@ class ImagePickler(sets.StandingIn, Outliner):
         (own,) = gc.get_referents(vars(kind))
         self.plain.append(own)
         state = {k: x for k, x in own.items() if type(x) not in _LAYOUT and k not in _CACHES}
-        rest = [Call(loading.assign, kind, *x) for x in state.items()], list(state), None
+        steps = [Call(loading.assign, kind, name, _attribute(x)) for name, x in state.items()]
+        rest = steps, list(state), None
         return *image_structs.reduce_class(kind), rest, None, None, loading.finish_class
 
     def _reduce_array(self, array: Any) -> Any:
@@ -355,6 +407,14 @@ class _PlainStandIn(sets.StandIn):
 
 def refusal(place: str, kind: type, error: BaseException) -> str:
     return f"{place} holds a {kind.__name__} that cannot be sent ({error})"
+
+
+def _attribute(value: Any) -> Any:
+    """Of a class."""
+    if (kind := type(value)) in _METHODS:
+        return value
+    methods = tuple(x for x in _BINDING if any(x in vars(base) for base in kind.__mro__))
+    return Call(loading.as_descriptor, value, methods) if methods else value
 
 
 def _is_fixed(array: Any) -> bool:
@@ -384,8 +444,8 @@ def _held_by_libraries(_count: int, own: frozenset[str]) -> dict[int, tuple[str,
 def _reduce_object(obj: Any, kind: type, can_ignore_hooks: Callable[[Any], bool]) -> Any:
     """A copy of an object of the analyst's class, unless that has its own way to pickle."""
     native, arguments = native_base(kind), ()
-    if isinstance(kind, enum.EnumType):
-        arguments = () if native is object else native.__getnewargs__(obj)
+    if isinstance(kind, enum.EnumType) or (native in _FIXED and not _adds_hooks(kind, native)):
+        arguments = _arguments(obj, native)
     elif native not in (object, list, dict) or (
         _has_own_pickle(kind) and not can_ignore_hooks(obj)
     ):
@@ -394,8 +454,46 @@ def _reduce_object(obj: Any, kind: type, can_ignore_hooks: Callable[[Any], bool]
     if native in (list, dict) and not arguments:
         contents = list.copy(obj) if native is list else list(dict.items(obj))
         rest = native, contents, state
-        return loading.new_object, made, rest, None, None, loading.fill_container
+        is_late = native is dict and image_tables.has_own_keys(dict.keys(obj))
+        fill = image_tables.fill_subclass if is_late else loading.fill_container
+        return loading.new_object, made, rest, None, None, fill
+    if native is object and kept_hashes.has_own_hash(kind):
+        return _reduce_key(obj, kind, state)
     return loading.new_object, made, state, None, None, loading.fill_object
+
+
+def _reduce_key(obj: Any, kind: type, state: Any) -> Any:
+    named, slots = state
+    plain = named and {k: x for k, x in named.items() if is_plain(x)}
+    made = kind, (plain or None, [x for x in slots if is_plain(x[2])])
+    if name := kept_hashes.kept_in(obj):
+        if recipe := kept_hashes.recipe(obj, name):
+            return image_tables.new_key, made, (state, recipe), None, None, image_tables.fill_hashed
+        if not set_keys.HASHES_AS_EXECUTORS and is_from_hash(kind, name):
+            raise TypeError(
+                f"it keeps the script's hash in {name}, and text hashes otherwise in tasks: "
+                "have __hash__ work it out, or run the script with PYTHONHASHSEED=0"
+            )
+    return image_tables.new_key, made, state, None, None, loading.fill_object
+
+
+def _arguments(obj: Any, native: Any) -> Any:
+    """From which a built-in ``__new__`` makes its value."""
+    if native in (datetime.datetime, datetime.time):
+        return native.__reduce_ex__(obj, 5)[1]  # with its fold
+    if native in _FIXED:
+        return native.__reduce__(obj)[1]
+    return () if native is object else native.__getnewargs__(obj)
+
+
+def _adds_hooks(kind: type, native: type) -> bool:
+    return any(not HOOKS.isdisjoint(vars(x)) for x in kind.__mro__ if x not in native.__mro__)
+
+
+def _reduce_descriptor(obj: Any, kind: type, native: Any) -> Any:
+    names = ("fget", "fset", "fdel", "__doc__") if native is property else ("__func__",)
+    state = native, tuple(vars(native)[x].__get__(obj) for x in names), state_of(obj)
+    return loading.new_object, (kind, native, ()), state, None, None, loading.fill_descriptor
 
 
 def _has_own_pickle(kind: Any) -> bool:
@@ -404,10 +502,21 @@ def _has_own_pickle(kind: Any) -> bool:
     return is_registered or has_hooks or handles.has_entry(kind)
 
 
-def _tolerantly(place: str, reduced: Any, attributes: list[tuple[str, Any, bool]]) -> Any:
+def _tolerantly(place: str, reduced: Any, attributes: list[Any], kind: str) -> Any:
     """So that an object which cannot be loaded takes no other with it."""
     make, arguments, state, items, pairs, fill = (*reduced, None, None, None, None)[:6]
-    rest = place, fill, state, list(items or ()), list(pairs or ()), attributes
+    pairs = list(pairs or ())
+    is_table = make is collections.OrderedDict or make is collections.defaultdict
+    if is_table and state is None and image_tables.has_own_keys(x for x, _ in pairs):
+        fill, state, pairs = image_tables.fill, (make, pairs), []
+    rest = place, fill, state, list(items or ()), pairs, attributes
     if state is None and not any(rest[3:]):
-        return loading.attempt, (place, make, arguments)
-    return loading.attempt, (place, make, arguments), rest, None, None, loading.attempt_to_fill
+        return loading.attempt, (place, make, arguments, kind)
+    return (
+        loading.attempt,
+        (place, make, arguments, kind),
+        rest,
+        None,
+        None,
+        loading.attempt_to_fill,
+    )

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable, Iterable
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
-from typing import Any
+from typing import Any, Final
 from zipimport import zipimporter
 
 from tidegraph.errors import GraphError
@@ -18,10 +18,12 @@ from tidegraph.usercode.environment import VALUES_BLOB
 from tidegraph.usercode.image_plan import SHARED_PART, Module, Part, Piece, Plan
 from tidegraph.values import randomness, streams
 from tidegraph.values.imaging import image_loading as loading
-from tidegraph.values.imaging import image_logs
+from tidegraph.values.imaging import image_logs, image_tables
 
 Pull = Callable[[Any], bytes | bytearray | memoryview]
 """Gives a blob of the running graph, by its number or its digest."""
+
+_set_class: Final = vars(object)["__class__"].__set__
 
 
 class ImageCopy:
@@ -35,6 +37,8 @@ class ImageCopy:
         self._lock = threading.RLock()
         self._modules: dict[str, ModuleType] = {}  # with those that are being filled
         self._begun: set[str] = set()  # parts
+        self._broken: dict[int, tuple[Any, str]] = {}  # as in ``loading``
+        self._filling: set[str] = set()  # modules, or those that have been filled
         self._memos: dict[str, dict[int, Any]] = {}  # by part
         self._atoms: dict[tuple[str, bytes], Any] = {}
 
@@ -79,6 +83,7 @@ class ImageCopy:
     def _fill(self, wanted: list[str]) -> list[ModuleType]:
         names = {x for x in wanted if x not in self.loaded}
         fresh = names - {x.module for x in self.plan.parts if x.name in self._begun}
+        self._filling |= names
         bundles = functools.cache(self._pull)
         for part in self.plan.parts:
             if part.module in names and part.name not in self._begun:
@@ -86,16 +91,21 @@ class ImageCopy:
                 self._load_part(part, bundles)
         for name in filter(fresh.__contains__, wanted):
             self._finish(name)
+        image_tables.settle()
+        self._broken |= loading.broken
+        loading.broken.clear()
+        for name in self.loaded if self._broken else ():
+            loading.refuse_holders(self._globals(name), self._broken)
         return [self.loaded[x] for x in wanted if x in fresh and x != SHARED_PART]
 
     def _load_part(self, part: Part, bundles: Pull) -> None:
         pickled, *buffers = (self._read(piece, bundles) for piece in part.pieces)
         unpickler = loading.ImageUnpickler(io.BytesIO(pickled), buffers, self._resolve)
         unpickler.load()
-        wanted = set(part.wanted)
-        self._memos[part.name] = {
-            index: x for index, x in unpickler.memo.copy().items() if index in wanted or _is_kept(x)
-        }
+        wanted, memo = set(part.wanted), unpickler.memo.copy()
+        self._memos[part.name] = {k: x for k, x in memo.items() if k in wanted or _is_kept(x)}
+        held = _inner_sources(memo, self._globals(part.module))
+        module_generators.watch_these((x, f"{part.name} {index}") for index, x in held)
         if part.module == SHARED_PART:
             self.logs, image_logs.noted = image_logs.noted, []
 
@@ -114,10 +124,15 @@ class ImageCopy:
             return self._memos[target][detail]
         if kind == loading.ATOM:
             return self._atoms.setdefault((target, detail), loading.atom(detail))
+        if kind == loading.MARKER:
+            value = loading.marker(target.decode(), detail) if target else loading.atom(detail)
+            return self._atoms.setdefault((target, detail), value)
         if kind == loading.PATH:
             return self._where(loading.atom(target))
-        module = self.module(target.decode())
-        return module if kind == loading.MODULE else ModuleType.__getattribute__(module, "__dict__")
+        return (self.module if kind == loading.MODULE else self._globals)(target.decode())
+
+    def _globals(self, name: str) -> Any:
+        return ModuleType.__getattribute__(self.module(name), "__dict__")
 
     def _where(self, path: str) -> str:
         """A package's file, which is the shipped one if tasks cannot read the script's."""
@@ -130,35 +145,62 @@ class ImageCopy:
         return path
 
     def _finish(self, name: str) -> None:
-        planned, module = self.plan.modules[name], self.module(name)
-        named = ModuleType.__getattribute__(module, "__dict__")
-        named.update([(key, named.pop(key)) for key in planned.names if key in named])
+        planned, module, named = self.plan.modules[name], self.module(name), self._globals(name)
         if origin := named["__spec__"].origin:
             named["__file__"] = origin
-        if planned.children:
-            named["__getattr__"] = _importing(name, planned.children, named.get("__getattr__"))
+        if type(module) is self._waiting:
+            _set_class(module, ModuleType)
         self.loaded[name] = module
+        named.update({x: self._child(f"{name}.{x}") for x in planned.children})
+        named.update([(key, named.pop(key)) for key in planned.names if key in named])
+
+    def _child(self, name: str) -> Any:
+        """A submodule that only others have imported. It is loaded when it is first looked into."""
+        if (name := self.plan.aliases.get(name, name)) not in self.plan.modules:
+            return loading.library(name)
+        if type(child := self.module(name)) is ModuleType and name not in self.loaded:
+            _set_class(child, self._waiting)
+        return child
+
+    @functools.cached_property
+    def _waiting(self) -> type:
+        def look(module: ModuleType, attribute: str) -> Any:
+            if attribute == "__class__":
+                return ModuleType
+            name = ModuleType.__getattribute__(module, "__spec__").name
+            with self._lock:
+                is_filling = name in self._filling
+            if not is_filling:
+                importlib.import_module(name)
+            get = ModuleType.__getattribute__ if type(module) is kind else getattr
+            return get(module, attribute)
+
+        kind = type("module", (ModuleType,), {"__getattribute__": look, "__slots__": ()})
+        return kind
+
+    def spec(self, name: str) -> Any:
+        return self._globals(name)["__spec__"]
 
 
-def _is_kept(obj: Any) -> bool:
+def _is_kept(obj: Any, depth: int = 2) -> bool:
     """For ``held``. A generator that only its module holds can be guarded better."""
-    last = obj[-1] if type(obj) is tuple and obj else obj  # the arguments of a call end with it
-    return type(last) in (str, list, dict) or not (
-        randomness.is_generator(last) or streams.is_bare(last)
+    if type(obj) is tuple:  # such as the arguments of ``loading.attempt``
+        return not depth or all(_is_kept(x, depth - 1) for x in obj[-2:])
+    return type(obj) in (str, list, dict) or not (
+        randomness.is_generator(obj) or streams.is_bare(obj)
     )
 
 
-def _importing(package: str, children: list[str], own: Any) -> Callable[[str], Any]:
-    """The script has these submodules as attributes, since it has imported them."""
-
-    def __getattr__(name: str) -> Any:
-        if name in children:
-            return importlib.import_module(f"{package}.{name}")
-        if own is not None:
-            return own(name)
-        raise AttributeError(f"module {package!r} has no attribute {name!r}")
-
-    return __getattr__
+def _inner_sources(memo: dict[int, Any], named: dict[str, Any]) -> list[tuple[int, Any]]:
+    """Of random numbers, wherever they are held, other than those of the module's own globals."""
+    kinds = {id(type(x)): x for x in memo.values()}
+    if not (sources := {k for k, x in kinds.items() if streams.is_source(x)}):
+        return []
+    found = [(index, x) for index, x in memo.items() if id(type(x)) in sources]
+    outer = [x for x in named.values() if randomness.is_generator(x)]
+    outer += [getattr(x, "_bit_generator", None) for x in outer]
+    outer += [getattr(x, "_seed_seq", None) for _, x in found]
+    return [(index, x) for index, x in found if not any(x is each for each in outer)]
 
 
 def _empty(name: str, planned: Module, lacking: list[str]) -> ModuleType:

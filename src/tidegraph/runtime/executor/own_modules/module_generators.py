@@ -9,7 +9,7 @@ import gc
 import random
 import sys
 import zipimport
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, ModuleType
 from typing import Any, Final
@@ -40,7 +40,7 @@ def watching(load: Callable[[], list[ModuleType]]) -> None:
         _unmoved[:] = [x for x in streams.watched if x.is_modules and not x.has_moved()]
         for source in _shared_sources():
             if streams.was_seeded(source):  # by the task that imports
-                streams.watched[:] = [x for x in streams.watched if x.source is not source]
+                streams.note_seeding(source)
             streams.mark(source)
     _importing.append(load)
     try:
@@ -60,22 +60,37 @@ def _replace_generators(module: ModuleType) -> None:
     """With copies that raise before they draw. One that anything else holds must stay as it is."""
     named = vars(module)
     for name in [name for name in list(named) if randomness.is_generator(named.get(name))]:
-        if sys.getrefcount(named[name]) == _ONLY_ITS_MODULE:
-            named[name] = randomness.of_module(named[name], f"{module.__name__}.{name}")
-            _undrawn.append(named[name])
+        is_alone = sys.getrefcount(named[name]) == _ONLY_ITS_MODULE
+        if is_alone and (made := randomness.of_module(named[name], f"{module.__name__}.{name}")):
+            named[name] = made
+            _undrawn.append(made)
 
 
 def _watch_the_rest(module: ModuleType) -> None:
-    shared = _shared_sources()
-    found = [(x, streams.SHARED) for x in shared if streams.was_seeded(x)]
-    seeded = {id(x) for x, _ in found}
-    streams.watched[:] = [x for x in streams.watched if id(x.source) not in seeded]
-    known = {*map(id, shared), *(id(x.source) for x in streams.watched)}
-    held = enumerate(_sources_in(module))
-    found += [(x, f"{module.__name__} {at}") for at, x in held if id(x) not in known]
-    new = [streams.Stream(source, name, _SCOPE, is_modules=True) for source, name in found]
-    streams.watched.extend(new)
-    _unmoved.extend(new)
+    for source in filter(streams.was_seeded, _shared_sources()):
+        streams.unwatch(source)
+        _begin(source, streams.SHARED)
+    watch_these((x, f"{module.__name__} {at}") for at, x in enumerate(_sources_in(module)))
+
+
+def watch_these(named: Iterable[tuple[Any, str]]) -> None:
+    """Within ``watching``. A name must be the same in every executor."""
+    known = {*map(id, _shared_sources()), *(id(x.source) for x in streams.watched)}
+    for source, name in named:
+        if id(source) not in known:
+            _begin(source, name)
+
+
+def _begin(source: Any, name: str) -> None:
+    streams.watched.append(stream := streams.Stream(source, name, _SCOPE, is_modules=True))
+    _unmoved.append(stream)
+
+
+def set_up(hooks: list[Callable[[], object]], modules: list[ModuleType]) -> None:
+    """A hook may leave a generator in any module. The script's state is later than its seed."""
+    watching(lambda: [hook() for hook in hooks] and modules)
+    for stream in streams.lent:
+        stream.reinstate()
 
 
 def _shared_sources() -> list[Any]:
@@ -95,10 +110,10 @@ def _sources_in(module: ModuleType) -> Iterator[Any]:
             items += filter(gc.is_tracked, gc.get_referents(item))
         elif issubclass(kind, ModuleType) or randomness.is_copy(item):
             continue
-        elif kind is random.Random or streams.is_bare(item):
+        elif streams.is_source(item):
             yield item
         elif kind is FunctionType:
-            items += item.__closure__, item.__defaults__, item.__kwdefaults__
+            items += item.__closure__, item.__defaults__, item.__kwdefaults__, vars(item)
         elif not issubclass(kind, type):
             items += filter(gc.is_tracked, gc.get_referents(item))
         elif item.__module__ == module.__name__:

@@ -16,7 +16,7 @@ from types import FunctionType, ModuleType
 from typing import Any, Final
 
 from tidegraph.runtime.executor import libraries
-from tidegraph.runtime.executor.own_modules import near_modules, old_modules
+from tidegraph.runtime.executor.own_modules import module_generators, near_modules, old_modules
 from tidegraph.runtime.executor.own_modules.image_copy import ImageCopy, Pull
 from tidegraph.usercode import imports
 from tidegraph.usercode.environment import Environment, Image, ModuleState, unpack_preamble
@@ -102,8 +102,8 @@ class Images:
         if kept.image.set_up and (kept.copy is None or self._set_up is not kept.copy):
             copy = self._load(names := kept.image.set_up.split())
             self._set_up = None
-            for name in names:
-                vars(copy.loaded[name])[SET_UP]()
+            hooks = [vars(copy.loaded[name])[SET_UP] for name in names]
+            module_generators.set_up(hooks, [x for k, x in copy.loaded.items() if k != SHARED_PART])
             self._set_up = copy
         if kept.copy is not None:
             self._apply_the_rest(kept.copy)
@@ -156,7 +156,7 @@ class Images:
             return found
         spec = ModuleSpec(name, self)  # type: ignore[arg-type]
         if self.current.image.digest:
-            own = vars(self._copy().module(name))["__spec__"]
+            own = self._copy().spec(name)
             spec.origin, spec.has_location = own.origin, own.has_location
             spec.submodule_search_locations = own.submodule_search_locations
         return spec
