@@ -5,6 +5,7 @@ A module travels as it is, and libraries' settings do too, but the rest of their
 Neither chooses anything that a task sees.
 """
 
+import abc
 import ast
 import contextlib
 import enum
@@ -326,7 +327,20 @@ def _is_accessor(variable: Path) -> bool:
 
 def _is_excused(touch: Touch) -> bool:
     lines = touch.scope.source.text.split("\n")[touch.node.lineno - 1 : touch.node.end_lineno]
-    return any(SCRIPT_ONLY in x for x in lines)
+    return any(SCRIPT_ONLY in x for x in lines) or _registers_own_class(touch)
+
+
+def _registers_own_class(touch: Touch) -> bool:
+    """With an abstract class such as ``Mapping``, which the image does again."""
+    if touch.path[-1] != "register" or not isinstance(at(touch.path[:-1]), abc.ABCMeta):
+        return False
+    if at(touch.path) is not abc.ABCMeta.register:
+        return False
+    module = touch.scope.source.module
+    match touch.node:
+        case ast.Call(args=[ast.Name(name)]):
+            return getattr(vars(module).get(name), "__module__", "") == module.__name__
+    return not isinstance(touch.node, ast.Call)  # so it is a decorator
 
 
 def _is_carried(path: Path) -> bool:

@@ -23,6 +23,7 @@ from typing import IO, Any, Final
 
 from tidegraph.errors import GraphError
 from tidegraph.values import sets, subclass_lists, unsent
+from tidegraph.values.imaging.image_addresses import parts_of
 
 SET_UP: Final = "__tidegraph_setup__"
 """A module's function of this name is called in each executor, once the module is there."""
@@ -39,7 +40,7 @@ ATTRIBUTE, ITEM, MEMBER = range(3)
 Route = tuple[tuple[int, Any], ...]
 """From a library's module to an entry of its tables. Each step is one of those, and its key."""
 
-HEAP_TYPE: Final = 1 << 9
+_HEAP_TYPE: Final = 1 << 9
 _SEARCHERS: Final = "tidegraph", "cloudpickle", "tblib", "traceback", "reprlib"
 _REMEDY: Final = (
     f"Make it in the task, in a function under functools.cache, or in its module's {SET_UP}()"
@@ -67,7 +68,8 @@ class Unsendable(unsent.Refusing):
     def _refuse(self, *arguments: Any, **_: Any) -> Any:
         """A search of a module's globals, as for ``__wrapped__``, may rightly pass over it."""
         reason = f"{self._reason}, so tasks cannot use it. {_REMEDY}"
-        caller = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
+        frame = sys._getframe(2 if sys._getframe(1).f_code.co_name == "__class__" else 1)
+        caller = str(frame.f_globals.get("__name__")).partition(".")[0]
         is_probe = any(type(x) is str and x.startswith("_") for x in arguments[:1])
         if is_probe or caller in _SEARCHERS:
             raise GraphError(reason)
@@ -127,10 +129,7 @@ def refuse_holders(named: dict[str, Any], among: Mapping[int, tuple[Any, str]]) 
             if id(item) in among:
                 named[name] = Unsendable(among[id(item)][1])
                 break
-            if type(item) is types.FunctionType:
-                held = [item.__closure__, item.__defaults__, item.__kwdefaults__, vars(item)]
-            else:
-                held = [] if issubclass(type(item), types.ModuleType) else gc.get_referents(item)
+            held = parts_of(item)
             items += (x for x in held if id(x) not in seen)
             seen.update(map(id, held))
 
@@ -185,19 +184,25 @@ def bind(named: dict[str, Any], name: str, value: Any) -> None:
     named[name] = value
 
 
-def attempt(place: str, make: Any, arguments: tuple[Any, ...], kind: str = "") -> Any:
-    """``kind`` is the name of the original's class, if the copy's must have it."""
+def attempt(place: str, make: Any, arguments: tuple[Any, ...], lineage: str = "") -> Any:
+    """``lineage`` names the original's class and those above it, if the copy is to be checked."""
     if type(make) is _Unimported:
         return make
     try:
         made = _never_finalised(make(*arguments))
-        if kind and type(made).__name__ != kind and not is_refused(made):
-            raise TypeError(f"the pickle of a {kind} gives a {type(made).__name__}")
+        if lineage and not lineage.startswith(f"{type(made).__name__} "):
+            _check_class(type(made), lineage.split())
         return made
     except ImportError as error:
         return _Unimported(error)
     except Exception as error:
         return Unsendable(f"{place} could not be rebuilt ({error!r})")
+
+
+def _check_class(kind: type, lineage: list[str]) -> None:
+    """A pickle gives an unrelated class on purpose, but a relative only by mistake."""
+    if any(x.__name__ in lineage for x in kind.__mro__[:-1]):
+        raise TypeError(f"the pickle of a {lineage[0]} gives a {kind.__name__}")
 
 
 def attempt_to_fill(obj: Any, how: tuple[str, Any, Any, list[Any], list[Any], list[Any]]) -> None:
@@ -287,7 +292,7 @@ def new_class(meta: Any, name: str, bases: Any, body: dict[str, Any], is_abstrac
     """No metaclass or ``__init_subclass__`` runs, since the class comes with what they did."""
     if lacking := list(filter(is_refused, (meta, *bases))):
         return lacking[0]
-    above = {id(x): x for base in bases for x in base.__mro__ if x.__flags__ & HEAP_TYPE}
+    above = {id(x): x for base in bases for x in base.__mro__ if x.__flags__ & _HEAP_TYPE}
     hook = "__init_subclass__"
     hooks = [(x, vars(x)[hook]) for x in above.values() if hook in vars(x)]
     try:

@@ -4,6 +4,8 @@ Neither runs in an executor. We look for the class in the containers that those 
 attributes, and the globals of their modules.
 """
 
+import _abc  # type: ignore[import-not-found]
+import abc
 import functools
 import sys
 import weakref
@@ -11,6 +13,7 @@ from collections.abc import Collection, Iterator
 from typing import Any, Final
 
 from tidegraph.values.imaging import handles
+from tidegraph.values.imaging.image_loading import is_refused
 
 _MAPPINGS: Final = dict, weakref.WeakValueDictionary, weakref.WeakKeyDictionary
 _SETS: Final = set, weakref.WeakSet
@@ -30,6 +33,29 @@ def entries(kind: type, own: Collection[str]) -> Iterator[tuple[Any, ...]]:
                 yield from ((holder, name, x) for x in pairs if x[0] is kind or x[1] is kind)
             elif issubclass(type(held), (list, *_SETS)) and any(x is kind for x in list(held)):
                 yield holder, name, (kind,)
+
+
+def abstract(kind: type, own: Collection[str]) -> list[type]:
+    """The libraries' abstract classes that it has been registered with, such as ``Mapping``."""
+    found = _registered(abc.get_cache_token()).get(id(kind), ())
+    return [x for member, x in found if member() is kind and x.__module__ not in {*own, "__main__"}]
+
+
+@functools.lru_cache(1)
+def _registered(_token: object) -> dict[int, list[tuple[Any, type]]]:
+    found: dict[int, list[tuple[Any, type]]] = {}
+    kinds: list[type] = [object]
+    for kind in kinds:  # which grows
+        kinds += (x for x in type.__subclasses__(kind) if x.__bases__[0] is kind)
+        if issubclass(type(kind), abc.ABCMeta) and "_abc_impl" in vars(kind):
+            for member in _abc._get_dump(kind)[0]:
+                found.setdefault(id(member()), []).append((member, kind))
+    return found
+
+
+def register(abstract: Any, kind: Any) -> None:
+    if not (is_refused(abstract) or is_refused(kind)):
+        abc.ABCMeta.register(abstract, kind)
 
 
 def _is_librarys(kind: type, own: Collection[str]) -> bool:

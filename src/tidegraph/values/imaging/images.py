@@ -47,6 +47,7 @@ from tidegraph.values import (
 from tidegraph.values.codec import ATOMS, CommonPickler
 from tidegraph.values.imaging import (
     handles,
+    image_addresses,
     image_caches,
     image_numba,
     image_registries,
@@ -102,7 +103,7 @@ class Outliner(CommonPickler):
         self.has_scripts_classes = False
         self.place = "a value"  # the global that is being pickled
         self._is_trial = False
-        self._by_own_pickle: dict[int, str] = {}  # by id, with the names of their classes
+        self._by_own_pickle: dict[int, str] = {}  # by id, with their classes' lineages
         self._namespaces: dict[int, dict[str, Any]] = {}
 
     def reducer_override(self, obj: Any) -> Any:
@@ -115,6 +116,7 @@ class Outliner(CommonPickler):
         try:
             if (reduced := self._definition(obj, kind)) is None:
                 self.opaque.append(obj)
+                self.plain += [obj] * self._is_own(kind)  # so that modules share it
                 reduced = self._value(obj, kind)
                 if reduced is NotImplemented:
                     return reduced
@@ -152,6 +154,8 @@ class Outliner(CommonPickler):
             return loading.new_cell, (), gc.get_referents(obj), None, None, loading.fill_cell
         if kind is property:
             return kind, (obj.fget, obj.fset, obj.fdel, obj.__doc__)
+        if kind in (staticmethod, classmethod) and vars(obj).keys() <= set(_OF_FUNCTIONS):
+            return kind, (obj.__func__,)
         if issubclass(kind, _DESCRIPTORS) and (native := native_base(kind)) in _DESCRIPTORS:
             self.plain.append(obj)
             return _reduce_descriptor(obj, kind, native)
@@ -182,14 +186,16 @@ class Outliner(CommonPickler):
         kind: Any = type(obj)
         if kind.__hash__ not in _BY_IDENTITY or handles.has_entry(kind):
             return False
-        hooked = (x for x in kind.__mro__[:-1] if not HOOKS.isdisjoint(vars(x)))
+        hooked = (x for x in kind.__mro__ if not HOOKS.isdisjoint(vars(x)))
+        hooked = (x for x in hooked if x is not object and x is not datetime.tzinfo)
         return all(map(self._is_own, hooked)) and (self._is_trial or self.is_whole(state_of(obj)))
 
     def _function_or_class(self, obj: Any, is_function: bool) -> Any:
         is_own = self._is_own(obj) or (
             not is_function and image_numba.is_jitclass(obj) and self._is_own(obj.__base__)
         )
-        if not is_own and cloudpickle._should_pickle_by_reference(obj):
+        is_homeless = is_function and obj.__module__ is None  # its name would be sought anywhere
+        if not (is_own or is_homeless) and cloudpickle._should_pickle_by_reference(obj):
             return NotImplemented
         if is_function and obj.__globals__ is authors.script_globals():
             return None
@@ -240,8 +246,8 @@ class Outliner(CommonPickler):
         reduced = reduce(obj) if reduce else obj.__reduce_ex__(5)
         if type(reduced) is str or (reduced[0] is getattr and self._is_module(reduced[1][0])):
             return self._by_name(obj, kind)
-        if kind.__flags__ & loading.HEAP_TYPE:
-            self._by_own_pickle[id(obj)] = kind.__name__
+        if not str(kind.__module__).startswith(("tidegraph.", "numpy.dtypes")):
+            self._by_own_pickle[id(obj)] = sys.intern(" ".join(x.__name__ for x in kind.__mro__))
         if reduced[0] is vars(copyreg)["__newobj__"] and not reduced[1][1:]:
             return loading.new_or_bare, *reduced[1:]
         return image_numba.amended(obj, reduced)
@@ -267,6 +273,9 @@ class Outliner(CommonPickler):
         package = str(kind.__module__).partition(".")[0]
         if package not in _DATA or kind is types.MappingProxyType:
             return place
+        if kind is types.MethodType:  # such as ``random.choice``
+            kind = type(obj.__self__)
+            package = str(kind.__module__).partition(".")[0]
         is_marker = type(kind.__hash__) is types.FunctionType or kind.__hash__ is object.__hash__
         is_at_home = place.partition(":")[0].partition(".")[0] == package != "pathlib"
         return place if is_marker and is_at_home and not issubclass(kind, Collection) else ""
@@ -322,6 +331,9 @@ class ImagePickler(sets.StandingIn, Outliner):
         if (kind := type(obj)) is str:
             is_path = self._packages and obj.startswith(self._packages)
             return (loading.PATH, marshal.dumps(obj, 2), None) if is_path else None
+        if kind is int:
+            is_address = image_addresses.may_be_one(obj) and obj in self._reachable
+            return Call(id, self._reachable[obj]) if is_address else None
         is_table = kind is dict or kind is set or kind is frozenset
         if is_table and identity not in self._stand_ins and image_tables.has_own_keys(obj):
             self._stand_ins[identity] = (
@@ -332,6 +344,10 @@ class ImagePickler(sets.StandingIn, Outliner):
         if is_table and identity in self._stand_ins:
             return self._stand_ins[identity]
         return super().persistent_id(obj) if id(kind) in _STOOD_IN_FOR else None
+
+    @functools.cached_property
+    def _reachable(self) -> dict[int, Any]:
+        return image_addresses.reachable(self.own)
 
     def _marker(self, obj: Any) -> Reference | None:
         """Such as ``argparse.SUPPRESS`` or ``numpy.inf``. A name needs only to be interned."""
@@ -374,6 +390,10 @@ class ImagePickler(sets.StandingIn, Outliner):
         steps = [Call(loading.assign, kind, name, _attribute(state[name])) for name in names]
         steps += (
             Call(image_registries.enter, *x) for x in image_registries.entries(kind, self.own)
+        )
+        steps += (
+            Call(image_registries.register, x, kind)
+            for x in image_registries.abstract(kind, self.own)
         )
         made = type(kind), kind.__name__, kind.__bases__, body, virtual is not None
         rest = steps, list(state), virtual
@@ -446,7 +466,7 @@ def _reduce_object(obj: Any, kind: type, can_ignore_hooks: Callable[[Any], bool]
     native, arguments = native_base(kind), ()
     if isinstance(kind, enum.EnumType) or (native in _FIXED and not _adds_hooks(kind, native)):
         arguments = _arguments(obj, native)
-    elif native not in (object, list, dict) or (
+    elif not (native in (list, dict) or _is_empty(native)) or (
         _has_own_pickle(kind) and not can_ignore_hooks(obj)
     ):
         return None
@@ -486,6 +506,11 @@ def _arguments(obj: Any, native: Any) -> Any:
     return () if native is object else native.__getnewargs__(obj)
 
 
+def _is_empty(native: type) -> bool:
+    """C code keeps nothing in its objects, as in a ``tzinfo``."""
+    return native.__basicsize__ == object.__basicsize__ and not native.__itemsize__
+
+
 def _adds_hooks(kind: type, native: type) -> bool:
     return any(not HOOKS.isdisjoint(vars(x)) for x in kind.__mro__ if x not in native.__mro__)
 
@@ -502,7 +527,7 @@ def _has_own_pickle(kind: Any) -> bool:
     return is_registered or has_hooks or handles.has_entry(kind)
 
 
-def _tolerantly(place: str, reduced: Any, attributes: list[Any], kind: str) -> Any:
+def _tolerantly(place: str, reduced: Any, attributes: list[Any], lineage: str) -> Any:
     """So that an object which cannot be loaded takes no other with it."""
     make, arguments, state, items, pairs, fill = (*reduced, None, None, None, None)[:6]
     pairs = list(pairs or ())
@@ -511,10 +536,10 @@ def _tolerantly(place: str, reduced: Any, attributes: list[Any], kind: str) -> A
         fill, state, pairs = image_tables.fill, (make, pairs), []
     rest = place, fill, state, list(items or ()), pairs, attributes
     if state is None and not any(rest[3:]):
-        return loading.attempt, (place, make, arguments, kind)
+        return loading.attempt, (place, make, arguments, lineage)
     return (
         loading.attempt,
-        (place, make, arguments, kind),
+        (place, make, arguments, lineage),
         rest,
         None,
         None,
