@@ -61,14 +61,15 @@ else:
             try:
                 found[file] = client.submit(run, file).result(timeout=150)
             except Exception as error:
-                found[file] = {file: ("refused" if "GraphError" in str(error) else "failed", str(error))}
+                outcome = "refused" if "GraphError" in str(error) else "failed"
+                found[file] = {file: (outcome, str(error))}
 with open(output, "w") as written:
     json.dump(found, written)
 """
 
 
 def outcomes(folder, mode, arguments):
-    """Both scripts have one seed, since a set's order may name the tests. Executors have another."""
+    """Both have one seed, since a set's order may name the tests. Executors have another."""
     env = os.environ | {"PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1", "PYTHONHASHSEED": "1"}
     with tempfile.TemporaryDirectory() as own:
         (script := Path(own, "suite.py")).write_text(SCRIPT)

@@ -37,9 +37,9 @@ def kept_in(obj: Any) -> str:
 
 
 def recipe(obj: Any, name: str) -> Recipe | None:
-    if (key := (id(type(obj)), name)) in _recipes:
-        if (last := _recipes[key]) is None or _holds(obj, last):
-            return last
+    key = id(type(obj)), name
+    if key in _recipes and ((last := _recipes[key]) is None or _holds(obj, last)):
+        return last
     _recipes[key] = found = next((x for x in _guesses(obj, name) if _holds(obj, x)), None)
     return found
 

@@ -4,6 +4,7 @@ Each reducer gives ``NotImplemented`` if the usual pickle loses nothing, so that
 their fingerprints. Saved values name the functions here.
 """
 
+import importlib
 import sys
 from collections.abc import Callable
 from typing import Any, Final
@@ -63,8 +64,7 @@ def _zone(zone: Any) -> Any:
 
 def named_zone(name: str, make: Any, arguments: tuple[Any, ...], state: Any = None) -> Any:
     """This process's own, unless its machine has other rules for that name."""
-    from dateutil import tz
-
+    tz = importlib.import_module("dateutil.tz")
     sent = make(*arguments)
     if state:
         sent.__setstate__(state) if hasattr(sent, "__setstate__") else vars(sent).update(state)

@@ -11,6 +11,7 @@ import dis
 import functools
 import linecache
 import numbers
+import operator
 import os
 import re
 import sys
@@ -79,7 +80,8 @@ def lent(found: Iterable[tuple[str, Order, bool]]) -> Iterator[tuple[str, Order]
         groups.setdefault(frozenset(each[1]), []).append(each)
     for group in groups.values():
         orders = {order for _, order, _ in group}
-        made = {again for order in orders if (again := tuple(set(order))) != order}
+        pairs = ((order, tuple(set(order))) for order in orders)
+        made = {again for order, again in pairs if any(map(operator.is_not, order, again))}
         marks = [
             (is_set, x in made, _sorted_share(x), at) for at, (_, x, is_set) in enumerate(group)
         ]

@@ -126,7 +126,8 @@ class _Names:
     def __init__(self, kind: type) -> None:
         self._kind = kind  # so that no other gets its id
         own = dict(vars(kind))
-        self._declared = {*own, *own.get("__annotations__", ())}
+        annotated = own.get("__annotations__")  # which is a descriptor in a proxy's class
+        self._declared = {*own, *(annotated if isinstance(annotated, dict) else ())}
         held = [*own.values(), *gc.get_referents(*own.values())]  # as in a property
         held += [vars(x).get("__wrapped__") for x in held if type(x) is types.FunctionType]
         functions = (x for x in held if type(x) is types.FunctionType)

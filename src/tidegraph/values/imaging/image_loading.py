@@ -46,9 +46,9 @@ _REMEDY: Final = (
     f"Make it in the task, in a function under functools.cache, or in its module's {SET_UP}()"
 )
 _OPERATORS: Final = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
-_OTHERS: Final = """getattr setattr delattr call array getitem setitem delitem iter next reversed len
-    contains bool enter exit aenter aexit aiter anext await eq ne lt le gt ge neg pos abs invert int
-    float complex index round trunc floor ceil str repr bytes format fspath reduce instancecheck
+_OTHERS: Final = """getattr setattr delattr call array getitem setitem delitem iter next reversed
+    len contains bool enter exit aenter aexit aiter anext await eq ne lt le gt ge neg pos abs invert
+    int float complex index round trunc floor ceil str repr bytes format fspath reduce instancecheck
     subclasscheck mro_entries"""
 _USES: Final = (
     *(f"__{side}{name}__" for name in _OPERATORS.split() for side in ("", "r")),
@@ -81,6 +81,8 @@ class Unsendable(unsent.Refusing):
 
 class _Unimported(Unsendable):
     """In place of a library that this worker lacks, or of something in it."""
+
+    _error: Exception
 
     def __init__(self, error: Exception) -> None:
         vars(self).update(_error=error, _reason=str(error))

@@ -44,9 +44,10 @@ def abstract(kind: type, own: Collection[str]) -> list[type]:
 @functools.lru_cache(1)
 def _registered(_token: object) -> dict[int, list[tuple[Any, type]]]:
     found: dict[int, list[tuple[Any, type]]] = {}
-    kinds: list[type] = [object]
+    kinds: list[Any] = [object]
     for kind in kinds:  # which grows
-        kinds += (x for x in type.__subclasses__(kind) if x.__bases__[0] is kind)
+        below: list[Any] = type.__subclasses__(kind)
+        kinds += (x for x in below if x.__bases__[0] is kind)
         if issubclass(type(kind), abc.ABCMeta) and "_abc_impl" in vars(kind):
             for member in _abc._get_dump(kind)[0]:
                 found.setdefault(id(member()), []).append((member, kind))

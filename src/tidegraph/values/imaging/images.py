@@ -276,7 +276,9 @@ class Outliner(CommonPickler):
         if kind is types.MethodType:  # such as ``random.choice``
             kind = type(obj.__self__)
             package = str(kind.__module__).partition(".")[0]
-        is_marker = type(kind.__hash__) is types.FunctionType or kind.__hash__ is object.__hash__
+        is_marker = (
+            type(hashed := kind.__hash__) is types.FunctionType or hashed in _BY_IDENTITY[1:]
+        )
         is_at_home = place.partition(":")[0].partition(".")[0] == package != "pathlib"
         return place if is_marker and is_at_home and not issubclass(kind, Collection) else ""
 
@@ -385,8 +387,7 @@ class ImagePickler(sets.StandingIn, Outliner):
         virtual = None
         if "_abc_impl" in own:
             virtual = [x for held in _abc._get_dump(kind)[0] if (x := held()) is not None]
-        # Methods come first, since the objects among the other attributes may need them.
-        names = sorted(state, key=lambda name: not issubclass(type(state[name]), _METHODS))
+        names = sorted(state, key=lambda name: _urgency(name, state[name]))
         steps = [Call(loading.assign, kind, name, _attribute(state[name])) for name in names]
         steps += (
             Call(image_registries.enter, *x) for x in image_registries.entries(kind, self.own)
@@ -427,6 +428,13 @@ class _PlainStandIn(sets.StandIn):
 
 def refusal(place: str, kind: type, error: BaseException) -> str:
     return f"{place} holds a {kind.__name__} that cannot be sent ({error})"
+
+
+def _urgency(name: str, value: Any) -> int:
+    """Of a class's attribute, since the objects among its others may need it as they are loaded."""
+    if name == "__parameters__" or is_plain(value):
+        return 0
+    return 1 if issubclass(type(value), _METHODS) else 2
 
 
 def _attribute(value: Any) -> Any:

@@ -88,7 +88,13 @@ def _begin(source: Any, name: str) -> None:
 
 def set_up(hooks: list[Callable[[], object]], modules: list[ModuleType]) -> None:
     """A hook may leave a generator in any module. The script's state is later than its seed."""
-    watching(lambda: [hook() for hook in hooks] and modules)
+
+    def call() -> list[ModuleType]:
+        for hook in hooks:
+            hook()
+        return modules
+
+    watching(call)
     for stream in streams.lent:
         stream.reinstate()
 
