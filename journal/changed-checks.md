@@ -2149,3 +2149,9 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A scheduler that refuses to start may blame an I/O error | **Slightly weaker; restored.** It was accepted on a full disk too. Now each fault excuses only its own error, which has assertions |
 | The default faults and workloads have new members, and faults begin 3 s after all clients have started | More is tried, but an earlier seed no longer gives the same run |
 | The excuses for `UnfinishedFile` and for drains | Stricter for the earlier workloads and faults. Those for a full disk for data need that new fault |
+
+## For 0.5.0: faithful copies
+
+| Check | The change | Verdict |
+|---|---|---|
+| `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | To be checked |

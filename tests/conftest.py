@@ -1,16 +1,14 @@
 """A real cluster for tests that do it no harm. Tests that inject faults start their own."""
 
 import os
-import random
-import sys
 from collections.abc import Iterator
 
 import pytest
 
 from tests.support.kernels import pytest_runtest_setup  # noqa: F401
+from tests.support.seeds import no_earlier_seed  # noqa: F401
 from tidegraph import Client, LocalCluster
 from tidegraph.client import current
-from tidegraph.values import shared_seeds
 
 
 @pytest.fixture(autouse=True)
@@ -20,15 +18,6 @@ def _no_client_of_a_cluster_that_has_gone() -> None:
         client = reference()
         if client is not None and not os.path.exists(client._connection.cluster_file):
             client.close()
-
-
-@pytest.fixture(autouse=True)
-def _no_seed_of_an_earlier_test() -> None:
-    """It would be the script's, and so have tasks that draw refused."""
-    random.seed()
-    if numpys := sys.modules.get("numpy.random"):
-        numpys.seed()
-        shared_seeds.read_numpy(numpys)  # while it still shows that this was by chance
 
 
 @pytest.fixture(scope="session")

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from tests.client.test_module_values import load, lone, run, run_script  # noqa: F401
-from tidegraph import Client, GraphError
+from tidegraph import Client, GraphError, TaskError
 
 KEY = """class K:
  def __init__(s, n): s.n, s.near = [n], {}
@@ -179,3 +179,23 @@ def test_a_library_may_define_the_units_that_the_script_has_from_it(lone, load, 
 def test_all_of_the_decimal_context_travels(run):
     with decimal.localcontext(capitals=0):
         assert run(lambda: str(decimal.Decimal("1E+3"))) == "1e+3"
+
+
+GENERATORS = {
+    "a thread's": "L = threading.local()\nL.g = np.random.default_rng()\n"
+    "def get(): return L.g.random()",
+    "a set-up's": "def __tidegraph_setup__():\n global G\n G = np.random.default_rng(0)\n"
+    "def get(): return G.random()",
+    "an array's": "G = np.array([random.Random(0)])\ndef get(): return G[0].random()",
+    "one whose bits are taken": "G = np.random.default_rng()\n"
+    "def get(): return G.bit_generator.random_raw()",
+}
+
+
+@pytest.mark.parametrize("kind", GENERATORS)
+def test_no_second_copy_of_a_modules_generator_gives_the_same_numbers(run, load, kind):
+    helper = load(f"import random, threading, numpy as np\n{GENERATORS[kind]}")
+    run(helper.get)
+    helper.K = 1  # so that the next task has a new copy
+    with pytest.raises(TaskError, match="give each task a seed"):
+        run(helper.get)

@@ -97,6 +97,8 @@ def seed(n): held[0][0].seed(n)
     "aliased": "own = random.Random(0); seed, draw = own.seed, own.random",
     "NumPy's own": "from numpy.random import seed, rand as draw; seed(0)",
     "Python's own": "from random import seed, random as draw; seed(0)",
+    "a subclass": "class R(random.Random): pass\nown = R(0)\n"
+    "seed, draw = lambda n: own.seed(n), own.random",
     "a default": """
 def draw(own=np.random.default_rng(7)): return own.random()
 def seed(n): draw.__defaults__[0].bit_generator.state = np.random.PCG64(n).state

@@ -88,8 +88,8 @@ REFUSED = {
     "an own decorator's argument": f"{M}def a(x):\n def b(f):\n  {ADD} #!\n return b\n@a(1)\ndef c(): pass{GET}",
     "a kept context": "import joblib\nC = joblib.parallel_config(n_jobs=3) #!\n"
     "def get(): return joblib.effective_n_jobs(None)",
-    "an abstract class": "import numbers\nclass T: pass\nnumbers.Number.register(T) #!\n"
-    "def get(): return isinstance(T(), numbers.Number)",
+    "an abstract class": "import numbers, uuid\nnumbers.Number.register(uuid.UUID) #!\n"
+    "def get(): return issubclass(uuid.UUID, numbers.Number)",
     "a constructor for YAML": "import yaml\nyaml.SafeLoader.add_constructor('!lab', max) #!\n"
     "def get(): return len(yaml.SafeLoader.yaml_constructors)",
     "a colormap": "import matplotlib as m\nm.colormaps.register(m.colormaps['gray'], name='lab') #!\n"

@@ -14,6 +14,7 @@ import dask.threaded
 import pytest
 
 from tests.support.kernels import pytest_runtest_setup  # noqa: F401
+from tests.support.seeds import no_earlier_seed  # noqa: F401
 from tidegraph import Client, LocalCluster
 
 

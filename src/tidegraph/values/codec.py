@@ -102,7 +102,6 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     redefines_classes = False  # a recipe's copy of a class is current; a value's may be old
     names_sentinels = False  # a new name in a value would differ each time that it is made
-    amends_pickles = True  # as 0.4.0 did not: see ``lossy_pickles``
     stops_at_classes = False  # or functions, that travel by value: see ``_EqualStringsAsOne``
 
     def __init__(self, *arguments: Any) -> None:
@@ -155,7 +154,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
             return reduced
-        if self.amends_pickles and (reduced := lossy_pickles.reduce(obj)) is not NotImplemented:
+        if (reduced := lossy_pickles.reduce(obj)) is not NotImplemented:
             return reduced
         if streams.is_bare(obj):
             self.bits[id(getattr(obj, "_seed_seq", None))] = False

@@ -9,13 +9,15 @@ import sys
 from collections.abc import Callable
 from typing import Any, Final
 
-from tidegraph.values import kept_hashes
+from tidegraph.values import earlier_forms, kept_hashes
 
 
 def reduce(obj: Any) -> Any:
     reducer = _REDUCERS.get((kind := type(obj)).__name__)
     is_theirs = reducer and str(kind.__module__).partition(".")[0] == reducer[0]
-    return reducer[1](obj) if reducer and is_theirs else kept_hashes.reduce(obj)
+    reduced = reducer[1](obj) if reducer and is_theirs else kept_hashes.reduce(obj)
+    is_usual = reduced is NotImplemented or earlier_forms.is_undone("amended pickles")
+    return NotImplemented if is_usual else reduced
 
 
 def _view(view: memoryview) -> Any:

@@ -34,7 +34,7 @@ _SEEDS: Final = ("seed", "setstate", "set_state")
 REFUSAL: Final = (
     "this task drew from a random generator that other tasks were given too. Each has a copy, so "
     "they would all draw the same numbers: give each task a seed, or a generator from spawn(). "
-    "If your script calls seed(), or a module of yours as it is imported, move that into the tasks"
+    "If your script seeds it, or a module calls seed() as it is imported, move that into the tasks"
 )
 
 Parts = dict[int, bool]

@@ -5,7 +5,6 @@ import concurrent.futures
 import contextvars
 import functools
 import gc
-import importlib
 import logging
 import struct
 import sys
@@ -176,15 +175,13 @@ def _wrapper(wrapper: Any) -> Any:
         raise TypeError("it is a bound method under a wrapt decorator")
     own = (x for x in gc.get_referents(wrapper) if type(x) is dict)
     state = {k: x for each in own for k, x in each.items() if k.startswith("_self_")}
-    kind = None if type(wrapper).__module__ == "_wrappers" else type(wrapper)  # which has no name
-    made = kind, wrapper.__wrapped__, wrapper._self_wrapper, wrapper._self_enabled
+    made = type(wrapper), wrapper.__wrapped__, wrapper._self_wrapper, wrapper._self_enabled
     return _new_wrapper, made, (None, state) if state else None
 
 
 def _new_wrapper(kind: Any, *arguments: Any) -> Any:
-    above = (kind or importlib.import_module("wrapt").FunctionWrapper).__mro__
-    base = [x for x in above if x.__name__ == "FunctionWrapper"][-1]
-    base.__init__(made := base.__new__(kind or base), *arguments)
+    base = [x for x in kind.__mro__ if x.__name__ == "FunctionWrapper"][-1]
+    base.__init__(made := base.__new__(kind), *arguments)
     return made
 
 

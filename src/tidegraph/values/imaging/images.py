@@ -271,7 +271,8 @@ class Outliner(CommonPickler):
         if self._is_own(kind) or not (place := self._place_in_library(obj)):
             return ""
         package = str(kind.__module__).partition(".")[0]
-        if package not in _DATA or kind is types.MappingProxyType:
+        is_misnamed = kind is type and obj.__module__ not in sys.modules  # as C code may leave one
+        if package not in _DATA or kind is types.MappingProxyType or is_misnamed:
             return place
         if kind is types.MethodType:  # such as ``random.choice``
             kind = type(obj.__self__)
