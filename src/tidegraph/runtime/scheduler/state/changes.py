@@ -25,6 +25,7 @@ from tidegraph.version import VERSION
 
 ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
+    "Cluster.working": lambda old: dict(old.graphs),
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
     "Copies.sheltered": lambda _: {},
@@ -34,7 +35,11 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.changed": lambda _: [],
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
+    "Pool.chores": lambda _: {},
+    "Pool.exposed": lambda _: {},
+    "Pool.handing": lambda _: {},
     "Pool.has_seats": lambda _: False,
+    "Pool.restoring": lambda _: {},
     "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),
@@ -42,6 +47,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Repairs.finishing": lambda _: {},
     "Repairs.forced": lambda _: set(),
     "Repairs.going_on": lambda _: {},
+    "Repairs.replaced": lambda _: {},
     "Repairs.stops": lambda _: {},
     "User.finishing": lambda _: {},
     "User.stopping": lambda _: {},
@@ -50,6 +56,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
 
 DROPPED: Final[set[str]] = {
     "Attempts.refusers",
+    "Pool.handing_over",
     "Queues.wary_ticks",
     "Setback.lacked_library",
     "Unwinding",
