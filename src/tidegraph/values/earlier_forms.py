@@ -35,7 +35,6 @@ def any_matches(matches: Callable[[], bool]) -> bool:
         finally:
             _trial.reset(token)
         more = dict.fromkeys(undone | {change} for change in met)
-        combinations += [x for x in more if x not in combinations][
-            : _MOST_TRIES - len(combinations)
-        ]
+        combinations += [x for x in more if x not in combinations]
+        del combinations[_MOST_TRIES:]
     return False

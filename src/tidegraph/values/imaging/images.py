@@ -278,7 +278,8 @@ class Outliner(CommonPickler):
             kind = type(obj.__self__)
             package = str(kind.__module__).partition(".")[0]
         is_marker = (
-            type(hashed := kind.__hash__) is types.FunctionType or hashed in _BY_IDENTITY[1:]
+            type(hashed := kind.__hash__) is types.FunctionType
+            or hashed is vars(object)["__hash__"]
         )
         is_at_home = place.partition(":")[0].partition(".")[0] == package != "pathlib"
         return place if is_marker and is_at_home and not issubclass(kind, Collection) else ""
