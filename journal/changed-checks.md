@@ -2155,3 +2155,18 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | Check | The change | Verdict |
 |---|---|---|
 | `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | To be checked |
+
+## For the rule on running a writer again
+
+| Change | Verdict |
+|---|---|
+| The fixture `in_place` is now `not_undone`, and shares a new file in place of updating an old one | As strict. An update is now refused before the rerun starts, which `test_an_update_is_not_made_twice` demands |
+| The tests of a database's journal and log, and four of resuming a Zarr array that was not undone, give `retries=1` | The same assertions, for the only tasks that may still do that |
+| Tests that matched "did without" match `UnrepeatableRun`, and the archive must now be untouched | Stricter |
+| A result that does not come again, and a rerun that hears nothing, must now raise and keep the file | They demanded T406 |
+| A status or a log with times that was read must now raise. Unread, they must pass as before | They demanded V190 |
+| A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
+| V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
+| V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
+| `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` gives `retries=1` | The same assertions. Without that, its finished writer is refused |
+| `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` counts every destroyed original as set aside | As strict, with the same seeds |

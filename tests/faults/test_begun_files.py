@@ -39,7 +39,7 @@ from tidegraph import Client, LocalCluster, TaskError, keep_files
 from tidegraph.protocol.begun import BegunFile, Place, SetAside, Start
 from tidegraph.runtime.executor.files import half_files
 
-crash, in_place = half_writers.crash, half_writers.in_place
+crash, not_undone = half_writers.crash, half_writers.not_undone
 LARGE = "old" * (2 << 20)  # of which no copy is kept
 
 
@@ -55,10 +55,10 @@ def test_a_new_file_is_written_again_by_a_task_that_would_skip_it(client, tmp_pa
 
 @pytest.mark.parametrize("write", slow(by_zarr, xarray_zarr))
 def test_skipping_a_store_that_cannot_be_undone_is_an_error(
-    client, tmp_path, crash, in_place, write
+    client, tmp_path, crash, not_undone, write
 ):
     with pytest.raises(TaskError, match=f"{tmp_path}/day.* may be half written"):
-        client.submit(in_place, unless_there, write, tmp_path / "day", crash).result(PATIENCE)
+        client.submit(not_undone, unless_there, write, tmp_path / "day", crash).result(PATIENCE)
 
 
 @pytest.mark.slow
@@ -75,9 +75,9 @@ def test_a_new_file_that_is_open_for_adding_is_written_again(client, tmp_path, t
 
 @pytest.mark.parametrize("write", [text, mapped])
 def test_so_is_the_last_file_of_a_run_that_cannot_be_undone(
-    client, tmp_path, crash, in_place, write
+    client, tmp_path, crash, not_undone, write
 ):
-    client.submit(in_place, unless_there, write, path := tmp_path / "day", crash).result(PATIENCE)
+    client.submit(not_undone, unless_there, write, path := tmp_path / "day", crash).result(PATIENCE)
     assert values(write, path) == [1, 1]
 
 
@@ -102,8 +102,10 @@ def xarray_group(path, midway):
 @pytest.mark.slow
 @pytest.mark.parametrize("write", [zarr_at_the_root, zarr_group_first, xarray_group])
 @pytest.mark.parametrize("skips", [False, True])
-def test_a_store_is_begun_when_its_folder_is_made(client, tmp_path, crash, in_place, write, skips):
-    task = (in_place, unless_there, write) if skips else (write,)
+def test_a_store_is_begun_when_its_folder_is_made(
+    client, tmp_path, crash, not_undone, write, skips
+):
+    task = (not_undone, unless_there, write) if skips else (write,)
     error = client.submit(*task, tmp_path / "day", crash).exception(PATIENCE)
     assert is_named("/day", error) if skips else error is None
 
@@ -124,7 +126,7 @@ def test_a_store_whose_group_was_finished_may_be_skipped(client, tmp_path, crash
 
 @pytest.mark.slow
 def test_writing_one_array_does_not_excuse_another_in_a_new_store(
-    client, tmp_path, crash, in_place
+    client, tmp_path, crash, not_undone
 ):
     def both():
         import zarr
@@ -134,13 +136,13 @@ def test_writing_one_array_does_not_excuse_another_in_a_new_store(
             fill(group.create_array("v", shape=2, chunks=(1,), dtype="f8"), crash)
         group["w"] = np.ones(2)
 
-    assert is_named("/day/v", client.submit(in_place, both).exception(PATIENCE))
+    assert is_named("/day/v", client.submit(not_undone, both, retries=1).exception(PATIENCE))
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("version", [2, 3])
 def test_neither_an_empty_folder_nor_new_attributes_excuse_an_array(
-    client, tmp_path, crash, in_place, version
+    client, tmp_path, crash, not_undone, version
 ):
     def then_label():
         import zarr
@@ -149,7 +151,7 @@ def test_neither_an_empty_folder_nor_new_attributes_excuse_an_array(
             fill(zarr.open(tmp_path, shape=2, chunks=(1,), zarr_format=version), crash)
         zarr.open(tmp_path).attrs["units"] = "K"
 
-    assert is_named(tmp_path, client.submit(in_place, then_label).exception(PATIENCE))
+    assert is_named(tmp_path, client.submit(not_undone, then_label, retries=1).exception(PATIENCE))
 
 
 @pytest.mark.slow

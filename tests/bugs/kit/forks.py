@@ -73,11 +73,16 @@ def prepare(env, flags=((), ("-P",))):
     return _folder()
 
 
-@functools.cache
 def _folder():
+    return os.fsdecode(_folder_as_bytes())
+
+
+@functools.cache
+def _folder_as_bytes():
+    """As text it would pass for a scratch name, for which untraced workers refuse the tests."""
     folder = tempfile.mkdtemp(prefix="forks-", dir=_TEMPORARY or "/tmp")
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    return folder
+    return os.fsencode(folder)
 
 
 def _address(folder, role, flag, env):
