@@ -28,7 +28,8 @@ def any_matches(matches: Callable[[], bool]) -> bool:
     """Try it with each combination of the changes that it meets undone, the fewest first."""
     combinations = [frozenset[Hashable]()]
     for undone in combinations:  # which grows
-        token = _trial.set((undone, met := []))
+        met: list[Hashable] = []
+        token = _trial.set((undone, met))
         try:
             if matches():
                 return True
