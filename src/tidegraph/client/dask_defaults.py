@@ -18,7 +18,7 @@ from tidegraph.integrations.in_client.kept_marks import keep_marks
 from tidegraph.integrations.safeguards import checks
 
 TASK_BASED: Final = {"array.rechunk.method": "tasks"}
-"""Dask's other method needs its own cluster's plugins. ``exchanges`` sees to shuffles."""
+"""Dask's other method needs its own cluster's plugins. ``shuffle_methods`` sees to shuffles."""
 
 _lock: Final = threading.RLock()  # re-entrant, because a finalizer may withdraw a claim
 _claims: Final[dict[str, dict[object, Any]]] = {}  # by setting, then by claimant, oldest first

@@ -12,10 +12,11 @@ import os
 import sys
 import time
 import types
-from collections.abc import Callable, Iterator
+import uuid
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from functools import partial
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import dask.config
 from dask.base import is_dask_collection
@@ -26,6 +27,8 @@ from tidegraph.client import retrying
 from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.client.overwriting import Remote
 from tidegraph.errors import GraphError
+from tidegraph.graph.probing import class_names
+from tidegraph.integrations import errands
 from tidegraph.integrations.fsspec import cache_downloads, listings
 from tidegraph.integrations.writers import appends, file_targets, own_writes, reads, sources
 from tidegraph.integrations.writers.remote import caches
@@ -58,15 +61,24 @@ _SELECTIONS: Final = ("basic", "orthogonal", "mask", "coordinate", "block")
 _CALLERS_DEPTH: Final = 3  # from a hook, past its wrapper and the function that was diverted
 _GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
+
+class _ZarrSave(NamedTuple):
+    top: str  # the address of the store that xarray is saving to
+    has_summary: bool  # the call's turn covers the consolidated metadata
+    prelude: claims.Claims | None  # that turn, if it need last only until the graph has its own
+
+
+_NO_SAVE: Final = _ZarrSave("", True, None)
+
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
-# The store that xarray is saving to, and whether the call has a turn at all of it.
-_saving_zarr: Final = ContextVar[tuple[str, bool] | None]("saving_zarr", default=None)
+_saving_zarr: Final = ContextVar("saving_zarr", default=_NO_SAVE)
 # The targets to which the running saver has left something for a graph to store.
 _awaited: Final = ContextVar[list[Any] | None]("awaited", default=None)
 
 
 def protect_files(wanted: bool) -> None:
-    _hooks.activate(wanted)
+    for hooks in _hooks, errands.hooks, listings.hooks:
+        hooks.activate(wanted)
     foreign.by_name.update(sources.REDUCERS | caches.REDUCERS)
     if wanted:
         sources.note_open()
@@ -159,7 +171,9 @@ def _noting_stores() -> Iterator[list[Any]]:
 
 
 def _store(original: Any, sources: Any, targets: Any, *args: Any, **kwargs: Any) -> Any:
-    if _saving_zarr.get() and isinstance(targets, list):
+    if (save := _saving_zarr.get()).top and isinstance(targets, list):
+        if save.prelude is not None:
+            save.prelude.gives_way = True
         for target in targets:
             zarr_layouts.note_encoded(target)
     if (awaited := _awaited.get()) is not None:
@@ -344,20 +358,22 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     reads.await_writers_within(
         arrays[array]._data for array in in_memory
     )  # some are yet to be loaded
+    # xarray computes a lazy variable of objects, and writes it from here.
+    own = [x for x in arrays if arrays[x].chunks is None or arrays[x].dtype.kind in "OT"]
     has_region = given.get("region") is not None
     is_new = given["mode"] in ("w", "w-") or (given["mode"] is None and not has_region)
+    is_whole = is_tree or is_new or given.get("append_dim") is not None
     trees, empties = [root], given["mode"] == "w"
     filled = arrays if empties and given["compute"] else in_memory
     writes = [*filled, *(f"{array}/zarr.json" for array in arrays)]
-    if not (is_tree or is_new or given.get("append_dim") is not None):
-        # Regions can be written at once, and so can variables that share only their coordinates.
-        trees = [] if has_region else list(arrays.keys() - in_memory) or in_memory
-        # It reads each array's metadata, so it waits for whoever may change that.
-        with holding(trees=writes, writes=writes) as caution:
-            if caution.is_wary:  # only what is written in a turn can be
-                trees = trees or in_memory
+    if not is_whole:
+        kept = set[str]()  # of these it only reads the metadata, or a coordinate's values
+        if has_region:
+            kept = {f"{root}/{name}" for name in data.xindexes}
+            if is_scheduler(scheduler) or not given["compute"]:  # its graph claims the chunks
+                kept.update(arrays.keys() - own)
+        trees = _parts_to_claim(root, arrays, kept, may_add=given["mode"] not in (None, "r+"))
     for_graph, began = given["compute"] and is_lazy, time.time()
-    _saving_zarr.set((top, trees == [top]))
     own_writes.is_adding.set(not is_new or given.get("append_dim") is not None)
     is_refilled = empties and is_lazy and (scheduler is None or is_scheduler(scheduler))
     turn = holding(
@@ -370,7 +386,9 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         remote=Remote(store, kwargs.get("storage_options")),
     )
     again = partial(_same_call, original, args, kwargs)
-    with turn, zarr_appends.watching(partial(retrying.note_saver, again)):
+    with turn as held, zarr_appends.watching(partial(retrying.note_saver, again)):
+        has_summary = not {top, f"{top}/zarr.json"}.isdisjoint(trees)
+        _saving_zarr.set(_ZarrSave(top, has_summary, None if is_whole else held))
         result = original(*args, **kwargs)
         is_unfilled = not given["compute"] and any(x.chunks is not None for x in arrays.values())
         if is_unfilled and (record := zarr_appends.defer()) is not None:
@@ -378,11 +396,20 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
 
             result = late_writes.after(zarr_appends.finish, result, record)
     if is_lazy and addresses.is_local(root):
-        # xarray computes a lazy variable of objects, and writes it from here.
-        own = [x for x in arrays if arrays[x].chunks is None or arrays[x].dtype.kind in "OT"]
         durability.sync_trees(own, began)
         durability.sync_prepared([root, *own])
     return result
+
+
+def _parts_to_claim(
+    root: str, arrays: Iterable[str], kept: set[str], *, may_add: bool
+) -> list[str]:
+    """For a call that leaves the rest of a group as it is, and does not change the ``kept`` arrays.
+
+    A name of its own within each of those keeps out whoever would, and no other region's writer.
+    """
+    name = "zarr.json" if may_add else f".{uuid.uuid4().hex}"
+    return [f"{root}/{name}", *(f"{x}/{name}" if x in kept else x for x in arrays)]
 
 
 def _same_call(original: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Callable[[], Any]:
@@ -390,33 +417,24 @@ def _same_call(original: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> 
     return partial(_to_zarr, original, args[0].copy(deep=True), *args[1:], **kwargs)
 
 
-def _set_variables(original: Any, store: Any, variables: Any, *args: Any, **kwargs: Any) -> Any:
-    """The call writes those in memory itself, and may share their chunks with other regions."""
-    top, _ = _saving_zarr.get() or ("", True)
-    group = "/".join(filter(None, (top, store.zarr_group.path)))
-    own = [f"{group}/{name}" for name in variables if top and variables[name].chunks is None]
-    trees = [address for address in own if not own_writes.has_turn(address)]
-    with holding(trees=trees, store=top, writes=trees):
-        return original(store, variables, *args, **kwargs)
-
-
 def _consolidate(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Calls that add to one store at once each list all of it, and the last must have seen all."""
-    top, is_held = _saving_zarr.get() or ("", True)
-    trees = [] if is_held else [f"{top}/zarr.json"]
-    with holding(trees=trees, store=top, writes=trees):
+    save = _saving_zarr.get()
+    trees = [] if save.has_summary else [f"{save.top}/zarr.json"]
+    with holding(trees=trees, store=save.top, writes=trees):
         return original(*args, **kwargs)
 
 
 @interrupts.guarded
 def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
-    """Given a path, it makes the array, or empties it."""
+    """Given a path or a store, it makes the array, or empties it."""
     given = _bind(original, *args, **kwargs).arguments
     if is_scheduler():
         older_zarr.require_fences()
-    if not isinstance(url := given["url"], str | os.PathLike) or given["region"] is not None:
+    is_named = isinstance(url := given["url"], str | os.PathLike)
+    if not (is_named or "Store" in class_names(url)) or given["region"] is not None:
         return original(*args, **kwargs)
-    top = addresses.of(os.fsdecode(url))
+    top = addresses.of(os.fsdecode(url) if is_named else zarr_identity.store_address(url))
     root = "/".join([top, *filter(None, (given["component"] or "").split("/"))])
     empties = bool(kwargs.get("overwrite") or given.get("overwrite") or kwargs.get("mode") == "w")
     writes = [f"{root}/zarr.json", *[root] * (empties and given["compute"])]
@@ -468,8 +486,7 @@ def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
 
 def _writers_to_await(array: Any) -> list[claims.Claims]:
     """xarray looks at the store that it saves to."""
-    top, _ = _saving_zarr.get() or ("", True)
-    return reads.writers_of_array(array, unless_in=top)
+    return reads.writers_of_array(array, unless_in=_saving_zarr.get().top)
 
 
 def _selecting(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
@@ -576,8 +593,6 @@ _hooks: Final = Hooks(
         **own_writes.HOOKS,
         **zarr_appends.HOOKS,
         **unfilled.HOOKS,
-        "xarray.backends.zarr": zarr_appends.HOOKS["xarray.backends.zarr"]
-        | {"ZarrStore.set_variables": _set_variables},
         "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
         | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {

@@ -12,9 +12,9 @@ from tidegraph.client import current, overwriting
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.turns import SessionTurns
 from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable, TargetInDoubt
+from tidegraph.integrations import errands
 from tidegraph.integrations.fsspec import listings
 from tidegraph.integrations.writers import own_writes
-from tidegraph.protocol.turns import Caution
 from tidegraph.writes import addresses, interrupts
 from tidegraph.writes.claims import LOST, Claims
 
@@ -30,7 +30,7 @@ def holding(
     empties: bool = False,
     is_refilled: bool = False,
     remote: overwriting.Remote | None = None,
-) -> Iterator[Caution]:
+) -> Iterator[Claims]:
     """Have a turn at these addresses while a library changes them, before there is any graph.
 
     Unless the block is going to wait for a graph too, it can do without the scheduler.
@@ -38,8 +38,8 @@ def holding(
     The call itself ``writes`` some addresses there. If it ``empties`` the trees, those are all
     that it or its graph is going to fill. What ``is_refilled`` by tasks must be within their reach.
     """
-    claims = Claims()
-    interrupts.on_failure(claims.close)
+    claims, errand = Claims(), errands.Errand()
+    interrupts.on_failure(close := functools.partial(errand.afterwards, claims.close))
     for address in filter(addresses.is_local, files):
         claims.add(*os.path.split(address))
     for address in trees:
@@ -51,7 +51,7 @@ def holding(
     for address in filter(addresses.is_remote, writes):
         claims.expose(address)
     if not claims:
-        yield claims.caution
+        yield claims
         return
     try:
         client, is_default = _client()
@@ -66,27 +66,29 @@ def holding(
             listings.forget()
         roots = [store] if store else list(claims.addresses)
         require = functools.partial(_require, claims)
-        with claims.enclosing(), own_writes.under(claims, require, roots):
+        with claims.enclosing(), own_writes.under(claims, require, roots, errand):
             if is_refilled and client and (is_default or not for_graph):
                 overwriting.require_writable(
                     client, trees, remote, waits=for_graph, removes=empties
                 )
-            yield claims.caution
-        if not (for_graph and is_default):  # or else it was checked when the graph had its turn
+            yield claims
+        # Or else it was checked when the graph had its turn.
+        if not ((for_graph and is_default) or claims.is_relieved):
             if isinstance(claims.scheduler, SessionTurns):
                 claims.scheduler.patience = Patience()
             with contextlib.suppress(SchedulerUnavailable):
                 claims.require_held()
     finally:
         try:
-            claims.close()
+            close()
         except KeyboardInterrupt:
-            claims.close()
+            close()
             raise
 
 
 def _require(claims: Claims, address: str) -> None:
     """A quick check, before each of the library's own writes."""
+    errands.require_wanted()
     folder = claims.folder_over(address)
     if isinstance(claims.scheduler, SessionTurns):
         claims.scheduler.require(claims.name, is_fenced=folder is not None)

@@ -71,6 +71,8 @@ class Claims:
         self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # by folder
         self.only_writes = False  # a search of its graph has found no read of its Zarr arrays
         self.is_sent = False  # or is about to be
+        self.gives_way = False  # its call has only a graph left to run, with a turn of its own
+        self.is_relieved = False  # by that turn
         self.scheduler: Scheduler | None = None  # once it has been asked
         self.targets = addresses.as_targets({}, ())  # likewise
         self.caution = Caution()  # likewise
@@ -279,6 +281,14 @@ class Claims:
         is_held = self.scheduler is None or self.scheduler.is_held(self.name)
         if not (is_held and all(map(self.stands, self._wanted))):
             raise GraphLost(LOST)
+
+    def relieve(self) -> None:
+        """This graph has its turn, so its call needs none. No writer can have come between."""
+        with _guard:
+            outer = [x for x in _held if x.gives_way and x.name in _enclosing.get()]
+        for claims in outer:
+            claims.is_relieved = True
+            claims.close()
 
     @interrupts.contextmanager
     def enclosing(self) -> Iterator[None]:

@@ -1,15 +1,38 @@
 """fsspec remembers what it has seen of a remote folder, until its own process writes there."""
 
 import contextlib
+import operator
 import sys
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
+from functools import partial
 from typing import Any, Final
+
+from tidegraph.library_hooks import Hooks
 
 _PATIENCE: Final = 0.2  # seconds
 
 _sent: Final = weakref.WeakValueDictionary[int, Any]()  # by id, since they may be equal
+# What the running look has listed, by the id of the cache that would have had it.
+_apart: Final = ContextVar[dict[int, dict[str, Any]] | None]("apart", default=None)
+
+
+@contextlib.contextmanager
+def apart() -> Iterator[None]:
+    """For our own looks at storage: they use no earlier listing, and leave none behind."""
+    token = _apart.set({})
+    try:
+        yield
+    finally:
+        _apart.reset(token)
+
+
+def _use(action: Callable[..., Any], original: Any, cache: Any, *args: Any) -> Any:
+    if (own := _apart.get()) is None:
+        return original(cache, *args)
+    return action(own.setdefault(id(cache), {}), *args)
 
 
 def sending(original: Any, file_system: Any) -> Any:
@@ -47,3 +70,10 @@ def _forget(file_system: Any) -> None:
         is_done.wait(_PATIENCE)
     if not is_done.is_set():
         clear()
+
+
+_USES: Final = ("__getitem__", "__setitem__", "__delitem__", "__contains__")
+hooks: Final = Hooks(
+    {"fsspec.dircache": {f"DirCache.{x}": partial(_use, getattr(operator, x)) for x in _USES}},
+    everywhere=False,
+)

@@ -20,6 +20,7 @@ from typing import Any, Final, TypeVar
 from urllib.parse import urlsplit
 
 from tidegraph.filesystem.fencing import await_lease
+from tidegraph.integrations import errands
 from tidegraph.library_hooks import Hooks
 
 logger = logging.getLogger(__name__)
@@ -40,6 +41,11 @@ _BROKEN: Final = frozenset(
 _UNREACHED: Final = frozenset(
     {"ClientConnectorError", "ConnectionTimeoutError"}
     | {"EndpointConnectionError", "ConnectTimeoutError"}
+)
+_REFUSING: Final = frozenset({401, 403, 404, 405, 501})
+_REFUSED: Final = frozenset(
+    {"PermissionError", "FileNotFoundError", "NotImplementedError", "error_perm"}  # that is FTP's
+    | {"PermissionDeniedError", "UnauthenticatedError", "NotSupportedError"}  # obstore's
 )
 _S3_REPEATABLE: Final = ("get_", "head_", "list_", "upload_part")
 
@@ -70,6 +76,19 @@ def is_passing(error: BaseException) -> bool:
         return not _PASSING.isdisjoint(answer)
     numbers = {getattr(cause, "errno", None) for cause in _causes(error)}
     return _is_among(error, _BROKEN) or bool(numbers & {errno.ECONNRESET, errno.EPIPE})
+
+
+@contextlib.contextmanager
+def unless_refused() -> Iterator[None]:
+    """For a listing that a reader need not be allowed. Another error does not say what is there."""
+    try:
+        yield
+    except Exception as error:
+        # The last two are Azure's and Google's.
+        statuses = answer_in(error)[0], *(getattr(error, x, 0) for x in ("status_code", "code"))
+        is_refusal = _is_among(error, _REFUSED) or any(x in _REFUSING for x in statuses)
+        if is_passing(error) or not (is_refusal or str(error).startswith("Forbidden")):
+            raise
 
 
 def _is_among(error: BaseException, names: frozenset[str]) -> bool:
@@ -119,6 +138,7 @@ async def outlast(
             return result
         await asyncio.sleep(min(left, secrets.SystemRandom().uniform(pause / 2, pause)))
         pause = min(2 * pause, _LONGEST_PAUSE)
+        errands.require_wanted()
         await_lease()
 
 

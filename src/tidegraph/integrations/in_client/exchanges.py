@@ -16,8 +16,7 @@ import inspect
 from contextvars import ContextVar
 from typing import Any, Final
 
-import dask.config
-
+from tidegraph.integrations.dask import shuffle_methods
 from tidegraph.integrations.dask.collections import is_frame
 from tidegraph.integrations.dask.frames.unknowns import unjudged
 from tidegraph.integrations.dask.releases import installed_is_known
@@ -33,6 +32,7 @@ _adds_axes: Final = ContextVar("adds_axes", default=False)
 
 def use_exchanges(wanted: bool) -> None:
     _hooks.activate(wanted)
+    shuffle_methods.hooks.activate(wanted)
     partition_ends.hooks.activate(wanted)
 
 
@@ -84,37 +84,6 @@ def _reorder(original: Any, *arguments: Any) -> Any:
     from tidegraph.graph.rewrites import reorder
 
     return reorder.reorder(original, *arguments) or original(*arguments)
-
-
-def _default_method(original: Any) -> Any:
-    method = original()
-    return "tasks" if method in ("p2p", "disk") else method
-
-
-def _specified_method(original: Any, method: Any) -> Any:
-    return original(method) or "tasks"
-
-
-def _shuffle_frame(original: Any, *arguments: Any, **keywords: Any) -> Any:
-    """For "p2p", Dask would import its own cluster to check the columns."""
-    call = inspect.signature(original).bind(*arguments, **keywords)
-    if call.arguments.get("shuffle_method") == "p2p":
-        call.arguments["shuffle_method"] = "tasks"
-    return original(*call.args, **call.kwargs)
-
-
-def _lower_merge(original: Any, merge: Any) -> Any:
-    if merge.shuffle_method in ("p2p", "disk"):
-        merge = merge.substitute_parameters({"shuffle_method": "tasks"})
-    return original(merge)
-
-
-def _lower_shuffle(original: Any, shuffle: Any) -> Any:
-    if shuffle.method == "disk":  # which always keeps the index
-        shuffle = shuffle.substitute_parameters({"method": "tasks", "ignore_index": False})
-    elif shuffle.method == "p2p":
-        shuffle = shuffle.substitute_parameters({"method": "tasks"})
-    return original(shuffle)
 
 
 def _shuffle_layer(original: Any, shuffle: Any) -> Any:
@@ -184,29 +153,12 @@ def _from_graph(original: Any, *operands: Any, **named: Any) -> Any:
     return original(*operands, **named)
 
 
-def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
-    """A bag's two methods give different groups, so the default is that of a serial run."""
-    call = inspect.signature(original).bind(*arguments, **keywords)
-    configured = dask.config.get("dataframe.shuffle.method", None)
-    if call.arguments.get("shuffle") is None and configured in (None, "disk"):
-        call.arguments["shuffle"] = "disk"
-    return original(*call.args, **call.kwargs)
-
-
 def _group_by_tasks(
     original: Any, bag: Any, grouper: Any, hash: Any = None, max_branch: Any = 32
 ) -> Any:
     from tidegraph.graph.rewrites import bags
 
     return bags.group_as_tasks(original, bag, grouper, hash, max_branch)
-
-
-def _group_on_disk(
-    original: Any, bag: Any, grouper: Any, npartitions: Any = None, blocksize: int = 2**20
-) -> Any:
-    from tidegraph.graph.rewrites import bags
-
-    return bags.group_as_on_disk(original, bag, grouper, npartitions, blocksize)
 
 
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
@@ -218,24 +170,15 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.array.slicing": {"slice_with_newaxes": _slice},
     "dask.array._shuffle": {"_shuffle": _reorder},
     "dask.base": {"optimize": _optimize},
-    "dask.utils": {"get_default_shuffle_method": _default_method},
-    "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
-    "dask.dataframe.dask_expr._collection": {
-        "FrameBase.shuffle": _shuffle_frame,
-        "from_graph": _from_graph,
-    },
+    "dask.dataframe.dask_expr._collection": {"from_graph": _from_graph},
     "dask.dataframe.io.io": {"from_dask_array": _from_dask_array},
-    "dask.dataframe.dask_expr._merge": {"Merge._lower": _lower_merge},
     "dask.dataframe.dask_expr._shuffle": {
-        "Shuffle._lower": _lower_shuffle,
         "TaskShuffle._layer": _shuffle_layer,
         "_calculate_divisions": _calculate_divisions,
     },
     "dask.bag.core": {
-        "Bag.groupby": _group_bag,
         "Bag.to_dataframe": _to_dataframe,
         "groupby_tasks": _group_by_tasks,
-        "groupby_disk": _group_on_disk,
     },
 }
 _hooks: Final = Hooks(_BY_MODULE)

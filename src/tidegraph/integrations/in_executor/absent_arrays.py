@@ -18,6 +18,7 @@ import sys
 from typing import Any, Final
 
 from tidegraph.graph.probing import class_names
+from tidegraph.integrations.fsspec import listings
 from tidegraph.library_hooks import Hooks
 
 _CHUNK: Final = re.compile(r"c|(c[./])?\d+([./]\d+)*")
@@ -53,7 +54,8 @@ class AbsentArrays:
 
     async def _get(self, original: Any, path: Any, *args: Any, **named: Any) -> Any:
         if (chunk := await original(path, *args, **named)) is None and _may_be_hidden(path):
-            chunk = await original(path, *args, **named)
+            with listings.apart():
+                chunk = await original(path, *args, **named)
         if chunk is None:
             await self._require(path)  # every time, since an array can be removed at any
         return chunk
@@ -125,11 +127,10 @@ def _may_be_hidden(path: Any) -> bool:
                 os.close(os.open(root, os.O_RDONLY | os.O_DIRECTORY))
             root = os.path.join(root, name)
         return os.path.isfile(root)
-    # Asynchronous file systems ask for an object outright. Others may first look in a listing.
-    file_system: Any = getattr(getattr(unwrapped(path.store), "fs", None), "sync_fs", None)
-    if file_system is not None:
-        file_system.dircache.clear()
-    return file_system is not None
+    file_system: Any = getattr(unwrapped(path.store), "fs", None)
+    if (inner := getattr(file_system, "sync_fs", None)) is not None:
+        inner.dircache.clear()
+    return inner is not None or bool(getattr(file_system, "dircache", None))
 
 
 def _in_doubt(path: Any) -> tuple[Any, list[str]]:
@@ -155,7 +156,8 @@ def _in_doubt(path: Any) -> tuple[Any, list[str]]:
 async def _read(store: Any, key: str) -> Any:
     from zarr.core.buffer import default_buffer_prototype
 
-    return await store.get(key, default_buffer_prototype())
+    with listings.apart():
+        return await store.get(key, default_buffer_prototype())
 
 
 async def _is_published(store: Any, key: str, found: dict[str, str]) -> bool:
@@ -195,7 +197,8 @@ def _some_chunks(document: dict[str, Any]) -> list[str]:
 
 
 async def _shows_any(store: Any, folder: str) -> bool:
-    with contextlib.suppress(Exception):  # a web server lists nothing, and a bucket may refuse to
+    # A web server lists nothing, and a bucket may refuse to.
+    with contextlib.suppress(Exception), listings.apart():
         async for _ in store.list_dir(folder):
             return True
     return False

@@ -236,12 +236,12 @@ def zarr_writes(folder: Path) -> Steps:
         array = zarr.create_array(store, name="v", **_PAIR, **sparse)
         yield [f"{kind}.set | {kind}.set_sync"]
         array[0] = 1
-        yield [_SETS, f"{kind}.set | {kind}.set_sync"]
+        yield [_SETS, f"{kind}.set | {kind}.set_sync", "zarr.sync"]
         array[0] = 0
         yield [_DELETES, f"{kind}.delete | {kind}.delete_sync", "zarr.NDBuffer.all_equal"]
     local = _stores(folder)[0]
     array = zarr.create_array(local, name="v", **_PAIR, **sparse, shards=(2,), overwrite=True)
-    yield ["zarr.LocalStore.delete_dir"]
+    yield ["zarr.LocalStore.delete_dir", "zarr.StorePath.delete_dir"]
     array[0] = 1
     yield ["zarr.ShardingCodec._encode_partial_single", "zarr._ShardingByteSetter.set"]
     array[0] = 0
@@ -267,7 +267,7 @@ def xarray_zarr_saves(folder: Path) -> Steps:
         return
     options = {"zarr_format": 2, "compute": False}  # consolidating the other format warns
     _dataset().to_zarr(folder / "a", consolidated=True, **options)
-    yield ["xarray.to_zarr", "xarray.ZarrStore.set_variables", "zarr.consolidate_metadata"]
+    yield ["xarray.to_zarr", "zarr.consolidate_metadata"]
     _dataset().v.to_zarr(folder / "a", append_dim="time", consolidated=False, **options)
     yield ["xarray.to_zarr", "xarray.ZarrStore.store", "xarray.ZarrStore._open_existing_array"]
     _dataset().to_zarr(folder / "b", consolidated=False, **options)

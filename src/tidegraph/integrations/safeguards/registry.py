@@ -312,7 +312,8 @@ PUBLIC: Final = (
         for x in ("Local", "Fsspec", "Object")
         for name in _each(f"zarr.{x}Store.", _STORE_CHANGES)
     ),
-    *_each("zarr.", "ObjectStore.get"),
+    *_each("zarr.", "ObjectStore.get StorePath.set_if_not_exists"),
+    *_each("fsspec.DirCache.", "__getitem__ __setitem__ __delitem__ __contains__"),
     *(f"zarr.{x}Array.get_{kind}_selection" for x in ("", "Async") for kind in _SELECTIONS),
     *_each("fsspec.AbstractFileSystem.", "open exists isfile isdir info size ls find glob"),
     *_each("fsspec.AbstractFileSystem.", "cat cat_file get get_file pipe pipe_file rm rm_file"),

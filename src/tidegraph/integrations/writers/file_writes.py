@@ -112,6 +112,7 @@ class FileWrites:
     def beginning(self) -> Iterator[None]:
         try:
             self._begin()
+            self.claims.relieve()
             own = map(os.path.dirname, (*self.claims.fences, *self._placed_folders()))
             durability.sync_prepared([*self.claims.folders, *own])
             self.claims.is_sent = True

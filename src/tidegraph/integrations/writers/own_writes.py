@@ -14,9 +14,9 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import IO, Any, Final, NamedTuple
 
-from tidegraph.errors import GraphLost
 from tidegraph.filesystem import access
 from tidegraph.graph.probing import class_names
+from tidegraph.integrations import errands
 from tidegraph.integrations.writers.remote import s3_objects, uploads
 from tidegraph.integrations.writers.remote.conditions import Sender
 from tidegraph.integrations.writers.zarr import zarr_identity
@@ -40,20 +40,15 @@ is_adding: Final = ContextVar("is_adding", default=False)
 
 
 @interrupts.contextmanager
-def under(claims: Claims, require: Callable[[str], None], roots: list[str]) -> Iterator[None]:
+def under(
+    claims: Claims, require: Callable[[str], None], roots: list[str], errand: errands.Errand
+) -> Iterator[None]:
     token = _turns.set((*_turns.get(), _Turn(claims, require, own := list(roots))))
     try:
-        yield
-    except GraphLost:
-        own = []  # the library's other writes may be on their way, and must be refused too
-        raise
-    finally:
+        yield from errand.running()
         own.clear()  # a thread may have kept a copy of the context
+    finally:
         _turns.reset(token)
-
-
-def has_turn(address: str) -> bool:
-    return _turn_over(address) is not None
 
 
 def fence_of(path: str) -> str | None:
@@ -160,9 +155,6 @@ def _is_fill(original: Any, *args: Any, **named: Any) -> Any:
 
 async def _set(original: Any, store: Any, key: str, value: Any, *args: Any, **named: Any) -> None:
     address = _address(store, key)
-    is_region = address is None and is_adding.get() and not store.read_only  # which takes no turn
-    if is_region and "LocalStore" in class_names(store):
-        address = zarr_identity.absolute(store.root, key)
     if address is None or args or named or "Buffer" not in class_names(value):
         await original(store, key, value, *args, **named)
     elif zarr_identity.local_root(store) is not None:
@@ -224,7 +216,7 @@ def _check_all(risk: Risk) -> None:
 
 
 async def _checked_later(original: Any, *args: Any, **named: Any) -> Any:
-    return await _checked(original, *args, **named)
+    return await errands.change_later(_checked, original, *args, **named)
 
 
 async def _set_if_not_exists(original: Any, *args: Any, **named: Any) -> Any:
@@ -234,10 +226,11 @@ async def _set_if_not_exists(original: Any, *args: Any, **named: Any) -> Any:
 
 async def _bulk_delete(original: Any, s3: Any, paths: list[str], **named: Any) -> Any:
     if _turns.get() and paths and not named and _turn_over(address := addresses.of(paths[0], s3)):
-        if not (left := await s3_objects.delete_many(s3, paths, _sender(address))):
+        sender = _sender(address)
+        if not (left := await errands.change_later(s3_objects.delete_many, s3, paths, sender)):
             return paths
         paths = left
-    return await _checked(original, s3, paths, **named)
+    return await _checked_later(original, s3, paths, **named)
 
 
 def _of_store(kind: str) -> dict[str, Hook]:

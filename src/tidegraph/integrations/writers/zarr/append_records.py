@@ -15,6 +15,8 @@ from typing import Any, Final, NamedTuple
 import msgspec
 import numpy as np
 
+from tidegraph.graph.probing import class_names
+from tidegraph.integrations.fsspec import listings
 from tidegraph.integrations.writers.zarr import zarr_identity
 from tidegraph.writes import staging
 
@@ -113,13 +115,24 @@ def _above(place: Any, levels: int) -> Any:
 
 
 async def _read(place: Any) -> Record | None:
-    found = await place.get()
+    with listings.apart():
+        found = await place.get()
     return msgspec.json.decode(found.to_bytes(), type=Record) if found else None
+
+
+async def _listed(place: Any) -> list[str]:
+    store = zarr_identity.unwrapped(place.store)
+    with listings.apart():
+        # If it finds nothing, s3fs goes on to list the folder above, which may have every chunk.
+        is_s3 = "S3FileSystem" in class_names(getattr(store, "fs", None))
+        if is_s3 and not await store.fs._lsdir(f"{store.path}/{place.path}".rstrip("/")):
+            return []
+        return [name async for name in place.store.list_dir(place.path)]
 
 
 async def of_array(array: Any) -> list[Record]:
     folder = array.store_path / FOLDER
-    names = [name async for name in folder.store.list_dir(folder.path) if name.endswith(".json")]
+    names = [name for name in await _listed(folder) if name.endswith(".json")]
     copies = filter(None, [await _read(folder / name) for name in names])
     own = [x for x in copies if (array.basename or address_of(array)[1]) in x.stretches]
     return [x for x in own if await _stands(x, array)]
@@ -168,14 +181,12 @@ async def beside_remote(array: Any) -> list[Record]:
 
 
 async def _places_in(group: Any) -> list[str]:
-    async def listed(place: Any) -> list[str]:
-        return [name async for name in place.store.list_dir(place.path)]
-
-    if not any([await (group / name).exists() for name in _GROUP_FILES]):
-        return []
-    folders = [f"{name}/{FOLDER}" for name in await listed(group) if name not in _GROUP_FILES]
-    listings = await asyncio.gather(*(listed(group / folder) for folder in folders))
-    return [f"{x}/{file}" for x, files in zip(folders, listings, strict=True) for file in files]
+    with listings.apart():
+        if not any([await (group / name).exists() for name in _GROUP_FILES]):
+            return []
+    folders = [f"{name}/{FOLDER}" for name in await _listed(group) if name not in _GROUP_FILES]
+    found = await asyncio.gather(*(_listed(group / folder) for folder in folders))
+    return [f"{x}/{file}" for x, files in zip(folders, found, strict=True) for file in files]
 
 
 async def _stands(record: Record, array: Any) -> bool:
@@ -187,7 +198,8 @@ async def _stands(record: Record, array: Any) -> bool:
         return os.path.exists(os.path.join(address_of(array)[0], name))
     if not hasattr(store, "fs"):
         return True
-    return bool(await store.fs._exists(f"{posixpath.dirname(store.path.rstrip('/'))}/{name}"))
+    with listings.apart():
+        return bool(await store.fs._exists(f"{posixpath.dirname(store.path.rstrip('/'))}/{name}"))
 
 
 def of_arrays(group: Any, arrays: dict[str, Any]) -> list[Record]:

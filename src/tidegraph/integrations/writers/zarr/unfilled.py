@@ -3,7 +3,6 @@
 The rest of the array can be read, and so can each step of a chunk that has been written since.
 """
 
-import contextlib
 import math
 import os
 import sys
@@ -15,6 +14,7 @@ import numpy as np
 
 from tidegraph.errors import GraphError
 from tidegraph.filesystem import fencing
+from tidegraph.integrations.fsspec import storage_errors
 from tidegraph.integrations.writers.zarr import append_records, zarr_cells, zarr_identity
 from tidegraph.integrations.writers.zarr.append_records import (
     Record,
@@ -56,7 +56,7 @@ async def select(original: Any, array: Any, indexer: Any, *args: Any, **named: A
             return values  # so no other record would matter
         records = await _records(array) if is_remembered else []
     if is_remote:
-        with contextlib.suppress(Exception):  # a reader need not be allowed to list
+        with storage_errors.unless_refused():
             records += await append_records.beside_remote(array)
     if not records:
         return values
@@ -90,7 +90,7 @@ async def _records(array: Any) -> list[Record]:
             return []
         return await append_records.of_array(array) + append_records.beside_local(folder)
     found: list[Record] = []
-    with contextlib.suppress(Exception):  # a reader need not be allowed to list
+    with storage_errors.unless_refused():
         found = await append_records.of_array(array)
     whole_until[_name(array)] = 0 if found else time.monotonic() + _REMEMBERED_SECONDS
     return found

@@ -23,6 +23,7 @@ from dataclasses import dataclass, field
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
+from tidegraph.integrations import errands
 from tidegraph.integrations.writers.zarr import (
     append_records,
     zarr_cells,
@@ -62,6 +63,7 @@ def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
     try:
         yield
     except BaseException as error:
+        errands.settle()
         # Regions may have been written in the stretch that a repeat covers.
         if append.record is not None and not append.repeats and _undo(append, append.record):
             error.add_note(f"The append along {append.record.dimension!r} has been undone.")
