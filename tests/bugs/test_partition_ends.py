@@ -81,7 +81,6 @@ def test_nor_is_an_ordinary_step_that_has_no_rule(client):
     expect(not refused, f"{refused} are refused")
 
 
-@open_bug("V4: to refuse this would refuse an ordinary sort before any `to_parquet`")
 def test_each_file_has_the_serial_rows_or_writing_is_refused(client, tmp_path):
     def lengths(folder):
         readings().to_parquet(folder)

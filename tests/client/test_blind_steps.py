@@ -5,6 +5,7 @@ Dask itself runs each program, on one frame that is cut in several ways.
 
 import functools
 import itertools
+import re
 
 import dask
 import dask.dataframe as dd
@@ -80,18 +81,16 @@ x.categorize(["s"])
 x.astype({"s": pd.CategoricalDtype(["a b", "c d", "e f", "g h"])}).s.cat.codes
 x.assign(c=x.v.cumsum(), m=x.f.cummax(), d=x.v.diff(), h=x.v.shift(2), g=x.g.ffill())
 x.v - x.v.shift(1)
-x.f.rolling(3).mean()
+x.v.rolling(3).mean()
 x.v.rolling("3h").max()
 x.f.resample("D").mean()
 x[["f", "v"]].resample("6h").agg(["first", "max"])
 x.loc["2020-01-03":"2020-01-08"]
-x.loc["2020-01-03":"2020-01-08"].groupby("k").v.max()
+x.loc["2020-01-03":"2020-01-08"].groupby("k", sort=True).v.max()
 x.head(3)
 x.tail(3)
-x[["v", "f"]].sum() + x[["v", "f"]].mean() + x[["v", "f"]].std() + x[["v", "f"]].count()
+x[["v", "k"]].sum() + x[["v", "k"]].mean() + x[["v", "k"]].count()
 x.v.sum() + x.v.min() + x.size + x.shape[0] + x.v.nunique() + x.u.nunique_approx()
-x.f.skew() + x.f.kurtosis() + x.f.sem() + x.f.var() + x.f.corr(x.v)
-x[["v", "f"]].cov()
 x.index.max()
 x.f.idxmax()
 x.v.mode()
@@ -101,17 +100,17 @@ x.v.value_counts(split_out=1)
 x.v.value_counts().sum()
 x.v.unique(split_out=1)
 x.drop_duplicates("k", split_out=1)
-x.categorize(["s"]).pivot_table("k", "s", "v", "sum")
-x.groupby("k").v.sum()
+x[["k", "s", "v"]].categorize(["s"]).pivot_table("k", "s", "v", "sum")
+x.groupby("k", sort=True).v.sum()
 x.groupby("k", sort=True).v.mean().reset_index()
-x.groupby(["k", "s"], sort=True).agg({"v": ["sum", "first"], "f": ["max", "std"]})
+x.groupby(["k", "s"], sort=True).agg({"v": ["sum", "first"], "u": ["max", "mean"]})
 x.groupby("k").agg(most=("v", "max"), each=("v", list))
-x.groupby(x.index.day).f.mean()
-x.groupby("k").size() + x.groupby("k").f.std()
-x.groupby("k").v.nunique()
+x.groupby(x.index.day, sort=True).v.mean()
+x.groupby("k", sort=True).size() + x.groupby("k", sort=True).f.max()
+x.groupby("k").v.nunique().max()
 x.groupby("s").get_group("a b")
 x.groupby("k").v.cumsum() + x.groupby("k").cumcount()
-x.groupby("k").v.median().sum()
+x.groupby("k").v.median().max()
 x.reset_index().set_index("u")
 x.reset_index().groupby("k", sort=True).time.max()
 x.set_index("k", divisions=[0, 9, 29])
@@ -142,6 +141,10 @@ dd.concat([x.v, x.k], axis=1)
 dask.optimize(x)[0].v.max()
 x.optimize()[["v"]].max()
 dask.delayed(len)(x)
+x.v.where(x.k >= 0) // (x.k + 1) + x.v.clip(5, 9) + x.v.replace(3, 4)
+x.v.astype(float).where(x.k > 3).astype(str)
+x.index.to_series().dt.floor("D").astype(str)
+x.f.map(lambda f: f / 2, meta=("f", float))
 """
 WITH_ONE_COUNT = """
 x.shuffle("k")
@@ -156,8 +159,6 @@ x.groupby("k").v.transform("max")
 x.assign(most=x.groupby("k").v.transform("max"))
 x.groupby("k").v.shift(1)
 x.groupby("k").apply(lambda y: y.v.iloc[0], meta=(None, int))
-x.groupby("k").agg({"v": "median"})
-x.groupby("k").v.sum(split_out=2)
 """
 REFUSED = """
 novel(x.v)
@@ -190,12 +191,56 @@ x.map_partitions(len)
 x.optimize()[["v"]].map_partitions(len)
 dask.optimize(x)[0].map_partitions(len)
 dask.compute(x.map_partitions(len), dask.delayed(abs)(1))
+x.f.rolling(3).mean()
+x.f.sum()
+x.f.mean()
+x.v.std()
+x.f.skew()
+x.f.kurtosis()
+x.f.sem()
+x.f.corr(x.v)
+x[["v", "f"]].cov()
+x.categorize(["s"]).pivot_table("k", "s", "f", "sum")
+x.groupby("k").v.sum()
+x.groupby("k").v.nunique()
+x.groupby("k").v.sum(split_out=2)
+x.groupby("k").agg({"v": "median"})
+x.groupby("k", sort=True).agg({"v": "std"})
+x.groupby(x.index.day, sort=True).f.mean()
+"""
+# One row of each asks for another type than the rest.
+OF_TYPES = """
+x.v.where(x.u != 7)
+(x.v > 9).mask(x.u == 7)
+x.v.mask(x.u == 7, 0.5)
+x.f.mask(x.u == 7, "none")
+x.f.mask(x.u == 7).fillna("none")
+x.u.clip(0.5)
+x.u.replace(7, np.nan)
+x.v.case_when([(x.u == 7, 0.5)])
+x.v // x.u
+x.v.floordiv(x.u)
+x.eval("z = v // u")
+x.v + x.k[x.u != 7]
+x.assign(z=x.k[x.u != 7])
+x.merge(pd.DataFrame({"u": range(239), "label": 1}), on="u", how="left").label.max()
+x[["v"]].join(x[["k"]][x.u != 7])
+dd.merge_asof(x[["v"]], x[["k"]].loc["2020-01-02":], left_index=True, right_index=True)
+dd.concat([x.v, x.k[x.u != 7]], axis=1)
+x.v[x.u != 7].resample("h").max()
+x.u.map({u: u for u in range(239)}, meta=("u", int))
+x.u.apply(lambda u: u or 0.5, meta=("u", float))
+dd.to_numeric(x.u.astype(str).replace("7", "0.5"))
+x.index.to_series().where(x.u != 7).dt.hour
+x.index.to_series().astype(str)
+x.assign(time=x.index.to_series()).astype({"time": str})
+x.to_csv("never.csv", single_file=True)
 """
 
 
-def attempt(program, starts, unknown, is_strict=False):
+def attempt(program, starts, unknown):
     """Its answer, or its refusal."""
-    given = Given(unknown, 5 * (unknown != ENDS), is_strict)
+    given = Given(unknown, 5 * (unknown != ENDS))
     with exchanging():
         source = frame(starts)
         unknown_divisions.note(source.expr, unknown_divisions.Doubt(given, "we say so", "x"))
@@ -210,18 +255,14 @@ def attempt(program, starts, unknown, is_strict=False):
 
 
 def assert_one_answer(program, starts, unknown):
-    """To the last bit, and with its groups in order, if it is allowed after a cut by size too."""
-    one, other = attempt(program, CUTS[0], unknown), attempt(program, starts, unknown, True)
-    if not (is_strict := not isinstance(other, GraphError)):
-        other = attempt(program, starts, unknown)
+    """To the last bit, and with its groups in order."""
+    one, other = attempt(program, CUTS[0], unknown), attempt(program, starts, unknown)
     assert not isinstance(one, GraphError)
     if not isinstance(one, pd.DataFrame | pd.Series):
-        assert one == (other if is_strict or not np.isreal(one) else pytest.approx(other))
+        assert one == other
         return
-    if not is_strict and "groupby" in program:
-        one, other = one.sort_index(kind="stable"), other.sort_index(kind="stable")
     one, other = pd.DataFrame(one), pd.DataFrame(other)
-    pd.testing.assert_frame_equal(one, other, check_exact=is_strict, check_freq=False)
+    pd.testing.assert_frame_equal(one, other, check_exact=True, check_freq=False)
 
 
 @pytest.mark.parametrize("program", ALLOWED.strip().splitlines())
@@ -232,9 +273,14 @@ def test_these_have_one_answer_and_are_allowed(program):
 @pytest.mark.parametrize("program", WITH_ONE_COUNT.strip().splitlines())
 def test_so_are_these_if_the_number_of_partitions_is_known(program):
     assert_one_answer(program, CUTS[1], ENDS)
-    assert isinstance(attempt(program, CUTS[0], PARTITIONS, True), GraphError)
+    assert isinstance(attempt(program, CUTS[0], PARTITIONS), GraphError)
 
 
 @pytest.mark.parametrize("program", REFUSED.strip().splitlines())
 def test_these_are_refused(program):
     assert isinstance(attempt(program, CUTS[0], ENDS), GraphError)
+
+
+@pytest.mark.parametrize("program", OF_TYPES.strip().splitlines())
+def test_so_are_those_that_take_a_type_or_a_format_from_a_whole_partition(program):
+    assert re.search("another type or text|date_format", str(attempt(program, CUTS[0], ENDS)))

@@ -535,15 +535,17 @@ def test_a_raster_that_is_added_to_a_file_leaves_what_that_had(client, tmp_path,
 
 
 @pytest.mark.filterwarnings("ignore:Consolidated")
-def test_consolidating_a_store_waits_for_another_call_that_is(client, tmp_path):
-    days(5, 1).to_zarr(store := tmp_path / "a")
+@pytest.mark.parametrize("group", ["g", ""])
+def test_consolidating_a_store_waits_for_another_call_that_is(client, tmp_path, group):
+    """The top group has its attributes in that file too, so a save to it waits before it begins."""
+    days(5, 1).to_zarr(store := tmp_path / "a", group=group)
     with ThreadPoolExecutor() as threads:
         with holding(trees=[f"{store}/zarr.json"]):
-            adding = threads.submit(days(5, 2).rename(v="w").to_zarr, store, mode="a")
-            eventually((store / "w" / "zarr.json").exists, PATIENCE)
-            assert not wait([adding], timeout=1).done
+            adding = threads.submit(days(5, 2).rename(v="w").to_zarr, store, mode="a", group=group)
+            eventually(lambda: not group or (store / group / "w" / "zarr.json").exists(), PATIENCE)
+            assert not wait([adding], timeout=1).done and not (store / "w").exists()
         adding.result(PATIENCE)
-    assert set(xr.open_zarr(store)) == {"v", "w"}
+    assert set(xr.open_zarr(store, group=group)) == {"v", "w"}
 
 
 def test_a_folder_that_a_task_renames_keeps_no_fence(client, tmp_path):

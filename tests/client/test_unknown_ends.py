@@ -1,5 +1,8 @@
 """Where a serial run may end partitions elsewhere, each step gives its answer or is refused."""
 
+import functools
+
+import dask
 import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
@@ -92,13 +95,17 @@ BLIND = {
     "cumsum": lambda x: x.v.cumsum().compute(),
     "shift": lambda x: x.v.shift(1).compute(),
     "diff": lambda x: x.v.diff().compute(),
-    "groupby": lambda x: x.groupby("k").v.sum().compute(),
+    "groupby": lambda x: x.groupby("k", sort=True).v.sum().compute(),
     "reset and group": lambda x: x.reset_index().groupby("k").agg({"v": "max"}).compute(),
     "reset and count": lambda x: len((y := x.reset_index())[y.k > 2]),
     "reset and index": lambda x: x.reset_index().set_index("v").k.compute(),
-    "group and reset": lambda x: x.groupby("k").v.sum().reset_index().compute(),
-    "merge and group": lambda x: x.merge(NAMES, on="k").groupby("label").v.sum().compute(),
-    "merge all and group": lambda x: x.merge(NAMES, on="k").groupby("label").count().compute(),
+    "group and reset": lambda x: x.groupby("k", sort=True).v.sum().reset_index().compute(),
+    "merge and group": lambda x: (
+        x.merge(NAMES, on="k").groupby("label", sort=True).v.sum().compute()
+    ),
+    "merge all and group": lambda x: (
+        x.merge(NAMES, on="k").groupby("label", sort=True).count().compute()
+    ),
     "one partition": lambda x: x.repartition(npartitions=1).map_partitions(len).compute(),
     "persisted": lambda x: x.persist().v.max().compute(),
     "given divisions": lambda x: (
@@ -141,42 +148,47 @@ def test_so_do_those_that_only_a_sort_puts_in_doubt(client):
     assert unnamed().sort_values("t").t.compute().tolist() == list(range(ROWS))
 
 
-def test_every_row_can_be_written(client, tmp_path):
-    build = sorted_in_doubt
+def test_every_row_can_be_written_to_one_file_or_table(client, tmp_path):
+    def build():
+        return sorted_in_doubt().repartition(npartitions=1)
+
     build().to_csv(tmp_path / "*.csv")
     build().reset_index(drop=True).to_parquet(tmp_path / "table", write_index=False)
     build().to_parquet(tmp_path / "indexed")
     tables = [dd.read_parquet(tmp_path / name) for name in ("table", "indexed")]
     build().to_json(tmp_path / "*.json")
     build().reset_index().to_orc(tmp_path / "orc", write_index=False)
-    build().to_sql("rows", url := f"sqlite:///{tmp_path}/rows.db")
+    sorted_in_doubt().to_sql("rows", url := f"sqlite:///{tmp_path}/rows.db")
     tables += dd.read_json(tmp_path / "*.json"), dd.read_orc(str(tmp_path / "orc"))
-    serially(lambda: build().to_sql("serial", url))
+    serially(lambda: sorted_in_doubt().to_sql("serial", url))
     assert pd.read_sql_table("rows", url).equals(pd.read_sql_table("serial", url))
     for found in (dd.read_csv(tmp_path / "*.csv"), *tables):
         assert sorted(found.v.compute()) == list(range(ROWS))
 
 
-def test_a_cut_in_doubt_shows_in_no_file_sum_or_order_of_groups(client, tmp_path):
+@pytest.mark.parametrize(
+    ("build", "remedy"), [(sorted_in_doubt, "divisions="), (cut_in_doubt, r"npartitions=\d")]
+)
+def test_a_doubt_shows_in_no_file_sum_or_order_of_groups(client, tmp_path, build, remedy):
     for use in (
         lambda x: x.to_csv(tmp_path / "*.csv"),
         lambda x: x.to_json(tmp_path / "*.json"),
         lambda x: x.to_parquet(tmp_path / "table"),
         lambda x: (x.persist().v / 3).sum().compute(),
-        lambda x: x.groupby("t").count().compute(),
+        lambda x: x.groupby("v" if build is sorted_in_doubt else "t").count().compute(),
     ):
-        with pytest.raises(GraphError, match=r"than in a serial run.*npartitions=\d"):
-            use(cut_in_doubt())
+        with pytest.raises(GraphError, match=f"than in a serial run.*{remedy}"):
+            use(build())
     assert not [x for x in tmp_path.rglob("*") if x.is_file()]
-    cut_in_doubt().to_csv(tmp_path / "ours.csv", single_file=True)
-    serially(lambda: cut_in_doubt().to_csv(tmp_path / "serial.csv", single_file=True))
+    build().to_csv(tmp_path / "ours.csv", single_file=True)
+    serially(lambda: build().to_csv(tmp_path / "serial.csv", single_file=True))
     assert (tmp_path / "ours.csv").read_text() == (tmp_path / "serial.csv").read_text()
 
 
 def test_the_order_of_ties_is_refused_only_where_it_shows(client, tmp_path):
     tied = unnamed().assign(t=lambda x: x.t // 9).set_index("t").persist()
     wait(tied)
-    assert tied.groupby("k").v.sum().compute().equals(table().groupby("k").v.sum())
+    assert tied.groupby("k", sort=True).v.sum().compute().equals(table().groupby("k").v.sum())
     for use in (tied.compute, tied.head, tied.v.cumsum().max().compute):
         with pytest.raises(GraphError, match=r"a sort's ties.*divisions="):
             use()
@@ -238,3 +250,81 @@ def test_the_serial_sizes_lie_within_the_bounds_and_a_clear_cut_is_allowed(
     assert (list(least) == list(most)) == (source in ("numbers", "files"))
     if source != "categories":  # whose table is most of each partition
         assert lengths() == expected
+
+
+def drawn(frame):
+    return frame.set_index("t").sample(frac=0.01, random_state=0).compute()
+
+
+def only(partition, flags):
+    return partition[partition.flag.isin(flags)]
+
+
+COMPUTED = {
+    "in a dict": lambda x, _: dd.from_pandas(dask.delayed(lambda y: {"a": y})(x).compute()["a"], 4),
+    "by a call": lambda _, client: dd.from_pandas(
+        client.submit(lambda: with_text()[1:]).result(), 4
+    ),
+    "not waited for": lambda x, client: dd.from_pandas(client.compute(x, wait=False).result(), 4),
+    "an argument": lambda x, _: x.map_partitions(only, flags=x.flag.head(3)),
+    "in a partial": lambda x, _: x.map_partitions(functools.partial(only, flags=x.flag.head(3))),
+    "once an index": lambda x, _: (
+        dd.from_pandas(x.dropna().compute().set_index("flag"), 4, sort=False)
+        .reset_index()
+        .persist()
+    ),
+}
+
+
+@pytest.mark.parametrize("way", COMPUTED)
+def test_computed_text_puts_a_sort_in_doubt_however_it_came(client, way):
+    with pytest.raises(GraphError, match="text that was computed on the cluster"):
+        drawn(COMPUTED[way](dd.from_pandas(with_text(), 4), client))
+
+
+KEYS = {
+    "means": lambda x: x.groupby("flag").v.mean().compute().reset_index(),
+    "reset": lambda x: x.groupby("flag").v.max().reset_index().compute(),
+    "several": lambda x: x.groupby("flag").agg({"v": "min", "k": "sum"}).reset_index().compute(),
+    "counts": lambda x: x.flag.value_counts(split_out=1).compute().reset_index(),
+}
+
+
+@pytest.mark.parametrize("way", [*KEYS, "categories", "index"])
+def test_but_not_the_keys_of_groups_nor_an_index(client, way):
+    def draw():
+        frame = dd.from_pandas(with_text(), 4).dropna()
+        if way == "categories":
+            return drawn(frame.categorize(["flag"]))
+        if way == "index":
+            return drawn(dd.from_pandas(frame.compute()[1:].set_index("flag"), 4, sort=False))
+        return drawn(frame.merge(KEYS[way](frame), on="flag"))
+
+    serial = serially(draw)
+    assert_same(draw(), serial)
+
+
+def test_a_frame_of_futures_can_be_persisted_and_sorted(client):
+    frame = dd.from_delayed(client.map(table, [10, 20]), meta=table(0))
+    assert frame.persist().set_index("t").compute().index.is_monotonic_increasing
+
+
+def lengths(bag):
+    return bag.map_partitions(lambda x: [len(list(x))]).compute()
+
+
+@pytest.mark.parametrize("make", [lambda x: x, lambda x: x.map(abs), lambda x: x.persist()])
+@pytest.mark.parametrize("size", [400, 10**6])
+def test_a_bag_is_cut_as_in_a_serial_run_or_its_ends_are_refused(client, make, size):
+    def cut():
+        return make(db.from_sequence(range(60), npartitions=30)).repartition(partition_size=size)
+
+    serial, ours = serially(lambda: lengths(cut())), cut()
+    assert ours.map(abs).compute() == list(range(60)) and ours.count().compute() == 60
+    if size > 400 or "persist" not in make.__code__.co_names:
+        assert lengths(ours) == serial
+        return
+    for use in lengths, db.Bag.to_delayed, lambda x: x.random_sample(0.5), lambda x: x.take(60):
+        for bag in ours, ours.map(abs).persist():
+            with pytest.raises(GraphError, match=r"than in a serial run.*npartitions=\d"):
+                use(bag)

@@ -154,3 +154,46 @@ def test_resets_are_waited_out_but_not_a_server_that_never_answered(client):
     with socket.socket() as deaf, pytest.raises(FileNotFoundError):
         deaf.bind(("127.0.0.1", 0))
         client.submit(read, f"http://127.0.0.1:{deaf.getsockname()[1]}/a").result(PATIENCE)
+
+
+class Throttling(Resetting):
+    def do_GET(self):
+        if Resetting.left:
+            Resetting.left -= 1
+            self.send_error(503)
+        else:
+            super().do_GET()
+
+
+@pytest.mark.parametrize("way", ["whole", "stream", "cached", "exists"])
+def test_every_way_of_reading_the_web_waits_out_throttling(client, tmp_path, way):
+    def read(url):
+        if way == "exists":
+            return fsspec.filesystem("http").exists(url) and b"data"
+        if way == "cached":
+            url, options = f"simplecache::{url}", {"simplecache": {"cache_storage": str(tmp_path)}}
+        else:
+            options = {"block_size": int(way == "whole")}
+        with fsspec.open(url, **options) as file:
+            return file.read()
+
+    Resetting.left = 2
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Throttling) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}/a"
+        assert client.submit(read, url).result(PATIENCE) == b"data" and not Resetting.left
+        server.shutdown()
+
+
+@pytest.mark.parametrize("heard_by", ["client", "task"])
+def test_a_server_is_known_by_its_endpoint_whoever_has_heard_from_it(client, heard_by):
+    def look(**more):
+        return fsspec.filesystem("s3", **options, **more).exists("absent/a")
+
+    with contextlib.closing(front := Front()):
+        options = front.options
+        look() if heard_by == "client" else client.submit(look).result(PATIENCE)
+    front._server.server_close()
+    with dask.config.set({"tidegraph.storage-wait": "500ms"}):
+        with pytest.raises(TaskError, match=r"storage has failed for 0\.5 s"):
+            dask.delayed(look)(default_block_size=2**23).compute()

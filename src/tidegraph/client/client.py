@@ -54,6 +54,7 @@ from tidegraph.client.writing import WritingJob
 from tidegraph.errors import ClusterError, GraphError
 from tidegraph.graph.recipes import frozen
 from tidegraph.graph.recipes.known_code import libraries_named
+from tidegraph.integrations.dask import previews
 from tidegraph.integrations.dask.adapter import HONOURED
 from tidegraph.integrations.dask.collections import Arguments
 from tidegraph.integrations.dask.scan import Unfinished
@@ -649,7 +650,8 @@ class Client(Publishing, SettingAside):
             value = compiled.answer.assemble([])  # it still has to be stored, which takes a graph
             giving = functools.partial(_giving, restore(value) if restore else value)
             return self._start({"nothing": (bool,)}, "nothing", options, giving)
-        plan = Plan.of(compiled, restore)
+        if (plan := Plan.of(compiled, restore)).at_most_once:
+            previews.refuse_marked()
         if (files := compiled.files) is None:
             return Job(self, connection, self._launch(compiled, plan, options), plan, compiled)
         interrupts.on_failure(files.abandon)

@@ -29,7 +29,7 @@ from tidegraph.client.overwriting import Remote
 from tidegraph.errors import GraphError
 from tidegraph.graph.probing import class_names
 from tidegraph.integrations import errands
-from tidegraph.integrations.fsspec import cache_downloads, listings
+from tidegraph.integrations.fsspec import cache_downloads, listings, storage_errors
 from tidegraph.integrations.writers import appends, file_targets, own_writes, reads, sources
 from tidegraph.integrations.writers.remote import caches
 from tidegraph.integrations.writers.zarr import (
@@ -77,7 +77,7 @@ _awaited: Final = ContextVar[list[Any] | None]("awaited", default=None)
 
 
 def protect_files(wanted: bool) -> None:
-    for hooks in _hooks, errands.hooks, listings.hooks:
+    for hooks in _hooks, errands.hooks, listings.hooks, storage_errors.client_hooks:
         hooks.activate(wanted)
     foreign.by_name.update(sources.REDUCERS | caches.REDUCERS)
     if wanted:

@@ -113,6 +113,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     mounts: tuple[tuple[str, str], ...] = ()  # the client's, if they are compared: ``views``
     disks: tuple[Disk, ...] = ()  # likewise
     shipped_from: tuple[bytes, ...] = ()  # the folders that ``beside`` is of
+    servers: tuple[str, ...] = ()  # that have answered the client: see ``storage_errors``
 
 
 def survey() -> dict[str, str]:

@@ -117,6 +117,10 @@ def _digest_of(buffer: Any, whole: Any) -> str:
     return known[0]
 
 
+def is_sealed(buffer: Any) -> bool:
+    return _in_seal(buffer) is not None
+
+
 def _in_seal(buffer: Any) -> str | None:
     seal = buffer.slice(max(0, buffer.size - _SEAL)).to_pybytes()
     return seal[:_DIGEST].decode().rstrip() if seal[_DIGEST:] == _MARK else None

@@ -21,7 +21,7 @@ from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.recipes.frozen import Encoded
 from tidegraph.integrations.dask.persisted import FutureKey, PersistedKey
 from tidegraph.integrations.dask.task_spec import TaskRef
-from tidegraph.values import decode
+from tidegraph.values import computed_text, decode
 
 logger = logging.getLogger(__name__)
 
@@ -264,6 +264,7 @@ def results(keys: Sequence[Key], deadline: Deadline, skip: object = None) -> lis
         except Exception as error:
             reason = f"returned a value that the client cannot unpickle: {error!r}"
             raise task_error(key.call.name, reason, error) from error
+    computed_text.note(values)
     return values
 
 

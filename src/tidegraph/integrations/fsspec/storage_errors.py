@@ -14,8 +14,10 @@ import errno
 import logging
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterator
+import weakref
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, Final, TypeVar
 from urllib.parse import urlsplit
 
@@ -52,7 +54,10 @@ _S3_REPEATABLE: Final = ("get_", "head_", "list_", "upload_part")
 _T = TypeVar("_T")
 
 _is_inner: Final = ContextVar("is_inner", default=False)
-_answered: Final[set[Hashable]] = set()  # one that never has is more likely misspelt than away
+# A server that has answered neither here nor the client is more likely misspelt than away.
+_answered: Final[set[str]] = set()
+_answered_client: Callable[[], Collection[str]] = tuple
+_web_sessions: Final = weakref.WeakSet[Any]()  # fsspec's
 _told_at: Final[dict[str, float]] = {}
 
 
@@ -114,36 +119,60 @@ def impatiently() -> Iterator[None]:
 
 async def outlast(
     request: Callable[[], Awaitable[_T]],
-    server: Hashable,
+    place: Any,
     may_repeat: Callable[[BaseException], bool] = is_passing,
 ) -> _T:
+    """The ``place`` is a file system or a URL."""
     if _is_inner.get():
         return await request()
     began, pause = None, _FIRST_PAUSE
     while True:
         try:
             with impatiently():
-                result = await request()
+                return await _heard(request(), place)
         except Exception as error:
-            if not (may_repeat(error) or (server in _answered and _is_among(error, _UNREACHED))):
+            if not (may_repeat(error) or _is_away(error, place)):
                 raise
-            _answered.add(server)
+            _answered.add(_server_of(place))
             began, seconds = began or time.monotonic(), _seconds_to_wait()
             if (left := began + seconds - time.monotonic()) <= 0:
                 error.add_note(f"The storage has failed for {seconds:g} s: see {SETTING}.")
                 raise
             _tell(error, seconds)
-        else:
-            _answered.add(server)
-            return result
         await asyncio.sleep(min(left, secrets.SystemRandom().uniform(pause / 2, pause)))
         pause = min(2 * pause, _LONGEST_PAUSE)
         errands.require_wanted()
         await_lease()
 
 
-def server_of(file_system: Any, path: object = "") -> Hashable:
-    return getattr(file_system, "_fs_token", ""), urlsplit(str(path)).netloc
+async def _heard(request: Awaitable[_T], place: Any) -> _T:
+    """That something is absent is an answer too."""
+    try:
+        result = await request
+    except Exception as error:
+        if any(answer_in(error)):
+            _answered.add(_server_of(place))
+        raise
+    _answered.add(_server_of(place))
+    return result
+
+
+def _is_away(error: Exception, place: Any) -> bool:
+    is_known = (server := _server_of(place)) in _answered or server in _answered_client()
+    return is_known and _is_among(error, _UNREACHED)
+
+
+def _server_of(place: Any) -> str:
+    """Its endpoint, which s3fs knows once it has tried a request. Others have an account's."""
+    s3 = getattr(getattr(place, "_s3", None), "meta", None)
+    if address := place if isinstance(place, str) else getattr(s3, "endpoint_url", ""):
+        return urlsplit(address).netloc.rpartition("@")[2]
+    return f"{type(place).__name__} {getattr(place, 'account_name', '')}"
+
+
+def answered() -> tuple[str, ...]:
+    """The servers that this process has heard from, for its tasks."""
+    return tuple(sorted(_answered.copy()))
 
 
 def _seconds_to_wait() -> float:
@@ -153,45 +182,102 @@ def _seconds_to_wait() -> float:
     return float(parse_timedelta(dask.config.get(SETTING, _WAIT_SECONDS)) or 0)
 
 
+def _reason(error: Exception) -> str:
+    """Without its address, which may hold a secret."""
+    return " ".join(dict.fromkeys(map(str, filter(None, answer_in(error))))) or type(error).__name__
+
+
 def _tell(error: Exception, seconds: float) -> None:
-    """What an executor logs goes to its client and its job's page. An address may hold a secret."""
-    why = " ".join(dict.fromkeys(map(str, filter(None, answer_in(error))))) or type(error).__name__
+    """What an executor logs goes to its client and its job's page."""
+    why = _reason(error)
     if (now := time.monotonic()) >= _told_at.get(why, -_TELL_SECONDS) + _TELL_SECONDS:
         _told_at[why] = now
         logger.warning("Waiting up to %g s for storage that is busy or away (%s).", seconds, why)
 
 
-def _read(original: Any, owner: Any, *args: Any, **named: Any) -> Any:
+def _place_of(owner: Any, *args: Any) -> Any:
     """For a method of a file system, or of one of its files."""
     path = getattr(owner, "url", None) if hasattr(owner, "fs") else next(iter(args), "")
     is_web = isinstance(path, str) and path.startswith(("http://", "https://"))
-    server = server_of(getattr(owner, "fs", owner), path if is_web else "")
-    return outlast(lambda: original(owner, *args, **named), server)
+    return path if is_web else getattr(owner, "fs", owner)
 
 
-def _read_web_range(_: Any, file: Any, *args: Any, **named: Any) -> Any:
-    """The original is bound to the coroutine as it was before that was wrapped."""
+def _read(original: Any, owner: Any, *args: Any, **named: Any) -> Any:
+    return outlast(lambda: original(owner, *args, **named), _place_of(owner, *args))
+
+
+def _read_by(name: str, _: Any, file: Any, *args: Any, **named: Any) -> Any:
+    """The original is bound to the coroutine of this name as it was before that was wrapped."""
     from fsspec.asyn import sync
 
-    return sync(file.loop, file.async_fetch_range, *args, **named)
+    return sync(file.loop, getattr(file, name), *args, **named)
+
+
+def _download(original: Any, web: Any, rpath: Any, lpath: Any, *args: Any, **named: Any) -> Any:
+    """What has been written to an open file cannot be taken back."""
+    fetch = original if hasattr(lpath, "write") else partial(_read, original)
+    return fetch(web, rpath, lpath, *args, **named)
+
+
+async def _set_session(original: Any, web: Any) -> Any:
+    _web_sessions.add(session := await original(web))
+    return session
+
+
+async def _ask_web(original: Any, session: Any, method: str, url: Any, **named: Any) -> Any:
+    """Each of fsspec's reads begins here, unless it waits further out to read its whole answer."""
+
+    async def request() -> Any:
+        if (answer := await original(session, method, url, **named)).status in _PASSING:
+            answer.raise_for_status()
+        return answer
+
+    if _is_inner.get() or method not in ("GET", "HEAD") or session not in _web_sessions:
+        return await original(session, method, url, **named)
+    try:
+        return await outlast(request, str(url))
+    except Exception as error:
+        if is_passing(error) or _is_away(error, str(url)):  # fsspec may take those for absence
+            raise OSError(f"the web server is busy or away ({_reason(error)})") from error
+        raise
 
 
 def _call_s3(original: Any, s3: Any, method: str, *args: Any, **named: Any) -> Any:
     if hasattr(named.get("Body"), "read"):  # part of it may have been used up
         return original(s3, method, *args, **named)
     may_repeat = is_passing if method.startswith(_S3_REPEATABLE) else is_busy
-    return outlast(lambda: original(s3, method, *args, **named), server_of(s3), may_repeat)
+    return outlast(lambda: original(s3, method, *args, **named), s3, may_repeat)
 
 
-def install() -> None:
-    """In an executor."""
+def _hear(original: Any, owner: Any, *args: Any, **named: Any) -> Any:
+    return _heard(original(owner, *args, **named), _place_of(owner, *args))
+
+
+_HEARING: Final = [f"HTTPFileSystem.{name}" for name in ("_cat_file", "_info")]
+client_hooks: Final = Hooks(
+    {
+        "s3fs.core": {"S3FileSystem._call_s3": _hear},
+        "fsspec.implementations.http": dict.fromkeys(_HEARING, _hear),
+    },
+    everywhere=False,
+)
+
+
+def install(answered_client: Callable[[], Collection[str]]) -> None:
+    """In an executor, which is told what has ``answered`` the running graph's client."""
+    global _answered_client
+    _answered_client = answered_client
     s3 = [f"S3FileSystem.{name}" for name in ("_cat_file", "_lsdir")] + ["_inner_fetch"]
-    web = ["HTTPFileSystem._cat_file", "HTTPFileSystem._info", "HTTPFile.async_fetch_range"]
+    web = [*_HEARING, "HTTPFile.async_fetch_range", "HTTPFile.async_fetch_all"]
     hooks: dict[str, dict[str, Any]] = {
         "s3fs.core": {**dict.fromkeys(s3, _read), "S3FileSystem._call_s3": _call_s3},
         "fsspec.implementations.http": {
             **dict.fromkeys(web, _read),
-            "HTTPFile._fetch_range": _read_web_range,
+            "HTTPFile._fetch_range": partial(_read_by, "async_fetch_range"),
+            "HTTPFile._fetch_all": partial(_read_by, "async_fetch_all"),
+            "HTTPFileSystem._get_file": _download,
+            "HTTPFileSystem.set_session": _set_session,
         },
+        "aiohttp.client": {"ClientSession._request": _ask_web},
     }
     Hooks(hooks, everywhere=False).activate(True)

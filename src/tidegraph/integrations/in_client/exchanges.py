@@ -16,7 +16,7 @@ import inspect
 from contextvars import ContextVar
 from typing import Any, Final
 
-from tidegraph.integrations.dask import shuffle_methods
+from tidegraph.integrations.dask import bag_ends, previews, shuffle_methods
 from tidegraph.integrations.dask.collections import is_frame
 from tidegraph.integrations.dask.frames.unknowns import unjudged
 from tidegraph.integrations.dask.releases import installed_is_known
@@ -32,8 +32,8 @@ _adds_axes: Final = ContextVar("adds_axes", default=False)
 
 def use_exchanges(wanted: bool) -> None:
     _hooks.activate(wanted)
-    shuffle_methods.hooks.activate(wanted)
-    partition_ends.hooks.activate(wanted)
+    for hooks in shuffle_methods.hooks, partition_ends.hooks, bag_ends.hooks, previews.hooks:
+        hooks.activate(wanted)
 
 
 def _rechunk(original: Any, *arguments: Any, **keywords: Any) -> Any:
@@ -99,7 +99,7 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
 def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
     from tidegraph.integrations.dask.frames.serial_names import as_named_serially
 
-    with unjudged():
+    with unjudged(), previews.previewing("choose divisions"):
         return original(frame, as_named_serially(column), *others, **named)
 
 
@@ -116,7 +116,8 @@ def _from_dask_array(
 def _to_dataframe(
     original: Any, bag: Any, meta: Any = None, columns: Any = None, optimize_graph: bool = True
 ) -> Any:
-    frame = original(bag, meta, columns, optimize_graph)
+    with previews.previewing("learn its types"):
+        frame = original(bag, meta, columns, optimize_graph)
     if optimize_graph:
         from tidegraph.integrations.dask.frames.serial_names import Named, note_made_from
 

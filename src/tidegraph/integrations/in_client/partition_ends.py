@@ -10,6 +10,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any, Final
 
+from tidegraph.integrations.dask.collections import is_frame
 from tidegraph.integrations.dask.frames.unknowns import (
     COUNT,
     ENDS,
@@ -19,7 +20,9 @@ from tidegraph.integrations.dask.frames.unknowns import (
     PARTITIONS,
     unjudged,
 )
+from tidegraph.integrations.dask.previews import previewing
 from tidegraph.library_hooks import Hook, Hooks
+from tidegraph.values import arrow_tokens, computed_text
 
 _OTHER_ROWS: Final = "these partitions may have other rows"
 
@@ -92,7 +95,7 @@ def _find_divisions(original: Any, frame: Any, col: Any = None, set_divisions: b
 
     if not set_divisions:
         require_known(frame.expr, PARTITIONS)
-    with unjudged():
+    with unjudged(), previewing("find its divisions" * set_divisions):
         return original(frame, col, set_divisions)
 
 
@@ -111,7 +114,10 @@ def _iterate(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> Ite
 
 def _write(original: Any, *arguments: Any, **keywords: Any) -> Any:
     """These take the partitions as delayeds. An argument that we do not look at shows more."""
-    from tidegraph.integrations.dask.frames.unknown_divisions import require_known
+    from tidegraph.integrations.dask.frames.unknown_divisions import (
+        require_known,
+        require_like_times,
+    )
 
     call = inspect.signature(original).bind(*arguments, **keywords)
     call.apply_defaults()
@@ -121,16 +127,36 @@ def _write(original: Any, *arguments: Any, **keywords: Any) -> Any:
         hides_index = given["orient"] == "records"
     seen = ORDER if hides_index and name != "to_hdf" else ORDER | INDEX
     is_one = name == "to_sql" or given.get("single_file")
-    if not require_known(call.args[0].expr, seen, as_files=not is_one):
+    if not require_known(frame := call.args[0].expr, seen if is_one else seen | PARTITIONS):
         return original(*arguments, **keywords)
+    if name == "to_csv":
+        has_format = given.get("date_format") is not None
+        require_like_times(frame, has_index=not hides_index, has_format=has_format)
     with unjudged():
         return original(*arguments, **keywords)
+
+
+def _compute(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    """Text that is known to be laid out as in a serial run puts no sort in doubt."""
+    if len(arguments) == 1 and is_frame(frame := arguments[0]):
+        if type(frame.expr).__name__ == "GetCategories":
+            with arrow_tokens.keeping():
+                computed_text.forget(results := original(frame, **keywords))
+            return results
+    results = original(*arguments, **keywords)
+    for given, result in zip(arguments, results, strict=True):
+        if is_frame(given):
+            from tidegraph.integrations.dask.frames.serial_names import makes_text_anew
+
+            if makes_text_anew(given.expr):
+                computed_text.forget(result)
+    return results
 
 
 def _measure(original: Any, frame: Any) -> Any:
     from tidegraph.integrations.dask.frames import serial_sizes
 
-    with unjudged():
+    with unjudged(), previewing("measure its partitions"):
         part = serial_sizes.measured_part(frame)
         return original(frame) if serial_sizes.are_exact(part) else serial_sizes.measure(part)
 
@@ -155,6 +181,7 @@ _OF_FRAMES: Final[dict[str, Hook]] = {
 }
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask._expr": _OF_STEPS,
+    "dask.base": {"compute": _compute},
     "dask.dataframe.dask_expr._repartition": {"_compute_mem_usages": _measure},
     "dask.dataframe.dask_expr._collection": _OF_FRAMES,
     "dask.dataframe.io.csv": {"to_csv": _write},

@@ -148,6 +148,14 @@ SAFEGUARDS: Final = (
         wrapped=_each("dask.", "_calculate_divisions from_graph from_dask_array Bag.to_dataframe"),
         applies=_samples_kept_data,
     ),
+    Safeguard(
+        "repartitioning a bag",
+        ("dask",),
+        _CLIENT,
+        ("dask.bag:Bag.repartition",),
+        "nothing",
+        wrapped=_each("dask.", "repartition_size Bag._rebuild"),
+    ),
     Safeguard("grouping a bag", ("dask",), _CLIENT, ("dask.bag:Bag.groupby",), "bag_groups"),
     Safeguard(
         "saving a Dask array",
@@ -298,6 +306,11 @@ PUBLIC: Final = (
     *_each("dask.read_", "csv table fwf json parquet orc hdf sql_table sql_query text avro"),
     *_each("dask.", "optimize to_csv to_hdf to_json to_orc to_sql"),
     *_each("dask.", "DataFrame.iterrows DataFrame.itertuples Series.__iter__"),
+    *_each("dask.", "Array.compute_chunk_sizes FrameBase.to_dask_array from_delayed"),
+    *_each("dask.", "DataFrame.categorize FrameBase.to_records"),
+    *_each("dask.CategoricalAccessor.", "as_known remove_unused_categories"),
+    *_each("dask.Bag.", "random_sample to_avro foldby product to_delayed reduction take"),
+    *_each("dask.", "to_textfiles bag_zip"),
     *_each("dask.FrameBase.", "head tail divisions npartitions compute_current_divisions"),
     *_each("pandas.read_", "csv table fwf json parquet orc hdf sql sql_table sql_query"),
     *_each("numpy.", "load loadtxt genfromtxt"),
@@ -355,6 +368,7 @@ SPEEDUPS: Final = (
         "merging an oversized partition in pieces",
         ("dask.merge_chunk", *_each("pandas.", "get_join_indexers _take_nd_ndarray")),
     ),
+    Speedup("sorting a frame that was merged with computed groups", ("dask.compute",)),
     Speedup("building large reductions", ("dask.partial_reduce",)),
     Speedup(
         "building flox's reductions",
@@ -378,8 +392,9 @@ SPEEDUPS: Final = (
     Speedup(
         "waiting out errors of web servers",
         (
-            *_each("fsspec.HTTPFileSystem.", "_cat_file _info"),
-            *_each("fsspec.HTTPFile.", "async_fetch_range _fetch_range"),
+            *_each("fsspec.HTTPFileSystem.", "_cat_file _info _get_file set_session"),
+            *_each("fsspec.HTTPFile.", "async_fetch_range _fetch_range async_fetch_all _fetch_all"),
+            "aiohttp.ClientSession._request",
         ),
     ),
     Speedup("fitting unseeded models at once", _each("sklearn.", "BaseLibSVM.fit ElasticNet.fit")),

@@ -2,6 +2,7 @@
 
 Such input has the serial rows, but some of ``Unknown`` is so. A rule says what is unknown of the
 step's output, or gives ``None`` if its rows may differ. A step that has no rule here is refused.
+What pandas infers from a whole partition is left to ``inferred_types``.
 ``tests/client/test_blind_steps.py`` checks the rules against Dask, on frames that end differently.
 """
 
@@ -33,7 +34,6 @@ from tidegraph.integrations.dask.frames.unknowns import (
 class Given(NamedTuple):
     unknown: Unknown
     most: int  # partitions
-    is_strict: bool  # a sum's last bits, the order of groups and the ends of files count too
 
 
 Rule = Callable[[Any, Given], Unknown | None]
@@ -82,11 +82,11 @@ def _if(is_blind: Callable[[Any], object], rule: Rule = _rows) -> Rule:
 
 
 def _rounds(step: Any, given: Given, functions: set[str]) -> bool:
-    """Whether the last bits of these depend on the ends, and that counts."""
+    """Whether the last bits of these depend on the ends."""
     meta = step.frame._meta
     has_floats = any(x.kind in "fcO" and not pd.api.types.is_string_dtype(x) for x in _dtypes(meta))
     is_inexact = functions & _SPREADS or (functions & _SUMS and has_floats)
-    return bool(given.is_strict and is_inexact and given.unknown & (ENDS | ORDER))
+    return bool(is_inexact and given.unknown & (ENDS | ORDER))
 
 
 def _dtypes(meta: Any) -> list[Any]:
@@ -184,13 +184,13 @@ def _shift(step: Any, given: Given) -> Unknown | None:
     return (_in_order if step.freq is None else _by_index)(step, given)
 
 
-def _functions_of(step: Any) -> set[str]:
+def functions_of(step: Any) -> set[str]:
     return _functions_in(step.how_args[:1]) if step.how == "agg" else {step.how}
 
 
 def _rolling(step: Any, given: Given) -> Unknown | None:
     """It keeps a running sum from the start of each partition."""
-    if step.groupby_kwargs is not None or _rounds(step, given, _functions_of(step)):
+    if step.groupby_kwargs is not None or _rounds(step, given, functions_of(step)):
         return None
     return _rule(sees=ORDER if isinstance(step.window, int) else ORDER | INDEX)(step, given)
 
@@ -200,7 +200,7 @@ def _resample(step: Any, given: Given) -> Unknown | None:
     rule = pd.tseries.frequencies.to_offset(step.rule)
     is_short = isinstance(rule, pd.offsets.Tick)
     is_anchored = not pd.Timedelta(days=1) % pd.Timedelta(rule) if is_short else rule.n == 1
-    functions = _functions_of(step)
+    functions = functions_of(step)
     if not is_anchored or (ORDER in given.unknown and not functions <= _EXACT | _SUMS | _SPREADS):
         return None
     if ORDER in given.unknown and _rounds(step, given, functions):
@@ -354,7 +354,7 @@ def _grouped(step: Any, given: Given) -> Unknown | None:
     )
     is_whole = parts is not True and parts == 1 and not (is_agg and "median" in functions)
     found = NOTHING if is_whole or not (is_sorted or COUNT in unknown) else unknown & PARTITIONS
-    if is_sorted or not given.is_strict:
+    if is_sorted:
         return found
     if COUNT in found or ORDER in unknown:
         return found | ORDER
@@ -385,11 +385,7 @@ def _running_in_groups(step: Any, given: Given) -> Unknown | None:
 
 def _write(step: Any, given: Given) -> Unknown | None:
     """Its caller has made a column of any index that is wanted."""
-    return None if given.unknown & seen_in_files(given.is_strict) else NOTHING
-
-
-def seen_in_files(is_strict: bool) -> Unknown:
-    return ORDER | PARTITIONS if is_strict else ORDER
+    return None if given.unknown & (ORDER | PARTITIONS) else NOTHING
 
 
 def _each(module: str, *entries: tuple[str, Rule]) -> dict[tuple[str, str], Rule]:

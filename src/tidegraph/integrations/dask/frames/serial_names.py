@@ -46,6 +46,12 @@ _MANY_PIECES: Final = 10_000
 """Dask makes a task for each piece, so a name behind more is learnt only to choose divisions."""
 
 _NOTES: Final = frozenset({"_serial_name", "_serial_token"})
+_RELABELLING: Final = ("ResetIndex", "ToFrame", "Projection", "RenameFrame", "RenameSeries")
+_GROUPING: Final = (
+    *("_groupby.SingleAggregation", "_groupby.GroupbyAggregation", "_groupby.Mean"),
+    "_reductions.ValueCounts",
+)
+_OF_COMPUTED_TEXT: Final = "came from text that was computed on the cluster"
 _NO_TOKEN: Final = "?"
 _recipes: Final = itertools.count()
 
@@ -492,10 +498,10 @@ def doubt_about(expression: Any, may_read: bool = False) -> str:
     """Why its serial name cannot be learnt, if it cannot. That may take a look at a bag."""
     for step in expression.walk():
         doubt, kind = vars(step).get("_doubt", ""), type(step).__name__
-        if kind == "FromPandas" and computed_text.is_in(step.operand("frame")._data):
-            doubt = "came from text that was computed on the cluster"
-        elif kind == "DelayedsExpr":
-            doubt = max(_doubt_about_tasks(each.dask) for each in step.operands)
+        if computed_text.is_in(_data_of(step)):
+            doubt = _OF_COMPUTED_TEXT
+        elif kind == "DelayedsExpr":  # or futures, which no serial run has to compare with
+            doubt = max(_doubt_about_tasks(getattr(each, "dask", {})) for each in step.operands)
         elif may_read and getattr(vars(step).get("_serial_recipe"), "is_bag", False):
             items = getattr(vars(step)["_serial_token"], "__self__", None)
             if items and items.token() and _NO_TOKEN in items._digests:
@@ -503,6 +509,31 @@ def doubt_about(expression: Any, may_read: bool = False) -> str:
         if doubt:
             return str(doubt)
     return max((frame.doubt for _, frame in _persisted_in(expression)), default="")
+
+
+def _data_of(step: Any) -> list[Any]:
+    """What its name is a digest of. Other objects are pickled for that, which copies their text."""
+    if type(step).__name__ == "FromPandas":
+        return [step.operand("frame")._data]
+    found = list(step.operands)
+    for item in found:  # which grows
+        if isinstance(item, Task):
+            found += item.args
+        elif isinstance(item, DataNode):
+            found.append(item.value)
+        elif isinstance(item, functools.partial):
+            found += *item.args, item.keywords
+    return found
+
+
+def makes_text_anew(step: Any) -> bool:
+    """Whether its only text is the keys of groups, which one task builds as it would serially."""
+    while type(step).__name__ in _RELABELLING:
+        step = step.frame
+    kinds = {f"{x.__module__.rpartition('.')[2]}.{x.__name__}" for x in type(step).__mro__}
+    if kinds.isdisjoint(_GROUPING) or not getattr(step, "_is_decomposable", True):
+        return False
+    return step.npartitions == 1 and not step.should_shuffle and not any(_offset_bits(step._meta))
 
 
 def _doubt_about_tasks(graph: Any) -> str:
@@ -527,6 +558,8 @@ def _doubt_once_persisted(expression: Any) -> str:
     for step in expression.walk():
         if "_serial_token" in vars(step) and not vars(step).get("_is_local"):
             return "was made from persisted data of another kind, and then persisted itself"
+        if computed_text.is_in(_data_of(step), of_indexes=True):  # which may now be columns
+            return _OF_COMPUTED_TEXT
         if type(step).__name__ == "AsType":
             widths = zip(_offset_bits(step.frame._meta), _offset_bits(step._meta), strict=True)
             if any({before, after} == {32, 64} for before, after in widths):

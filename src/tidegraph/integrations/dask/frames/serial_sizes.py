@@ -16,7 +16,8 @@ from dask.dataframe.dask_expr._expr import Fused
 from dask.dataframe.dask_expr._reductions import TotalMemoryUsageFrame
 from dask.dataframe.dask_expr._repartition import RepartitionSize
 from dask.dataframe.dask_expr.io.io import BlockwiseIO, FromPandas, FromPandasDivisions
-from dask.utils import iter_chunks
+
+from tidegraph.integrations.dask.bag_ends import cut_by
 
 _BOUNDS: Final = "tidegraph bounds"  # in ``attrs``, so that Dask remembers them with the sizes
 _TABLE_BYTES: Final = 48  # the most for a category: 16 for each slot, of which 38% are used
@@ -53,12 +54,8 @@ def measure(frame: Any) -> pd.Series:
 def possible_cuts(optimized: Any) -> dict[tuple[Any, ...], int]:
     """With how many partitions each gives. Any sizes between two that agree give the same cut."""
     repartition = next(optimized.find_operations(RepartitionSize))
-    cuts, limit = {}, repartition._size
-    for sizes in map(np.array, repartition._mem_usage.attrs.get(_BOUNDS, ())):
-        splits = 1 + sizes // limit
-        groups = tuple(map(len, iter_chunks(np.repeat(sizes / splits, splits), limit)))
-        cuts[tuple(splits), groups] = len(groups)
-    return cuts
+    bounds = repartition._mem_usage.attrs.get(_BOUNDS, ())
+    return {cut: len(cut[1]) for cut in (cut_by(sizes, repartition._size) for sizes in bounds)}
 
 
 def _sizes(partition: Any, chunks: int) -> pd.DataFrame:

@@ -25,7 +25,7 @@ from dask.dataframe.dask_expr._util import LRU
 from dask.utils import funcname
 
 from tidegraph.errors import GraphError
-from tidegraph.integrations.dask.frames import blind_steps, serial_sizes
+from tidegraph.integrations.dask.frames import blind_steps, inferred_types, serial_sizes
 from tidegraph.integrations.dask.frames.blind_steps import Given, operand
 from tidegraph.integrations.dask.frames.serial_names import doubt_about
 from tidegraph.integrations.dask.frames.unknowns import (
@@ -40,6 +40,7 @@ from tidegraph.integrations.dask.frames.unknowns import (
     is_unjudged,
     unjudged,
 )
+from tidegraph.integrations.dask.previews import previewing
 
 _NOTE: Final = "_unknown_ends"  # on an expression whose steps can no longer be judged
 
@@ -61,15 +62,23 @@ class Doubt(NamedTuple):
     ties: tuple[Any, ...] = ()  # the order is unknown if any of these columns repeats a value
 
 
-_KNOWN: Final = Doubt(Given(NOTHING, 0, False))
+_KNOWN: Final = Doubt(Given(NOTHING, 0))
 
 
-def require_known(expression: Any, seen: Unknown, risk: str = "", as_files: bool = False) -> bool:
+def require_known(expression: Any, seen: Unknown, risk: str = "") -> bool:
     """For what is about to see this much of it. Gives whether there was anything to judge."""
     for doubt in (doubts := doubts_about(expression)):
-        also = blind_steps.seen_in_files(doubt.given.is_strict) if as_files else NOTHING
-        _require_known(doubt, seen | also, risk)
+        _require_known(doubt, seen, risk)
     return bool(doubts)
+
+
+def require_like_times(frame: Any, *, has_index: bool, has_format: bool) -> None:
+    """For a frame that is to be written as text."""
+    for doubt in doubts_about(frame):
+        if ENDS in doubt.given.unknown and not inferred_types.times_print_alike(
+            frame, has_index=has_index, has_format=has_format
+        ):
+            _require_known(doubt, ENDS, "without date_format=, times may be written otherwise")
 
 
 def _require_known(doubt: Doubt, seen: Unknown, risk: str = "") -> None:
@@ -198,6 +207,9 @@ def _passed_on(step: Any, sources: list[Doubt]) -> Doubt:
         _require_known(doubt._replace(ties=()), INDEX | ORDER)
         risk = f"the step {_name_of(step)} may come out otherwise"
         raise GraphError(f"{risk} than in a serial run, since {doubt.why}")
+    if ENDS in unknown and not inferred_types.are_steady(step):
+        risk = f"the step {_name_of(step)} may give some rows another type or text"
+        raise GraphError(f"{risk} than in a serial run, since {doubt.why}")
     if GROUPS in unknown:
         unknown = unknown & ~GROUPS | (NOTHING if _groups_come_sorted(step, doubt) else ORDER)
     is_joined = isinstance(step, Concat) or (isinstance(step, Merge) and step.known_divisions)
@@ -205,7 +217,7 @@ def _passed_on(step: Any, sources: list[Doubt]) -> Doubt:
     most = (sum if is_joined else max)(counts) if COUNT in unknown else 0
     is_moved = is_joined or isinstance(step, SetIndex | SortValues | Repartition)
     return Doubt(
-        Given(unknown, most, doubt.given.is_strict),
+        Given(unknown, most),
         doubt.why,
         step._name if is_moved else doubt.partitioning,
         doubt.ties if keeps_ties else (),
@@ -242,7 +254,7 @@ def _most(step: Any, doubt: Doubt) -> int:
 
 def _together(doubts: list[Doubt]) -> Doubt:
     doubts = [x for x in doubts if x.given.unknown or x.ties] or [_KNOWN]
-    first = max(doubts, key=lambda x: x.given.is_strict)
+    first = doubts[0]
     unknown = functools.reduce(operator.or_, (x.given.unknown for x in doubts))
     given = first.given._replace(unknown=unknown, most=max(x.given.most for x in doubts))
     ties = {y._name: y for x in doubts for y in x.ties}
@@ -266,7 +278,7 @@ def _of_sample(step: Any) -> Doubt:
         remedy = "Do that before sorting, or give set_index its divisions="
         why = f"a frame that {origin} cannot be given the same divisions. {remedy}"
         asked = step._npartitions_input  # of which it has fewer if the sample repeats a value
-        return Doubt(Given(ENDS if step.npartitions == asked else PARTITIONS, asked, False), why)
+        return Doubt(Given(ENDS if step.npartitions == asked else PARTITIONS, asked), why)
     return _KNOWN
 
 
@@ -300,7 +312,7 @@ def _is_stable(step: Any) -> bool:
 
 def _has_ties(key: Any) -> bool:
     if key._name not in _tied:
-        with unjudged():
+        with unjudged(), previewing("look for ties"):
             values = new_collection(key)
             _tied[key._name] = (values.drop_duplicates().size < values.size).compute()
     return bool(_tied[key._name])
@@ -320,7 +332,7 @@ def _of_cut(step: Any) -> Doubt:
     why = "its partitions take slightly other amounts of memory there, and may be cut elsewhere"
     remedy = f"Give repartition npartitions={step.npartitions}, and not partition_size="
     unknown = PARTITIONS if len(set(cuts.values())) > 1 else ENDS
-    return Doubt(Given(unknown, max(cuts.values()), True), f"{why}. {remedy}", step._name)
+    return Doubt(Given(unknown, max(cuts.values())), f"{why}. {remedy}", step._name)
 
 
 def _groups_come_sorted(step: Any, doubt: Doubt) -> bool:
@@ -334,4 +346,5 @@ def _groups_come_sorted(step: Any, doubt: Doubt) -> bool:
         return False
     finest = RepartitionToMore(cut.frame, cut.frame.npartitions * pieces)
     groups = step.substitute(cut, finest).substitute_parameters({"split_out": 1})
-    return bool(new_collection(groups).index.compute().is_monotonic_increasing)
+    with previewing("see the order of its groups"):
+        return bool(new_collection(groups).index.compute().is_monotonic_increasing)

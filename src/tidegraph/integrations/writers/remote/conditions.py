@@ -20,7 +20,6 @@ from tidegraph.integrations.fsspec.storage_errors import (
     is_busy,
     is_passing,
     outlast,
-    server_of,
 )
 from tidegraph.protocol.turns import Caution, Risk
 
@@ -76,7 +75,7 @@ class RemoteObject(ABC):
         return False
 
     async def change(self, data: Any, sender: Sender) -> None:
-        server = server_of(self.file_system)
+        server = self.file_system
         try:
             if not await outlast(lambda: self._change_if_same(data, sender), server, _may_pass):
                 await outlast(lambda: self.send(data, {}, sender), server, is_busy)

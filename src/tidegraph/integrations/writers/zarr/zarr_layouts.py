@@ -67,8 +67,7 @@ async def _read(handle: Any) -> tuple[dict[str, Any], Any]:
     from zarr.core.array import get_array_metadata, parse_array_metadata
 
     request = partial(get_array_metadata, handle.store_path, handle.metadata.zarr_format)
-    server = storage_errors.server_of(getattr(handle.store, "fs", None))
-    spelt = await storage_errors.outlast(request, server)
+    spelt = await storage_errors.outlast(request, getattr(handle.store, "fs", None))
     return spelt, parse_array_metadata(json.loads(json.dumps(spelt)))
 
 
