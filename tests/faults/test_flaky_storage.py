@@ -194,6 +194,6 @@ def test_a_server_is_known_by_its_endpoint_whoever_has_heard_from_it(client, hea
         options = front.options
         look() if heard_by == "client" else client.submit(look).result(PATIENCE)
     front._server.server_close()
-    with dask.config.set({"tidegraph.storage-wait": "500ms"}):
-        with pytest.raises(TaskError, match=r"storage has failed for 0\.5 s"):
-            dask.delayed(look)(default_block_size=2**23).compute()
+    briefly = dask.config.set({"tidegraph.storage-wait": "500ms"})
+    with briefly, pytest.raises(TaskError, match=r"storage has failed for 0\.5 s"):
+        dask.delayed(look)(default_block_size=2**23).compute()

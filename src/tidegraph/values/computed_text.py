@@ -18,7 +18,7 @@ _known: Final = OrderedDict[int, None]()  # the latest last
 
 
 def note(value: object) -> None:
-    for sign in map(_sign_of, _buffers_of(value, of_indexes=True)):
+    for sign in map(_sign_of, _chunks_of(value, of_indexes=True)):
         _known.pop(sign, None)
         _known[sign] = None
         if len(_known) > _MOST_KNOWN:
@@ -26,31 +26,33 @@ def note(value: object) -> None:
 
 
 def forget(value: object) -> None:
-    """But for what says that it is only a part of the original."""
-    for buffer in _buffers_of(value, of_indexes=True):
-        if not arrow_tokens.is_sealed(buffer):
-            _known.pop(_sign_of(buffer), None)
+    """But for a part of a buffer, and for a bitmap of nulls, whose spare bits may be any."""
+    for chunk in _chunks_of(value, of_indexes=True):
+        if not (chunk.null_count or arrow_tokens.is_sealed(chunk.buffers()[-1])):
+            _known.pop(_sign_of(chunk), None)
 
 
 def is_in(value: object, *, of_indexes: bool = False) -> bool:
     """Dask copies an index to digest it, which leaves only a bitmap of nulls to differ."""
-    return any(_sign_of(x) in _known for x in _buffers_of(value, of_indexes=of_indexes))
+    return any(_sign_of(x) in _known for x in _chunks_of(value, of_indexes=of_indexes))
 
 
-def _buffers_of(value: Any, *, of_indexes: bool) -> Iterator[Any]:
+def _chunks_of(value: Any, *, of_indexes: bool) -> Iterator[Any]:
     for column in _columns_of(value, of_indexes):
         for chunk in getattr(getattr(column, "_pa_array", None), "chunks", ()):
             if (data := chunk.buffers()[-1]) is not None and data.size:
-                yield data
+                yield chunk
 
 
-def _sign_of(data: Any) -> int:
+def _sign_of(chunk: Any) -> int:
+    data = chunk.buffers()[-1]
     return hash((data.address, data.size, data[:_SAMPLE_BYTES].to_pybytes()))
 
 
 def _columns_of(value: Any, of_indexes: bool) -> Iterator[Any]:
     """However deep in lists, tuples and dicts."""
-    if not hasattr(pandas := sys.modules.get("pandas"), "api"):  # or is yet to be whole
+    pandas: Any = sys.modules.get("pandas")
+    if not hasattr(pandas, "api"):  # it may also be half imported
         return
     tables = pandas.DataFrame, pandas.Series
     sought = (*_CONTAINERS, *tables, pandas.Index, pandas.api.extensions.ExtensionArray)

@@ -60,7 +60,7 @@ def _may_travel(bag: Any, values: list[Any]) -> bool:
         return True
     sizes = bag.map_partitions(_sizes)
     tasks = convert_legacy_graph(sizes.__dask_optimize__(sizes.dask, sizes.__dask_keys__()))
-    return sum(type(task).__name__ != "Alias" for task in tasks.values()) > bag.npartitions
+    return bool(sum(type(x).__name__ != "Alias" for x in tasks.values()) > bag.npartitions)
 
 
 def _has_room(items: Any) -> bool:

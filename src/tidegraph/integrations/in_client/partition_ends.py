@@ -138,18 +138,15 @@ def _write(original: Any, *arguments: Any, **keywords: Any) -> Any:
 
 def _compute(original: Any, *arguments: Any, **keywords: Any) -> Any:
     """Text that is known to be laid out as in a serial run puts no sort in doubt."""
-    if len(arguments) == 1 and is_frame(frame := arguments[0]):
-        if type(frame.expr).__name__ == "GetCategories":
-            with arrow_tokens.keeping():
-                computed_text.forget(results := original(frame, **keywords))
-            return results
-    results = original(*arguments, **keywords)
-    for given, result in zip(arguments, results, strict=True):
-        if is_frame(given):
-            from tidegraph.integrations.dask.frames.serial_names import makes_text_anew
+    frames = {at: x.expr for at, x in enumerate(arguments) if is_frame(x)}
+    if not frames:
+        return original(*arguments, **keywords)
+    from tidegraph.integrations.dask.frames.serial_names import makes_text_anew
 
-            if makes_text_anew(given.expr):
-                computed_text.forget(result)
+    is_kept = all(type(x).__name__ == "GetCategories" for x in frames.values())
+    with arrow_tokens.keeping(is_kept or arrow_tokens.are_kept.get()):
+        results = original(*arguments, **keywords)
+    computed_text.forget([results[at] for at, x in frames.items() if is_kept or makes_text_anew(x)])
     return results
 
 
