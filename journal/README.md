@@ -83,6 +83,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [One writer for each file](single-files.md)
 - [Two graphs, one target](two-writers.md)
 - [Turns at writing](turns.md)
+- [A write ends with its call, and a call has one turn](a-write-ends-with-its-call.md)
 - [One lasting folder for fences](one-lasting-folder.md)
 - [Appends to Zarr that do not finish](unfinished-appends.md)
 - [Silent writers, and the holes in S3's fence](silent-writers.md)

@@ -86,4 +86,10 @@ No imitation of Dask's tokens became needless. Each part that is left spares a r
 The first row is the ordinary program, and is exactly right. The client cannot tell it from the second, since it sees only that the text came from the cluster. So raising at files would refuse 11 right programs to stop 7, at sums 17 to stop 1, and at groups 18 to stop none. The one mean differed by 1.1e-16.
 Raising at files only for the last row's origins would refuse few right programs, but would leave the bug open for the likeliest origin. It was not done, since those files hold the serial rows in the serial order, and 0.3.0 allowed them.
 
-The switch is the `False` in `unknown_divisions._of_sample`, for anybody who weighs this otherwise.
+## Closed in 0.5.0
+
+A silent difference is worse than a refusal that names its remedy, so a sort in doubt is now as strict as a cut. The switch is gone. Files for each partition, sums of floats and unsorted groups raise.
+
+To spare the ordinary program, which is the table's first row, fewer frames are in doubt: see [V422](bug-v422-steps-see-where-partitions-end.md). A merge with computed means or counts has the serial divisions, and is no longer refused anything. One with computed distinct or largest values is, which is part of [N230](bug-n230-ordinary-steps-after-a-doubtful-sort.md).
+
+`test_each_file_has_the_serial_rows_or_writing_is_refused` passes.

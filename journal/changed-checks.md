@@ -2149,3 +2149,11 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A scheduler that refuses to start may blame an I/O error | **Slightly weaker; restored.** It was accepted on a full disk too. Now each fault excuses only its own error, which has assertions |
 | The default faults and workloads have new members, and faults begin 3 s after all clients have started | More is tried, but an earlier seed no longer gives the same run |
 | The excuses for `UnfinishedFile` and for drains | Stricter for the earlier workloads and faults. Those for a full disk for data need that new fault |
+
+## Saves' turns, and sorts in doubt (0.5.0)
+
+| Change | Why |
+|---|---|
+| `test_consolidating_a_store_waits_for_another_call_that_is` has a second case | A save to the top group now waits before it writes anything, since its attributes are in that file. The old demand is kept for a subgroup, and the top group must have written nothing |
+| `test_blind_steps.py` compares every allowed program to the last bit, with its groups in order | It allowed rounding and any order after a sort. Fourteen programs that needed that are now in `REFUSED`, and most have an exact form in `ALLOWED` |
+| In `test_unknown_ends.py`, five groupings that must give the serial answer have `sort=True`, and `test_every_row_can_be_written` joins its partitions first | Without that they must now raise after a sort, which `test_a_doubt_shows_in_no_file_sum_or_order_of_groups` demands of sorts as it did of cuts |
