@@ -313,6 +313,7 @@ def lengths(bag):
     return bag.map_partitions(lambda x: [len(list(x))]).compute()
 
 
+@pytest.mark.filterwarnings("ignore:Insufficient elements")
 @pytest.mark.parametrize("make", [lambda x: x, lambda x: x.map(abs), lambda x: x.persist()])
 @pytest.mark.parametrize("size", [400, 10**6])
 def test_a_bag_is_cut_as_in_a_serial_run_or_its_ends_are_refused(client, make, size):

@@ -24,7 +24,7 @@ from tidegraph.library_hooks import Hook, Hooks
 
 _FIXED: Final = int, float, bool, str, bytes, type(None)  # whose copies are of the same size
 _BLIND: Final = ("count", "min", "max", "any", "all", "frequencies", "distinct", "topk")
-_CALLERS_DEPTH: Final = 2  # from a hook, past its wrapper
+_CALLERS_DEPTH: Final = 3  # from a hook, past its wrapper and the function that was diverted
 
 _in_doubt: Final[dict[str, int]] = {}  # how many partitions each has here, by its name
 
@@ -123,12 +123,7 @@ def _rebuild(original: Any, bag: Any, *args: Any, **named: Any) -> Any:
 
 
 _METHODS: Final = "random_sample to_avro foldby groupby product to_dataframe to_delayed"
-_SEEING: Final = (
-    "map_partitions",
-    "to_textfiles",
-    "bag_zip",
-    *map("Bag.{}".format, _METHODS.split()),
-)
+_SEEING: Final = ("to_textfiles", "bag_zip", *map("Bag.{}".format, _METHODS.split()))
 _OF_BAGS: Final[dict[str, Hook]] = {
     **dict.fromkeys(_SEEING, _seeing),
     "repartition_size": _cut,
@@ -136,4 +131,8 @@ _OF_BAGS: Final[dict[str, Hook]] = {
     "Bag.take": _take,
     "Bag._rebuild": _rebuild,
 }
-hooks: Final = Hooks({"dask.bag.core": _OF_BAGS})
+hooks: Final = Hooks(
+    # The second is named so, since a dataframe's has the same name.
+    {"dask.bag.core": _OF_BAGS, "dask.bag": {"core.map_partitions": _seeing}},
+    diverts=True,
+)

@@ -310,7 +310,7 @@ PUBLIC: Final = (
     *_each("dask.", "DataFrame.categorize FrameBase.to_records"),
     *_each("dask.CategoricalAccessor.", "as_known remove_unused_categories"),
     *_each("dask.Bag.", "random_sample to_avro foldby product to_delayed reduction take"),
-    *_each("dask.", "to_textfiles bag_zip"),
+    *_each("dask.", "to_textfiles bag_zip core.map_partitions"),
     *_each("dask.FrameBase.", "head tail divisions npartitions compute_current_divisions"),
     *_each("pandas.read_", "csv table fwf json parquet orc hdf sql sql_table sql_query"),
     *_each("numpy.", "load loadtxt genfromtxt"),
