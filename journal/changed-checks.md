@@ -2170,3 +2170,10 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
 | `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` gives `retries=1` | The same assertions. Without that, its finished writer is refused |
 | `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` counts every destroyed original as set aside | As strict, with the same seeds |
+
+## Saves' turns, and sorts in doubt (0.5.0)
+
+| Change | Why |
+| `test_consolidating_a_store_waits_for_another_call_that_is` has a second case | A save to the top group now waits before it writes anything, since its attributes are in that file. The old demand is kept for a subgroup, and the top group must have written nothing |
+| `test_blind_steps.py` compares every allowed program to the last bit, with its groups in order | It allowed rounding and any order after a sort. Fourteen programs that needed that are now in `REFUSED`, and most have an exact form in `ALLOWED` |
+| In `test_unknown_ends.py`, five groupings that must give the serial answer have `sort=True`, and `test_every_row_can_be_written` joins its partitions first | Without that they must now raise after a sort, which `test_a_doubt_shows_in_no_file_sum_or_order_of_groups` demands of sorts as it did of cuts |
