@@ -56,6 +56,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## Analysts' code in tasks
 
 - [An analyst's modules as an image](modules-as-an-image.md)
+- [One copy of a module](one-copy-of-a-module.md)
 - [Modules as the script has them](modules-as-the-script-has-them.md)
 - [What a module does to a library](set-ups.md)
 - [Blobs by their digests](stored-blobs.md)
@@ -84,6 +85,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [One writer for each file](single-files.md)
 - [Two graphs, one target](two-writers.md)
 - [Turns at writing](turns.md)
+- [A write ends with its call, and a call has one turn](a-write-ends-with-its-call.md)
 - [One lasting folder for fences](one-lasting-folder.md)
 - [Appends to Zarr that do not finish](unfinished-appends.md)
 - [Silent writers, and the holes in S3's fence](silent-writers.md)
