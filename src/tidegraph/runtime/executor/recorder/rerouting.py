@@ -24,6 +24,7 @@ from tidegraph.runtime.executor.recorder.run_log import Call
 from tidegraph.runtime.executor.recorder.tracing import Stop, Tracer
 
 _STEPS: Final = 128  # calls that a thread is followed for, to see it close a draft
+_MOST_FOLLOWED: Final = 256  # drafts. Later ones are seen to be closed at the next change or look
 
 
 class Rerouting:
@@ -35,6 +36,7 @@ class Rerouting:
         self._listings = Listings(drafts, tracer)
         self._returns: dict[int, Callable[[int], None]] = {}  # by the thread that is in that call
         self._followed: dict[int, int] = {}  # threads, with how many more calls
+        self._openings = 0
         self._entered: dict[bytes, Veiled] = {}  # the folders that it has made again
         for path, file in self.veil.files.items():
             if file.is_array or (stat.S_ISDIR(file.mode) and self.veil.top(path) == path):
@@ -70,6 +72,16 @@ class Rerouting:
     def route_listing(self, stop: Stop) -> None:
         if then := self._listings.begin(stop):
             self._returns[stop.thread] = then
+
+    def route_working_folder(self, stop: Stop) -> None:
+        def mend(size: int) -> None:
+            with contextlib.suppress(OSError):  # it has been killed
+                found = self._tracer.read(stop.thread, stop.arguments[0], max(size, 0))
+                if (meant := self.veil.meant(found)) != found:
+                    self._tracer.write(stop.thread, stop.arguments[0], meant)
+                    self._tracer.answer(stop, len(meant))
+
+        self._returns[stop.thread] = mend
 
     def follows(self, thread: int) -> bool:
         return thread in self._returns or thread in self._followed
@@ -203,12 +215,14 @@ class Rerouting:
         if not (draft := self.drafts.by_path.get(path) or self._begin(call, is_afresh=is_afresh)):
             return
         draft.calls, draft.closed_at = draft.calls + 1, 0.0
+        draft.may_be_mapped |= not is_open or bool(call.flags & os.O_RDWR)
         draft.only_appends &= _appends(call)
 
         def done(result: int) -> None:
             draft.calls, draft.writes = draft.calls - 1, draft.writes + (result >= 0)
             if is_open and result >= 0:
-                self._followed[stop.thread] = _STEPS
+                self._openings += 1
+                self._followed |= {stop.thread: _STEPS} if self._openings <= _MOST_FOLLOWED else {}
             else:
                 self.drafts.publish_ready()
 
@@ -241,7 +255,7 @@ class Rerouting:
                 log.take_over(path, b"", stat.S_IFDIR | 0o777)
             else:
                 file = log.take_over(path, veil.base(path), stat.S_IFREG | 0o666, source=folder)
-                self.drafts.by_path[path] = Draft(file, own, only_appends=False)
+                self.drafts.by_path[path] = Draft(file, own, only_appends=False, may_be_mapped=True)
         with contextlib.suppress(OSError):  # it is tried again as the run ends
             self.drafts.await_record()
             self.drafts.touched.update(veil.open_the_way(folder + b"/."))
