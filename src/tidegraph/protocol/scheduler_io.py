@@ -107,6 +107,7 @@ class FilesChanged(Record):
     graph: int
     task: int
     is_final: bool  # so it could not be undone and run again
+    is_replay: bool = False  # its files are an earlier run's, so its result must be that one's too
 
 
 class Bequeathed(Record):

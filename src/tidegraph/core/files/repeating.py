@@ -3,8 +3,9 @@
 1. It may if that run was wholly undone. It then owes each of those files.
 2. Otherwise it may only if no ``lasting`` change stands. It then owes what is left, which it must
    write afresh and unread.
-3. The same holds for a run that had finished, until a copy of its result makes its log needless.
-   From then on it may not.
+3. The same holds for a run that had finished, if its inputs are the same. What it had appended,
+   and what others have changed since, is *superseded*: the rerun's writes there are dropped.
+   Once its log has been sealed, as a copy of its result allows, it may not.
 
 Any doubt counts as not undone. A task's author can vouch that it is safe to repeat. That excuses
 doubts and updates in place, but never the loss of an input. ``executor.files.owed_files`` collects
@@ -83,4 +84,6 @@ def must_be_remembered(changes: Collection[Change], repeats: Repeats) -> bool:
 
 def is_final(changes: Collection[Change]) -> bool:
     """Whether such a run could not be repeated once what it had destroyed is discarded."""
-    return any(x.how in (How.FOREIGN, How.UNKNOWN) for x in changes) or bool(lasting(changes))
+    return any(x.how is How.UNKNOWN for x in changes) or any(
+        not change.only_appends for change in lasting(changes)
+    )

@@ -39,6 +39,7 @@ class Watch(Record):
     debts: list[Debt] = []
     filling: Filling = Filling()
     veils: list[bytes] = []
+    temporary: bytes = b""  # the folder for such files
 
 
 class Fenced(Record):

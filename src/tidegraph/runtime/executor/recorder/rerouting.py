@@ -37,6 +37,7 @@ class Rerouting:
         self._returns: dict[int, Callable[[int], None]] = {}  # by the thread that is in that call
         self._followed: dict[int, int] = {}  # threads, with how many more calls
         self._openings = 0
+        self._emptied: set[bytes] = set()  # among the superseded
         self._entered: dict[bytes, Veiled] = {}  # the folders that it has made again
         for path, file in self.veil.files.items():
             if file.is_array or (stat.S_ISDIR(file.mode) and self.veil.top(path) == path):
@@ -54,6 +55,8 @@ class Rerouting:
             drafts.publish_ready()
         for path in filter(None, (call.path, call.source)):
             drafts.check(path, is_update=not (call.is_a_look or _appends(call)))
+        if veil.is_superseded(call.path) and veil.files[veil.top(call.path)].is_in_place:
+            self._refuse_reading(call)
         if not call.is_a_look:
             if self._hides_again(call) or self._enters(call):
                 self._tracer.answer(stop, 0)
@@ -100,6 +103,14 @@ class Rerouting:
         self.returned(thread, -errno.EINTR, has_closed=False)
         self._followed.pop(thread, None)
 
+    def _refuse_reading(self, call: Call) -> None:
+        """What the earlier run had found there has gone."""
+        if call.kind is Kind.RENAME or (call.kind is Kind.OPEN and call.flags & os.O_TRUNC):
+            self._emptied.add(call.path)
+        may_read = call.kind is Kind.OPEN and not (call.flags & os.O_WRONLY or call.is_a_trial)
+        if may_read and call.path not in self._emptied:
+            self.veil.dispute(call.path)
+
     def _enters(self, call: Call) -> bool:
         """True if the call makes a veiled folder again, and that is done."""
         veil, path, log = self.veil, call.path, self._log()
@@ -136,6 +147,9 @@ class Rerouting:
 
     def _change(self, stop: Stop, shape: Shape, call: Call) -> Call:
         veil, path = self.veil, call.path
+        if veil.is_superseded(path):
+            veil.prepare(path, is_written=False)
+            return call
         if call.kind in (Kind.UNLINK, Kind.RENAME):
             self.drafts.touched.update(filter(None, [veil.top(call.source or path)]))
         if call.source:

@@ -180,7 +180,7 @@ class BegunFiles:
                 raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
-            has_changed = account.has_log or bool(self._inheritance.debts)
+            has_changed = account.has_log or bool(self._inheritance.debts or self._inheritance.veils)
             self._end(Event.RETURNED)
         return has_changed
 
@@ -235,7 +235,9 @@ class BegunFiles:
             self._stops_at_looks = True
         cache = os.fsencode(os.path.realpath(_cache()))
         watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
-        if refusal := recording.ask(Watch(run, cache, *watched, debts, filling, veils)).unrevealed:
+        temporary = os.fsencode(os.path.realpath(os.getenv("TMPDIR") or "/tmp"))
+        watch = Watch(run, cache, *watched, debts, filling, veils, temporary)
+        if refusal := recording.ask(watch).unrevealed:
             raise UnfinishedFile(*map(os.fsdecode, refusal))
 
     def _take_account(self, *, has_returned: bool) -> Account:

@@ -139,7 +139,8 @@ class BegunFiles:
         """The core hears this before the result, which waits for our answer."""
         logs = self._files.logs
         if any(x.id in logs.unreported for x in logs.of_task(run)) and logs.must_be_remembered(run):
-            self._inbox.post(FilesChanged(run.graph, run.task, logs.is_final(run)))
+            is_replay = any(log.is_superseded for log in logs.of_task(run))
+            self._inbox.post(FilesChanged(run.graph, run.task, logs.is_final(run), is_replay))
 
     def _filling_edition(self, user: str, graph: int) -> int:
         """As it was when this user's latest job began, so that runs seldom have to ask again."""
@@ -210,6 +211,7 @@ class BegunFiles:
             repeats=Repeats.ALL if is_harmless or (repeats and not retries) else repeats,
             is_finishing=not is_replaced and bool(g.repairs.stopping or g.repairs.stops),
             has_finished=views.has_finished(g, task, run.assignment),
+            has_new_inputs=bool(g.attempts.mismatches),
             is_safe=(is_safe := views.is_safe(self._core, g, task)),
             is_exposed=not (is_safe or is_over) and views.is_exposed(self._core, g, task),
         )
