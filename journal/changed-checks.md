@@ -2177,3 +2177,9 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | `test_consolidating_a_store_waits_for_another_call_that_is` has a second case | A save to the top group now waits before it writes anything, since its attributes are in that file. The old demand is kept for a subgroup, and the top group must have written nothing |
 | `test_blind_steps.py` compares every allowed program to the last bit, with its groups in order | It allowed rounding and any order after a sort. Fourteen programs that needed that are now in `REFUSED`, and most have an exact form in `ALLOWED` |
 | In `test_unknown_ends.py`, five groupings that must give the serial answer have `sort=True`, and `test_every_row_can_be_written` joins its partitions first | Without that they must now raise after a sort, which `test_a_doubt_shows_in_no_file_sum_or_order_of_groups` demands of sorts as it did of cuts |
+
+## Drains, and races in tests (0.5.0)
+
+| Change | Verdict |
+|---|---|
+| `test_splits_go_to_disk_only_as_memory_fills_and_work_goes_on_if_they_cannot` freezes its worker while it puts a file in the spill folder's place. The worker once made the folder again between the two steps, which failed the set-up | The same assertions |

@@ -122,9 +122,11 @@ def test_huge_parts_that_fit_one_at_a_time_are_not_refused_together(rig):
 def test_splits_go_to_disk_only_as_memory_fills_and_work_goes_on_if_they_cannot(rig):
     rig.start(0, AMPLE, NO_SPARES)
     folder = rig.folder / "disk"
-    rig.add_worker(f"--spill-dir={folder}/spill")
+    worker = rig.add_worker(f"--spill-dir={folder}/spill")
+    worker.freeze()  # or it may make the folder again meanwhile
     shutil.rmtree(folder, ignore_errors=True)
     folder.touch()
+    worker.thaw()
     work = Exchange([[100_000] * 40] * 25)  # a tenth of the limit
     assert rig.client.get(work.graph, work.outputs) == work.expected()
     assert "Cannot spill" not in rig.messages()
