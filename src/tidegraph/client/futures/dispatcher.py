@@ -156,7 +156,7 @@ class Dispatcher:
 
     # For any thread.
 
-    @module_images.one_image()
+    @module_images.with_one_image
     def start(
         self,
         client: object,

@@ -5,7 +5,7 @@ modules' first parts come first, and so on, since unpickling a value may run any
 A part is pickled again only once it has changed.
 """
 
-import contextlib
+import functools
 import itertools
 import marshal
 import pickle
@@ -14,9 +14,9 @@ import sys
 import threading
 import types
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextvars import ContextVar
-from typing import Any, Final, NamedTuple
+from typing import Any, Final, NamedTuple, ParamSpec, TypeVar
 
 from cloudpickle import cloudpickle
 from msgspec.structs import replace
@@ -59,6 +59,9 @@ _ATOMS, _DEFINITIONS, _VALUES = _PHASES = range(3)
 _ORDERS: Final = 3  # a fourth part, that few modules have: see ``set_orders``
 _BUNDLE_BYTES: Final = 4 * image_parts.LARGE  # of small pieces, that go together
 _MOST_BLOBS: Final = 4000
+
+_P = ParamSpec("_P")
+_R = TypeVar("_R")
 
 
 def _phase_of(value: Any) -> int:
@@ -470,15 +473,19 @@ own_definitions.is_own = imports.is_imaged
 _taken: Final = ContextVar[list[_Taken] | None]("taken", default=None)  # one at most
 
 
-@contextlib.contextmanager
-def one_image() -> Iterator[None]:
+def with_one_image(submit: Callable[_P, _R]) -> Callable[_P, _R]:
     """For a submission, whose calls may refer to what that holds. It is taken when it is needed."""
-    taken, place = _taken.set([]), own_definitions.place_in_image.set(_place_in_image)
-    try:
-        yield
-    finally:
-        own_definitions.place_in_image.reset(place)
-        _taken.reset(taken)
+
+    @functools.wraps(submit)
+    def submitting(*arguments: _P.args, **keywords: _P.kwargs) -> _R:
+        taken, place = _taken.set([]), own_definitions.place_in_image.set(_place_in_image)
+        try:
+            return submit(*arguments, **keywords)
+        finally:
+            own_definitions.place_in_image.reset(place)
+            _taken.reset(taken)
+
+    return submitting
 
 
 def _take() -> _Taken:

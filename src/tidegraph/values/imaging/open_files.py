@@ -56,12 +56,13 @@ def _first_seen(path: str, inode: int) -> _File:
 
 def _of_file(path: str, make: Any, arguments: tuple[Any, ...], *rest: Any) -> Any:
     """A reduction that opens the file which now has this name, and no later one."""
-    return unless_replaced, (tuple(_first_seen(path, os.stat(path).st_ino)), make, arguments), *rest
+    seen = _first_seen(path, os.stat(path).st_ino)[1:]
+    return unless_replaced, (path, seen, make, arguments), *rest
 
 
-def unless_replaced(described: Any, make: Any, arguments: tuple[Any, ...]) -> Any:
+def unless_replaced(path: str, seen: Any, make: Any, arguments: tuple[Any, ...]) -> Any:
     """A worker may have its own copy, which is older or has kept the original's time."""
-    status = os.stat((file := _File(*described)).path)
+    file, status = _File(path, *seen), os.stat(path)
     is_alike = (status.st_size, status.st_mtime_ns) == (file.size, file.written)
     if status.st_ino != file.inode and status.st_ctime_ns > file.seen and not is_alike:
         raise OSError(f"{file.path} has been replaced since the script opened it")
