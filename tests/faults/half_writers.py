@@ -12,6 +12,7 @@ import pytest
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import keep_files
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 # Each writer stores two ones, and calls ``midway`` between them.
 
@@ -125,16 +126,17 @@ def crash(tmp_path_factory):
 
 
 @pytest.fixture
-def in_place(tmp_path_factory):
-    """Gives a task that first updates an old file, so that no lost run of it can be undone."""
-    (path := tmp_path_factory.mktemp("old") / "counter").write_text("0")
+def not_undone(tmp_path_factory):
+    """Gives a task that first makes a file which somebody else adds to, so it is never undone."""
+    path = tmp_path_factory.mktemp("shared") / "notes"
 
-    def first_updating(task, *arguments):
-        with path.open("r+") as file:
-            file.write(str(os.getpid()))
+    def first_sharing(task, *arguments):
+        path.write_text("own")
+        with unrecorded(), path.open("a") as file:
+            file.write(" theirs")
         return task(*arguments)
 
-    return first_updating
+    return first_sharing
 
 
 def once_raising(marker):

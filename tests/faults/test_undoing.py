@@ -33,7 +33,7 @@ from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError, at_most_once, keep_files
 from tidegraph.runtime.executor.files.recording import unrecorded
 
-crash, in_place = half_writers.crash, half_writers.in_place
+crash, not_undone = half_writers.crash, half_writers.not_undone
 
 
 @pytest.fixture(scope="module")
@@ -290,7 +290,8 @@ def test_skipping_by_a_database_is_right_only_if_the_files_are_kept(client, tmp_
     sqlite3.connect(tmp_path / "base").execute("create table done (day)").connection.close()
     error = client.submit(days).exception(PATIENCE)
     assert error is None if keeps else is_named(tmp_path / "a", error)
-    assert values(text, tmp_path / "a") == values(text, tmp_path / "b") == [1, 1]
+    assert values(text, tmp_path / "a") == [1, 1]
+    assert values(text, tmp_path / "b") == [1, 1] if keeps else not (tmp_path / "b").exists()
 
 
 @pytest.mark.parametrize("is_cached", [False, True])
@@ -310,7 +311,7 @@ def test_a_databases_journal_stays_so_that_it_can_roll_back(cluster, tmp_path, c
         base.executemany("insert into t values (1, ?)", [["x" * 200]] * 500)
     with Client(cluster) as client:
         assert client.submit(scale, 0).result(PATIENCE) == [(1,)]
-        assert client.submit(scale, 10).result(PATIENCE) == [(10,)]
+        assert client.submit(scale, 10, retries=1).result(PATIENCE) == [(10,)]
 
 
 def test_what_another_commits_to_a_log_that_a_reader_made_stays(client, tmp_path, pause):
@@ -326,7 +327,7 @@ def test_what_another_commits_to_a_log_that_a_reader_made_stays(client, tmp_path
 
     path = tmp_path / "base"
     execute("pragma journal_mode = wal; create table t (n)")
-    future = client.submit(count, pause)
+    future = client.submit(count, pause, retries=1)
     with pause.meanwhile():
         execute("insert into t values (1)")
     assert future.result(PATIENCE) == count(bool) == 1
@@ -348,7 +349,7 @@ def test_skipping_an_old_file_by_a_date_or_a_mode_is_an_error(client, tmp_path, 
 
 @pytest.mark.parametrize("take", [Path.unlink, lambda path: path.rename(f"{path}.done")])
 def test_an_archive_may_not_be_made_again_without_its_inputs(
-    client, tmp_path, crash, in_place, take
+    client, tmp_path, crash, not_undone, take
 ):
     def archive():
         inputs = sorted(tmp_path.glob("*.in"))
@@ -358,14 +359,14 @@ def test_an_archive_may_not_be_made_again_without_its_inputs(
 
     for name in "ab":
         (tmp_path / f"{name}.in").write_text(name)
-    with pytest.raises(TaskError, match=f"did without {tmp_path}/a.in, so"):
-        client.submit(in_place, archive).result(PATIENCE)
+    with pytest.raises(TaskError, match=f"UnrepeatableRun: {tmp_path}/a.in"):
+        client.submit(not_undone, archive).result(PATIENCE)
     if take is Path.unlink:
         client.recover_aside(latest_aside(client, tmp_path).id, tmp_path / "back")
         assert tree(Path(f"{tmp_path}/back{tmp_path}")) == {"a.in": b"a"}
 
 
-def test_nor_may_one_that_was_still_open_as_they_were_removed(client, tmp_path, crash, in_place):
+def test_nor_may_one_that_was_still_open_as_they_were_removed(client, tmp_path, crash, not_undone):
     def archive():
         with open(tmp_path / "all", "w") as out:
             for path in sorted(tmp_path.glob("*.in")):
@@ -373,14 +374,14 @@ def test_nor_may_one_that_was_still_open_as_they_were_removed(client, tmp_path, 
 
     for name in "ab":
         (tmp_path / f"{name}.in").write_text(name)
-    with pytest.raises(TaskError, match=f"did without {tmp_path}/a.in, so"):
-        client.submit(in_place, archive).result(PATIENCE)
+    with pytest.raises(TaskError, match=f"UnrepeatableRun: {tmp_path}/a.in"):
+        client.submit(not_undone, archive).result(PATIENCE)
     client.recover_aside(latest_aside(client, tmp_path).id, tmp_path / "back")
     assert tree(Path(f"{tmp_path}/back{tmp_path}"))["a.in"] == b"a"
 
 
 @pytest.mark.parametrize("make", [Path.mkdir, Path.touch, lambda path: path.symlink_to("/")])
-def test_nor_may_inputs_that_have_no_contents_be_missed(client, tmp_path, crash, in_place, make):
+def test_nor_may_inputs_that_have_no_contents_be_missed(client, tmp_path, crash, not_undone, make):
     def take():
         inputs = sorted(tmp_path.glob("*.in"))
         for path in inputs:
@@ -388,17 +389,17 @@ def test_nor_may_inputs_that_have_no_contents_be_missed(client, tmp_path, crash,
         return inputs
 
     make(tmp_path / "a.in"), make(tmp_path / "b.in")
-    with pytest.raises(TaskError, match=f"did without {tmp_path}/a.in, so"):
-        client.submit(in_place, take).result(PATIENCE)
+    with pytest.raises(TaskError, match=f"UnrepeatableRun: {tmp_path}/a.in"):
+        client.submit(not_undone, take).result(PATIENCE)
 
 
-def test_a_folder_that_the_run_had_made_is_no_input(client, tmp_path, crash, in_place):
+def test_a_folder_that_the_run_had_made_is_no_input(client, tmp_path, crash, not_undone):
     def deliver():
         Path(tempfile.mkdtemp(dir=tmp_path)).rename(tmp_path / "draft")
         shutil.rmtree(tmp_path / "out", ignore_errors=True)
         (tmp_path / "draft").rename(tmp_path / "out"), crash()
 
-    client.submit(in_place, deliver).result(PATIENCE)
+    client.submit(not_undone, deliver).result(PATIENCE)
     assert os.listdir(tmp_path) == ["out"]
 
 
@@ -453,7 +454,7 @@ def test_a_temporary_file_does_not_excuse_a_skipped_one(client, tmp_path, crash)
         client.submit(days).result(PATIENCE)
 
 
-def test_a_rerun_that_hears_nothing_from_outside_owes_nothing(client, tmp_path):
+def test_a_rerun_owes_its_files_though_it_hears_nothing_from_outside(client, tmp_path):
     def parts():
         text(out / uuid.uuid4().hex, bool)
         if not (tmp_path / "tried").exists():
@@ -462,8 +463,9 @@ def test_a_rerun_that_hears_nothing_from_outside_owes_nothing(client, tmp_path):
             raise ValueError
 
     (out := tmp_path / "out").mkdir()
-    client.submit(parts, retries=1).result(PATIENCE)
-    assert [*tree(out).values()] == [b"1\n1\n"]
+    with pytest.raises(TaskError, match=f"{out}/report of the error.* may be missing"):
+        client.submit(parts, retries=1).result(PATIENCE)
+    assert tree(out)["report of the error"] == b"1\n1\n"
 
 
 def test_but_a_listing_that_shows_a_log_is_such_news(client, tmp_path):
@@ -554,12 +556,14 @@ def test_files_that_a_later_job_has_seen_stay(client, tmp_path, pause, count):
 
 @pytest.mark.parametrize("is_undone", [False, True])
 @pytest.mark.parametrize("is_shared", [False, True])
-def test_an_empty_mark_is_not_half_written(client, tmp_path, pause, in_place, is_shared, is_undone):
+def test_an_empty_mark_is_not_half_written(
+    client, tmp_path, pause, not_undone, is_shared, is_undone
+):
     def begin():
         (tmp_path / "begun").touch()
         unless_there(text, tmp_path / "day", pause)
 
-    future = client.submit(begin) if is_undone else client.submit(in_place, begin)
+    future = client.submit(begin) if is_undone else client.submit(not_undone, begin)
     with pause.meanwhile():
         time.sleep(0.05)  # for the file system's clock
         if is_shared:

@@ -42,6 +42,7 @@ from tidegraph.values import (
     definitions,
     frames,
     generic_models,
+    lossy_pickles,
     makers,
     moved,
     nans,
@@ -162,6 +163,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.from_pandas.append(obj)
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
+            return reduced
+        if (reduced := lossy_pickles.reduce(obj)) is not NotImplemented:
             return reduced
         if streams.is_bare(obj):
             self.bits[id(getattr(obj, "_seed_seq", None))] = False
