@@ -5,7 +5,7 @@ Her next task, 3 s later, reads Ada's detached result there, and `status` shows 
 every protected path but these.
 
 --mirror does it with --state-mirror, which her task can also write to. --control makes the mount before the worker
-starts. Needs root and `unshare`.
+starts. --at-once submits her task as soon as the mount is made. Needs root and `unshare`.
 """
 
 import os
@@ -54,7 +54,8 @@ def shows_bug():
                     raise HarnessError("tasks are not confined here")
                 if not CONTROL:
                     mount()
-                time.sleep(3)
+                if "--at-once" not in sys.argv:
+                    time.sleep(3)
                 found = client.submit(look, str(second)).result(60)
             say("eve opened to write:", list(found), "with ada's result:", any(secret in x for x in found.values()))
             say("gaps in status:", gaps := cluster.status()["scheduler"]["unconfined"])
