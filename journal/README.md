@@ -56,6 +56,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## Analysts' code in tasks
 
 - [An analyst's modules as an image](modules-as-an-image.md)
+- [One copy of a module](one-copy-of-a-module.md)
 - [Modules as the script has them](modules-as-the-script-has-them.md)
 - [What a module does to a library](set-ups.md)
 - [Blobs by their digests](stored-blobs.md)
@@ -72,6 +73,7 @@ N for needless failures, and K for what had been written down as a limit.
 
 - [Let the kernel say what a run wrote](kernel-records-what-a-run-wrote.md)
 - [Undo a lost run for its rerun alone](undoing-behind-a-veil.md)
+- [When a task that wrote files may run again](when-a-writer-runs-again.md)
 - [Files that a lost run had begun](begun-files.md)
 - [Unknown code is presumed to have side effects](unknown-code-has-effects.md)
 - [Letting runs finish](letting-runs-finish.md)
@@ -83,6 +85,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [One writer for each file](single-files.md)
 - [Two graphs, one target](two-writers.md)
 - [Turns at writing](turns.md)
+- [A write ends with its call, and a call has one turn](a-write-ends-with-its-call.md)
 - [One lasting folder for fences](one-lasting-folder.md)
 - [Appends to Zarr that do not finish](unfinished-appends.md)
 - [Silent writers, and the holes in S3's fence](silent-writers.md)

@@ -5,6 +5,7 @@ A module travels as it is, and libraries' settings do too, but the rest of their
 Neither chooses anything that a task sees.
 """
 
+import abc
 import ast
 import contextlib
 import enum
@@ -45,6 +46,7 @@ SCRIPT_ONLY: Final = "# tidegraph: script only"
 _CARRIED: Final = re.compile(  # or else of no concern to a task
     r"(os\.(environb?|register_at_fork)|sys|warnings|logging|atexit|signal|gc|faulthandler|tracemalloc|resource|numba"
     r"|select|selectors|cloudpickle\.[\w.]*register_pickle_by_value"
+    r"|loguru\.logger\.(trace|debug|info|success|warning|error|critical|exception|log)"
     r"|dotenv|colorama|coloredlogs|decimal\.[gs]etcontext|pandas\.options|dask\.(config|diagnostics)"
     r"|csv\.field_size_limit|socket\.setdefaulttimeout|urllib3\.disable_warnings|tidegraph"
     r"|pint\.set_application_registry|(pandas|xarray)\.[\w.]*register_\w+(accessor|converters))\b"
@@ -325,7 +327,20 @@ def _is_accessor(variable: Path) -> bool:
 
 def _is_excused(touch: Touch) -> bool:
     lines = touch.scope.source.text.split("\n")[touch.node.lineno - 1 : touch.node.end_lineno]
-    return any(SCRIPT_ONLY in x for x in lines)
+    return any(SCRIPT_ONLY in x for x in lines) or _registers_own_class(touch)
+
+
+def _registers_own_class(touch: Touch) -> bool:
+    """With an abstract class such as ``Mapping``, which the image does again."""
+    if touch.path[-1] != "register" or not isinstance(at(touch.path[:-1]), abc.ABCMeta):
+        return False
+    if at(touch.path) is not abc.ABCMeta.register:
+        return False
+    module = touch.scope.source.module
+    match touch.node:
+        case ast.Call(args=[ast.Name(name)]):
+            return getattr(vars(module).get(name), "__module__", "") == module.__name__
+    return not isinstance(touch.node, ast.Call)  # so it is a decorator
 
 
 def _is_carried(path: Path) -> bool:
