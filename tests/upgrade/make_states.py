@@ -57,9 +57,12 @@ CASES = {
     "writing-5": ("f2495060", []),
     "survey-5": ("f2495060", []),
     "register-5": ("f2495060", []),
+    "specimens-4": ("2cd11efb", []),
+    "specimens-5": ("f2495060", []),
 }
 LATER = "2cd11efb", "f2495060"  # the releases that are tried with every Python and every script
-SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py", "surveyor.py", "registrar.py"
+ALONE = {"survey": "surveyor.py", "register": "registrar.py", "specimens": "specimens.py"}
+SCRIPTS = "publisher.py", "modeller.py", "sentinel_script.py", *ALONE.values()
 PYTHON = "{}.{}".format(*sys.version_info)
 
 
@@ -188,7 +191,7 @@ def write_state(case: str) -> None:
             subprocess.run([sys.executable, HERE / SCRIPTS[2], "ada.json"], check=True)
         elif kind == "midway":
             jobs = _stop_midway(worker)
-        elif script := {"survey": "surveyor.py", "register": "registrar.py"}.get(kind):
+        elif script := ALONE.get(kind):
             subprocess.run([sys.executable, HERE / script], check=True)
         elif kind == "writing":
             jobs = _leave_writers()

@@ -103,7 +103,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     globals: bytes = b""  # from ``values.roll_calls``
     logs: Logs = Logs()
     own: Own | None = None
-    steady: bool = False  # unless an earlier release sent it: see ``executor.old_fingerprints``
+    steady: bool = False  # unless 0.2.0 sent it
     states: tuple[ModuleState, ...] = ()  # only from an earlier release
     variables: tuple[
         bytes, ...
@@ -113,6 +113,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     mounts: tuple[tuple[str, str], ...] = ()  # the client's, if they are compared: ``views``
     disks: tuple[Disk, ...] = ()  # likewise
     shipped_from: tuple[bytes, ...] = ()  # the folders that ``beside`` is of
+    release: str = ""  # that sent it, from 0.5.0: see ``executor.old_fingerprints``
 
 
 def survey() -> dict[str, str]:

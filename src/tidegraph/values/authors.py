@@ -22,6 +22,11 @@ SCRIPT: Final = "__main__", "__mp_main__"
 """Its names. It has the second in a child that ``multiprocessing`` has spawned."""
 
 
+def short_path(file: str) -> str:
+    """A library's file, from the folder in which it is installed."""
+    return min(map(file.removeprefix, _INSTALLED), key=len)
+
+
 def script_globals() -> dict[str, Any]:
     """Such a child's module has only a copy of those that its functions use."""
     named = vars(sys.modules["__main__"])

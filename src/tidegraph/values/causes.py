@@ -2,22 +2,30 @@
 
 Any library's exception can be a cause, and many cannot be pickled or loaded. So each is encoded
 apart, and one that does not arrive costs only itself.
+
+Python's and libraries' exceptions take their tracebacks along, by tblib's reducer. Importing parts
+of Dask registers that for every class that exists by then. Such a registration counts for nothing
+here, or a result's fingerprint would depend on what its executor had done before.
 """
 
 import contextlib
 import copyreg
+import json
 import sys
 import traceback
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any, Final
 
-from tidegraph.values import authors
+from tidegraph.values import authors, earlier_forms
 
 _MOST_BYTES: Final = 1 << 20
+_IMMUTABLE_TYPE: Final = 1 << 8
+_BY_HISTORY: Final = "until 0.5.0, an exception went by tblib's reducer if that was registered"
 
 _outer: Final[ContextVar[tuple[int, ...]]] = ContextVar("outer", default=())
+_is_failure: Final = ContextVar("is_failure", default=False)
 
 
 class UnsentCause(Exception):
@@ -37,15 +45,53 @@ class UnsentCause(Exception):
             raise RuntimeError(f"the cause of this exception could not be sent with it: {self}")
 
 
+@contextlib.contextmanager
+def of_a_failure() -> Iterator[None]:
+    """Meanwhile every exception has its whole traceback."""
+    token = _is_failure.set(True)
+    try:
+        yield
+    finally:
+        _is_failure.reset(token)
+
+
+def reducer_of(kind: type) -> Any:
+    """In place of ``copyreg.dispatch_table.get``."""
+    registered = copyreg.dispatch_table.get(kind)
+    if not issubclass(kind, BaseException) or (registered and not is_tblibs(registered)):
+        return registered
+    is_traced = not _is_analysts(kind)
+    if earlier_forms.is_undone(_BY_HISTORY):
+        is_traced ^= earlier_forms.is_undone(kind)
+    if not (is_traced or _is_failure.get()):
+        return None
+    from tblib import pickling_support
+
+    return pickling_support.pickle_exception
+
+
+def _is_analysts(kind: type) -> bool:
+    return not kind.__flags__ & _IMMUTABLE_TYPE and authors.is_analysts(kind)
+
+
+def is_tblibs(reducer: Any) -> bool:
+    return str(getattr(reducer, "__module__", "")).startswith("tblib")
+
+
 def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
     """Amend a reduction, which may be ``NotImplemented``."""
-    if reduced is NotImplemented and (reduce := copyreg.dispatch_table.get(type(error))):
-        is_tblibs = str(getattr(reduce, "__module__", "")).startswith("tblib")
-        return _with_fields(error, reduce(error)) if is_tblibs else reduced  # with its causes
     cause, context = error.__cause__, error.__context__
-    if (cause is None and context is None) or id(error) in _outer.get():
-        return reduced
-    if type(reduced := error.__reduce_ex__(5) if reduced is NotImplemented else reduced) is str:
+    if reduced is NotImplemented and (reduce := reducer_of(type(error))):
+        if not is_tblibs(reduce):
+            return reduced
+        is_whole = _is_failure.get() or earlier_forms.is_undone(_BY_HISTORY)
+        reduced = _with_fields(error, _traced(error, _without_empty_state(reduce(error)), is_whole))
+        if is_whole:
+            return reduced
+    elif reduced is NotImplemented:
+        reduced = error.__reduce_ex__(5)
+        reduced = reduced if _is_analysts(type(error)) else _without_empty_state(reduced)
+    if (cause is None and context is None) or id(error) in _outer.get() or type(reduced) is str:
         return reduced
     token = _outer.set((*_outer.get(), id(error)))
     try:
@@ -54,6 +100,55 @@ def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
         _outer.reset(token)
     make, arguments, *rest = reduced
     return _linked, (decode, packed, error.__suppress_context__, make, *arguments), *rest
+
+
+def _without_empty_state(reduced: Any) -> Any:
+    """An exception has no ``__dict__`` until something looks at it, as tblib does."""
+    is_empty = reduced[2:] == ({},)
+    return reduced[:2] if is_empty and not earlier_forms.is_undone("0.4.0 sent that") else reduced
+
+
+def _traced(error: BaseException, reduced: Any, is_whole: bool) -> Any:
+    """Unless it is to be whole, without its causes."""
+
+    def amended(part: Any) -> Any:
+        if type(part) is types.TracebackType:
+            return _Traceback(part, is_whole)
+        is_link = part is error.__cause__ or part is error.__context__
+        return None if is_link and not is_whole else part
+
+    make, arguments, *rest = reduced
+    return make, tuple(map(amended, arguments)), *rest
+
+
+class _Traceback:
+    """Pickles as one. A value's says neither where libraries are, nor which hooks were on."""
+
+    def __init__(self, first: types.TracebackType, is_whole: bool) -> None:
+        self._first, self._is_whole = first, is_whole
+
+    def __reduce__(self) -> Any:
+        from tblib import pickling_support
+
+        if self._is_whole:
+            return pickling_support.pickle_traceback(self._first)
+        entries = [
+            (authors.short_path(frame.f_code.co_filename), frame.f_code.co_name, line or 0)
+            for frame, line in traceback.walk_tb(self._first)
+            if not str(frame.f_globals.get("__name__")).startswith("tidegraph.")
+        ]
+        return _traceback, (json.dumps(entries),)
+
+
+def _traceback(entries: str) -> Any:
+    from tblib import Traceback
+
+    first = None
+    for file, name, line in reversed(json.loads(entries)):
+        code = {"co_filename": file, "co_name": name}
+        frame = {"f_globals": {}, "f_code": code, "f_lineno": line}
+        first = {"tb_frame": frame, "tb_lineno": line, "tb_next": first}
+    return first and Traceback.from_dict(first).as_traceback()
 
 
 def _with_fields(error: BaseException, reduced: Any) -> Any:

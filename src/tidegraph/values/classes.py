@@ -20,6 +20,7 @@ from typing import Any, Final
 from cloudpickle import cloudpickle
 
 from tidegraph.values import authors, earlier_runs, lineage, makers, sentinels, subclass_lists
+from tidegraph.values.earlier_forms import is_undone
 from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
@@ -27,10 +28,12 @@ _PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
 _TIMES: Final = (datetime.date, datetime.datetime, datetime.time, datetime.timedelta)
 _EVERY_MEMBERS: Final = ("_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_")
 _MADE_WITH_THE_CLASS: Final = ("__module__", "__doc__", "__slots__", "__slotnames__", "__dict__")
+_FIRST_LINE: Final = "__firstlineno__"
 _ATOMS: Final = (int, float, bool, str, bytes, type(None))
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
+_first_names: Final = weakref.WeakKeyDictionary[type, tuple[str, ...]]()  # as it first arrived
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 
 
@@ -131,7 +134,9 @@ def _as_written(kind: type, sent: dict[str, Any]) -> dict[str, Any]:
     own = vars(kind).copy()
     kept = {name: value for name, value in own.items() if name in sent or _is_needed(kind, name)}
     # Python 3.13 drops this one whenever ``__module__`` is set, so a second arrival would move it.
-    names = sorted(kept := kept | sent, key="__firstlineno__".__eq__)
+    names = sorted(kept := kept | sent, key=_FIRST_LINE.__eq__)
+    if _FIRST_LINE in kept and is_undone("0.3.0 left that where it first was"):
+        names = [name for name in (*_first_names.get(kind, ()), *kept) if name in kept]
     return {"".join(name): kept[name] for name in names}
 
 
@@ -338,6 +343,7 @@ def _define(kind: type, definition: tuple[Any, ...]) -> None:
         _current.add(kind)
     if redefine or kind not in _defined or _may_be_stale(kind):
         set_state(kind, state)
+        _first_names.setdefault(kind, tuple(vars(kind)))
         _defined.add(kind)
         if kind in lineage.copies:
             subclass_lists.of_copies[kind] = subclasses

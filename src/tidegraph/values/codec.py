@@ -36,6 +36,7 @@ import cloudpickle
 
 from tidegraph.values import (
     arrays,
+    attribute_names,
     causes,
     classes,
     compiled,
@@ -121,6 +122,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.skips_pandas = False  # in a pass that only looks for other arrays
 
     def reducer_override(self, obj: Any) -> Any:
+        return attribute_names.steadied(obj, self._reduction_of(obj), self.dispatch_table)
+
+    def _reduction_of(self, obj: Any) -> Any:
         if obj is os.environ or obj is os.environb:  # a copy would hold all of the user's keys
             return getattr, (os, "environ" if obj is os.environ else "environb")
         if self.stops_at_classes and classes.may_need_definition(obj):

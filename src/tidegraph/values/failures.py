@@ -9,6 +9,7 @@ from typing import Any, Final
 import msgspec
 
 from tidegraph.errors import TaskError, _attributes, _blank, task_error
+from tidegraph.values import causes
 from tidegraph.values.codec import decode, encode
 
 _MAX_TEXT: Final = 1 << 15
@@ -56,10 +57,7 @@ def encode_failure(
     text, pickled = summary, b""
     with contextlib.suppress(Exception):
         text = "".join(traceback.format_exception(error))
-    with contextlib.suppress(Exception):
-        from tblib import pickling_support
-
-        pickling_support.install(error)
+    with contextlib.suppress(Exception), causes.of_a_failure():
         pickled = bytes(encode(error))
     if len(pickled) > _MAX_PICKLE:
         pickled = b""

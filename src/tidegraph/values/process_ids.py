@@ -8,6 +8,8 @@ import pkgutil
 import sys
 from typing import Any, Final
 
+from tidegraph.values.earlier_forms import is_undone
+
 _LOCKS: Final = "xarray.backends.locks"
 _GLOBAL_LOCKS: Final = ("HDF5_LOCK", "NETCDFC_LOCK")
 _NODE_WORDS: Final = 9  # of SciPy's ``ckdtreenode``
@@ -48,6 +50,8 @@ def _reduce_file_manager(manager: Any) -> Any:
     """Its id keeps it from using a handle that was opened before the file changed. So does ours."""
     make, arguments, state, *rest = manager.__reduce_ex__(5)
     if manager._mode != "r" or type(state) is not tuple:
+        return NotImplemented
+    if state[-1] is not manager._manager_id and is_undone("0.3.0 looked for the id only there"):
         return NotImplemented
     try:
         state = with_version(manager, state, os.fspath(manager._args[0]))

@@ -20,7 +20,7 @@ from typing import Any, Final
 
 import cloudpickle
 
-from tidegraph.values import refilling
+from tidegraph.values import causes, refilling
 from tidegraph.values.arrays import is_writeable
 from tidegraph.values.authors import is_analysts
 
@@ -237,7 +237,7 @@ def _reduce_slots(obj: Any, trial: Trial) -> Any:
 def _reduce_forgetful(obj: Any, native: Any, trial: Trial) -> Any:
     """With what the pickle of its base leaves out."""
     kind = type(obj)
-    if not kind.__dictoffset__ or not is_analysts(kind) or kind in copyreg.dispatch_table:
+    if not kind.__dictoffset__ or not is_analysts(kind) or causes.reducer_of(kind):
         return NotImplemented
     written = _written(kind)
     if not all(_HOOKS.isdisjoint(vars(x)) for x in written):
@@ -333,9 +333,8 @@ def would_repeat(kind: type, methods: tuple[str, ...], *, despite_tblib: bool = 
 
 
 def _is_untold(kind: type, written: list[type], despite_tblib: bool = False) -> bool:
-    """Importing parts of Dask gives every class of exception to tblib, for their tracebacks."""
-    reducer = copyreg.dispatch_table.get(kind)
-    is_free = reducer is None or (despite_tblib and "tblib" in getattr(reducer, "__module__", ""))
+    reducer = causes.reducer_of(kind)
+    is_free = reducer is None or (despite_tblib and causes.is_tblibs(reducer))
     return is_free and all(_HOOKS.isdisjoint(vars(x)) for x in written)
 
 

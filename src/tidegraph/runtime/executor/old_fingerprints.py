@@ -1,33 +1,37 @@
 """Recognise a value by a fingerprint that an earlier release stored for it.
 
-That release handed containers to their readers as they were, so its fingerprint of a result may be
-of a pickle in which equal strings are one object. A result is reported under the stored fingerprint
-if that is the digest of such a twin, which no other value can be.
+A result is reported under the stored fingerprint if that is the digest of one of its
+``earlier_forms``, which no other value can have. 0.2.0 also handed containers to their readers as
+they were, so its fingerprint may be of a twin in which equal strings are one object.
 """
 
 import sys
 from collections.abc import Callable
 from typing import Any, Final
 
-from tidegraph.values import encode, fingerprint
+from tidegraph.values import arrays, encode, fingerprint
+from tidegraph.values.codec import ATOMS
+from tidegraph.values.earlier_forms import any_matches, is_undone
 from tidegraph.values.origins import OriginOf
 
 _CONTAINERS: Final = (dict, list, tuple)
-_MERGED: Final = (str.isidentifier, bool)  # as any code shares its constants, or as one function
 
 
 def as_stored(result: Any, mark: int, stored: Callable[[], int], origin_of: OriginOf) -> int:
     """``mark`` is the result's own. The scheduler sets the lowest bit of the ``stored`` one."""
-    if type(result) not in _CONTAINERS or (wanted := stored()) in (0, 1, mark | 1):
+    if type(result) in ATOMS or arrays.is_plain(result) or (wanted := stored()) in (0, 1, mark | 1):
         return mark
-    for is_merged in _MERGED:
+
+    def matches() -> bool:
         try:
-            twin = _twin(result, is_merged, {})
-        except RecursionError:
-            break
-        if fingerprint(twin, encode(twin, origin_of)) | 1 == wanted:
-            return wanted
-    return mark
+            twin = result
+            if type(result) in _CONTAINERS and is_undone("0.2.0 let code share its constants"):
+                twin = _twin(result, bool if is_undone("or any string") else str.isidentifier, {})
+            return fingerprint(twin, encode(twin, origin_of)) | 1 == wanted
+        except Exception:  # so that release cannot have encoded it in this way
+            return False
+
+    return wanted if any_matches(matches) else mark
 
 
 def _twin(part: Any, is_merged: Callable[[str], bool], twins: dict[int, Any]) -> Any:

@@ -26,7 +26,7 @@ from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.executor.libraries import THREAD_LIMITS
 from tidegraph.runtime.executor.messages import MARK, Descriptors, Ready, Start, pack
 from tidegraph.usercode.environment import Own, installed_versions
-from tidegraph.usercode.imports import found_after
+from tidegraph.usercode.imports import PLUGIN, found_after
 
 _MAIN: Final = "tidegraph.runtime.executor.main"
 _WORKERS_OWN: Final = "PYTHONPATH", "PYTHONHOME", "VIRTUAL_ENV", "CONDA_PREFIX"
@@ -126,7 +126,7 @@ class Imports:
         (prefix, expected), installed = own, installed_versions()
         for name in (installed.keys() | expected.keys()) & sys.modules.keys():
             version = self._versions.setdefault(name, installed.get(name))
-            if version != expected.get(name) and name != "tidegraph":
+            if version != expected.get(name) and name not in ("tidegraph", PLUGIN):
                 raise UnusableEnvironment(
                     f"{prefix} had {name} {expected.get(name, 'missing')} for this job, but has "
                     f"{version or 'none'} on {os.uname().nodename}. If it has been changed, submit "

@@ -1,0 +1,33 @@
+"""A value of each kind has the fingerprint that earlier releases stored, or is known by it.
+
+If a change to the encoding breaks this, keep the old way behind ``earlier_forms.is_undone``.
+"""
+
+import pytest
+
+from tests.faults.rig import AMPLE
+from tests.upgrade import specimens
+from tests.upgrade.test_earlier_datasets import connect
+from tests.upgrade.test_earlier_states import for_this_python, restart_with_todays_libraries, unpack
+from tidegraph import GraphLost
+
+_WITH_PATHS = {"bare named tuple", "library's error after failures"}
+"""Their stored fingerprints are of the path of the Python that made them."""
+
+
+@pytest.mark.parametrize("case", for_this_python("specimens-4", "specimens-5"))
+def test_each_is_made_again(rig, case):
+    unpack(case, rig.folder)
+    rig.start(0, AMPLE)
+    restart_with_todays_libraries(rig)
+    rig.add_worker()
+    ada, lost = connect(rig, "ada", {"ada": 2}), []
+    assert (
+        len(names := ada.list_datasets()) == len(specimens.MAKERS) + 2 * len(specimens.ERRORS) + 3
+    )
+    for name in names:
+        try:
+            assert len(ada.get_dataset(name).compute(scheduler=ada)[1]) == 5000
+        except GraphLost:
+            lost.append(name)
+    assert not set(lost) - _WITH_PATHS, ", ".join(lost)

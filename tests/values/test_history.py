@@ -1,0 +1,56 @@
+"""A value's encoding, and so its fingerprint, does not show what its process has done before."""
+
+import copyreg
+import json
+import pickle
+import traceback
+
+import pytest
+from tblib import pickling_support
+
+from tidegraph.values import decode, encode
+from tidegraph.values.failures import encode_failure
+
+
+class GapError(ValueError):
+    def __init__(self, year):
+        super().__init__(f"no data for {year}")
+
+
+def caught(source: str) -> Exception:
+    with pytest.raises(Exception) as raised:
+        exec(source)
+    return raised.value
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["float('n/a')", "json.loads('{')", "raise GapError(1990)", "raise KeyError from GapError(1)"],
+)
+def test_an_exceptions_does_not_depend_on_failures_or_on_dask(monkeypatch, source):
+    kind = type(caught(source))
+    monkeypatch.delitem(copyreg.dispatch_table, kind, raising=False)
+    before, registered = encode([caught(source)]), dict(copyreg.dispatch_table)
+    encode_failure(caught(source))
+    assert copyreg.dispatch_table == registered
+    monkeypatch.setitem(copyreg.dispatch_table, kind, pickling_support.pickle_exception)
+    assert encode([error := caught(source)]) == before == encode([error])
+    (copy,) = decode(before)
+    assert (repr(copy), repr(copy.__cause__)) == (repr(error), repr(error.__cause__))
+
+
+def test_its_traceback_does_not_say_where_a_library_is():
+    blob = encode(caught("json.loads('{')"))
+    assert json.__path__[0].encode() not in blob
+    assert traceback.extract_tb(decode(blob).__traceback__)[-1].filename == "json/decoder.py"
+
+
+def test_nor_does_it_matter_whether_a_classs_first_object_was_unpickled():
+    def blob(is_unpickled_first: bool) -> bytes:
+        globals()["Column"] = column = type("Column", (), {"__module__": __name__})
+        if is_unpickled_first:
+            vars(column()).update(pickle.loads(pickle.dumps({"kind_of": 0})))
+        (made := column()).kind_of = 1
+        return encode([made, {"kind_of": 2}])
+
+    assert blob(True) == blob(False)
