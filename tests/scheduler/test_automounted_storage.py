@@ -6,10 +6,11 @@ import pytest
 
 from tests.support.loops import on_loop
 from tidegraph.filesystem.mounts import Mount
-from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile, make_private_folder
 from tidegraph.net.auth.credentials import Credential
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.state import identities
+from tidegraph.runtime.scheduler.state.relocation import locate
 from tidegraph.runtime.scheduler.state.roll_call import RollCall
 
 
@@ -22,7 +23,9 @@ async def test_storage_is_looked_at_before_it_counts_as_away(tmp_path, monkeypat
         return lstat(path, *arguments, **options)
 
     async def called() -> RollCall:
-        await (roll := RollCall(config, cluster, has_run=False)).look()
+        make_private_folder(config.cluster_file)
+        found = await locate(config.cluster_file)
+        await (roll := RollCall(config, cluster, found, has_run=False)).look()
         return roll
 
     config = SchedulerConfig(

@@ -203,6 +203,11 @@ def issued_list(cluster_file: Path) -> Path:
     return private_folder(cluster_file) / "issued"
 
 
+def foreign_list(cluster_file: Path) -> Path:
+    """Those that a copy's original issued. They are hidden as well, but never changed."""
+    return private_folder(cluster_file) / "issued-elsewhere"
+
+
 def workers_file(cluster_file: Path) -> Path:
     """A worker's file that the scheduler keeps up to date, for ``up`` and for Slurm's jobs."""
     return private_folder(cluster_file) / "worker.json"

@@ -24,6 +24,7 @@ class SchedulerConfig:
     drain_space: int = 4 << 30  # of the state's disk: see ``SchedulerSettings.refuge``
     state_mirror: Path | None = None  # for a second copy of that, on other storage
     copies: Sequence[str] = ()  # set at the start: the real paths of mirrors and former states
+    originals: Sequence[str] = ()  # likewise: see ``state.relocation``
     client_wait: float = 3600.0  # seconds, for one that may be cut off or asleep
     shared: Sequence[str] = ()  # folders without which a worker takes no task
     compares_mounts: bool = False  # as in ``Welcome``

@@ -174,8 +174,11 @@ class Driver:
             config.checkpoint_dir,
             kept_in,
             mirror,
+            config.originals,
         )
-        self._refuge = Refuge(self.core, self.origin, cluster.seals.shelves, self.relay, kept_in)
+        self._refuge = Refuge(
+            self.core, self.origin, cluster.seals.shelves, self.relay, self._shelves.kept
+        )
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
@@ -273,7 +276,6 @@ class Driver:
         if self.stopped.done():
             self.stopped.result()
         self._shelves.remove_leftovers()
-        self._refuge.remove_leftovers()
         self._shelves.check_copies()
 
     async def _restore_graphs(self, recovered: Recovered) -> None:

@@ -19,6 +19,7 @@ from tidegraph.net.auth.clusterfile import (
     Certificates,
     ClusterFile,
     make_private_folder,
+    private_folder,
     real_name,
     workers_file,
     write_private,
@@ -39,8 +40,16 @@ from tidegraph.runtime.checkpoints.folders import Folders, make_root, root_of
 from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
-from tidegraph.runtime.scheduler.sessions.shelves import results_lacking, storage_in_use
-from tidegraph.runtime.scheduler.state import former, recovery, register, renewal, roster, stakes
+from tidegraph.runtime.scheduler.sessions.shelves import kept_lacking, storage_in_use
+from tidegraph.runtime.scheduler.state import (
+    former,
+    recovery,
+    register,
+    relocation,
+    renewal,
+    roster,
+    stakes,
+)
 from tidegraph.runtime.scheduler.state.files import About, filed_data
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -66,13 +75,15 @@ async def scheduler(
     """A scheduler on the running loop. It leaves signals and the heap alone."""
     async with contextlib.AsyncExitStack() as stack:
         previous, state_folder = await _take_over(config, stack)
-        sock = stack.enter_context(_listen(config, previous))
+        found = await relocation.locate(config.cluster_file)
+        sock = stack.enter_context(_listen(config, None if found.is_copy else previous))
         claimed = state_folder.latest() if state_folder else None
         cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)
         cluster = renewal.inherit(config.cluster_file, cluster, state_folder, is_new=not previous)
-        roll = RollCall(config, cluster, has_run=bool(previous and previous.epoch))
+        roll = RollCall(config, cluster, found, has_run=bool(previous and previous.epoch))
         cluster = await roll.look()
         roll.before_reading()
+        relocation.settle(config.cluster_file, found)
         claimed_at, recovered, mirror = time.monotonic(), None, roll.mirror()
         if state_folder is None:
             roll.before_starting_afresh()
@@ -103,19 +114,19 @@ async def scheduler(
         await roll.record(has_storage=folders is not None)
         owners = [graph.owner for graph in recovered.ledger.jobs()] if recovered else []
         prepare_list(config.cluster_file, owners)
-        if mirror.root is not None:
-            following = roster.follow(config.cluster_file, mirror.root)
-            stack.callback(asyncio.create_task(following).cancel)
         # The default mirror is hidden with the whole of the cluster's folder on storage.
         hidden = mirror.root and (mirror.root if config.state_mirror else mirror.root.parent)
         copies = await former.other_copies(config.cluster_file, config.state_dir, hidden)
-        config = replace(config, copies=copies)
+        config = replace(config, copies=copies, originals=sorted(roll.originals))
         config = _with_settings(config, shelves=bool(folders or state_folder))
         driver = Driver(config, cluster, sock, folders, state_folder, recovered, mirror)
         driver.checkpoint_error = problem
         stack.push_async_callback(asyncio.sleep, _FAREWELL_SECONDS)
         stack.callback(driver.close)
         await driver.start(recovered, claimed_at, roll.given_up_roots())
+        for keeper in _roster_keepers(config.cluster_file, state_folder, mirror):
+            following = roster.follow(config.cluster_file, keeper)
+            stack.callback(asyncio.create_task(following).cancel)
         for service in services:
             await stack.enter_async_context(service(driver))
         if driver.state.is_superseded():  # while we were frozen
@@ -180,8 +191,8 @@ def _recover(
         except FileNotFoundError:
             folder.check()  # most likely, another standby has taken the state meanwhile
             raise
-        if mirror.root is not None:
-            roster.recover(cluster_file, mirror.root)
+        for keeper in _roster_keepers(cluster_file, folder, mirror):
+            roster.recover(cluster_file, keeper)
     if state is not None and state.ledger.jobs() and previous and previous.tls != cluster.tls:
         was, flag = ("", "--tls") if previous.tls else ("not ", "--no-tls")
         raise StateError(
@@ -191,7 +202,7 @@ def _recover(
     if state is not None:
         if marks.outdates(marks.in_mirror(), state.ledger):
             roll.before_dropping_steps()
-        lacking = results_lacking(state.core, folder.path)
+        lacking = kept_lacking(state.core, folder.path)
         lacking += [name for name in filed_data(state.ledger) if not (state.path / name).exists()]
         roll.before_resuming(stakes.detached_jobs(state.core), lacking)
         logger.info(
@@ -202,6 +213,14 @@ def _recover(
             folder.root,
         )
     return state
+
+
+def _roster_keepers(cluster_file: Path, state: StateFolder | None, mirror: NoMirror) -> list[Path]:
+    """A state in the private folder would be lost or restored with the list itself."""
+    keepers = [mirror.root] if mirror.root else []
+    if state and not state.root.resolve().is_relative_to(private_folder(cluster_file).resolve()):
+        keepers.append(state.path)
+    return keepers
 
 
 def _is_last(config: SchedulerConfig, cluster: ClusterFile) -> bool:

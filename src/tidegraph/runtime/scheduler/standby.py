@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 from typing import Final
 
-from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile, make_private_folder
 from tidegraph.net.connections import identify
 from tidegraph.runtime.scheduler.state.folder import PULSE_SECONDS, StateFolder
 from tidegraph.runtime.scheduler.state.hearing import SecondOpinion
@@ -35,6 +35,7 @@ async def await_turn(folder: StateFolder, cluster_file: Path, lease: float) -> N
     while True:
         began = time.monotonic()
         await asyncio.sleep(PULSE_SECONDS)
+        make_private_folder(cluster_file)  # the state may have gone with it
         before, pulse, claim = pulse, folder.pulse(), folder.expect_claim()
         # A stall of our own counts for little.
         quiet = quiet + min(time.monotonic() - began, 2 * PULSE_SECONDS) if pulse == before else 0.0

@@ -13,7 +13,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from tidegraph.net.auth import issuing
-from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_folder
+from tidegraph.net.auth.clusterfile import aliases_list, foreign_list, issued_list, private_folder
 from tidegraph.protocol.wire import NOT_CONFINED, Welcome
 from tidegraph.runtime.confinement import Policy, failure_of, probe
 from tidegraph.runtime.confinement.paths import is_within, outermost, real_path
@@ -80,10 +80,11 @@ class Protection:
             issuing.note_shown(files[1], policy.readable, policy.withheld)
         except OSError as error:
             gaps.append(f"read files that are issued while they run ({error.strerror})")
-        self._lists = [*map(issued_list, files), *map(aliases_list, files)]
+        lists = *map(issued_list, files), *map(foreign_list, files)
+        self._lists = [*lists, *map(aliases_list, files)]
         schedulers = welcome.state_dir, welcome.log_dir, welcome.log_ship_dir
         secrets = named([*files, *map(private_folder, files), *own, *schedulers, *config.hide])
-        issued = issuing.named_in(*map(issued_list, files))
+        issued = issuing.named_in(*lists)
         hidden = {*map(self._real, secrets), *issued, *withheld, *_disks()}
         # These may hang, so they are not looked at here.
         packs = welcome.checkpoint_dir

@@ -1,16 +1,15 @@
 """Packs on the state's disk, of values that no other place has taken. See the core's ``stranding``.
 
-Each is in the format of a shelf, and its values come and go through the relay.
+Each is one of the ``kept_files``, and its values come and go through the relay.
 """
 
 import asyncio
 import contextlib
 import logging
-import os
-import re
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from functools import partial
+from operator import methodcaller
 from pathlib import Path
 from typing import Any, Final
 
@@ -29,11 +28,12 @@ from tidegraph.protocol.wire import (
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.state.files import pack_name
+from tidegraph.runtime.scheduler.state.kept_files import KeptFiles, discard
 from tidegraph.runtime.scheduler.state.shelf_files import Reader, Writer, check_room
 
 logger = logging.getLogger(__name__)
 
-_NAME: Final = re.compile(r"pack-(\d+)-(\d+)(\.\w+\.part)?")
 _THREADS: Final = 8
 _BATCHES_PER_WORKER: Final = 3  # at once, so that its most valuable packs are finished first
 _PACKS_PER_BATCH: Final = 64
@@ -75,12 +75,11 @@ class Refuge:
         origin: int,
         keys: Sequence[bytes],
         relay: Relay,
-        state: Path | None,
+        kept: KeptFiles,
     ) -> None:
         self._core, self._origin, self._keys, self._relay = core, origin, keys, relay
-        self._state = state
+        self._kept = kept
         self._pool = DaemonPool(_THREADS, "tidegraph-refuge")
-        self._checkers = DaemonPool(2, "tidegraph-refuge-checks")  # so that no write waits for them
         self._graph_of = {x: g.id for g in core.graphs.values() for x in g.copies.sheltered}
         self._readers: dict[int, Reader] = {}  # by pack
         self._waiting: dict[int, deque[KeepPack]] = {}  # by worker
@@ -92,23 +91,13 @@ class Refuge:
         for errand in self._errands:
             errand.cancel()
 
-    def remove_leftovers(self) -> None:
-        if self._state is not None:
-            for name in filter(None, map(_NAME.fullmatch, os.listdir(self._state))):
-                if name[3] or self._graph_of.get(int(name[2])) != int(name[1]):
-                    _unlink(self._state / name[0])
-
     def delete(self, packs: Sequence[int]) -> None:
         for pack in filter(self._graph_of.__contains__, packs):
             self._readers.pop(pack, None)
-            self._pool.run(partial(_unlink, self._path(self._graph_of.pop(pack), pack)))
+            self._kept.remove(pack_name(self._graph_of.pop(pack), pack))
 
     def remove(self, graph: int) -> None:
         self.delete([pack for pack, owner in self._graph_of.items() if owner == graph])
-
-    def _path(self, graph: int, pack: int) -> Path:
-        assert self._state is not None
-        return self._state / f"pack-{graph}-{pack}"
 
     def _start(self, errand: Coroutine[Any, Any, None]) -> None:
         self._errands.add(task := asyncio.create_task(errand))
@@ -126,13 +115,9 @@ class Refuge:
 
     async def _check(self, worker: Party, request: KeepPack) -> None:
         graph, earlier = request.graph, request.unless
-
-        def is_whole() -> bool:
-            reader = Reader(self._path(graph, earlier), self._keys, self._origin, graph)
-            return bool(reader.check())
-
         with contextlib.suppress(OSError):
-            if self._graph_of.get(earlier) == graph and await self._checkers.run(is_whole):
+            if self._graph_of.get(earlier) == graph:
+                await self._kept.check(pack_name(graph, earlier))
                 worker.send([PackKept(request.pack, [], needless=True)])
                 return
         self._queue(worker, request)
@@ -165,33 +150,43 @@ class Refuge:
 
     async def _write(self, worker: int, batch: list[KeepPack]) -> set[int]:
         """Small packs share their trips to the worker and to the disk. Gives what they have."""
-        assert self._state is not None
         self._graph_of.update((x.pack, x.graph) for x in batch)
+        for x in batch:
+            self._kept.expect(pack_name(x.graph, x.pack))
+        problems = []
+        for folder in self._kept.folders():
+            try:
+                return await self._write_in(folder, worker, batch)
+            except ConnectionError:
+                return set()
+            except OSError as error:
+                problems.append(f"{folder.parent}: {error}")
+        if not self._has_complained:
+            logger.error("cannot save what a draining worker holds in %s", "; ".join(problems))
+        self._has_complained = True
+        return set()
+
+    async def _write_in(self, folder: Path, worker: int, batch: list[KeepPack]) -> set[int]:
         names = [name for x in batch for name in x.assignments]
         sizes, missing = [size for x in batch for size in x.sizes], set[int]()
-        files = _Files([(self._writer(x), sum(x.sizes)) for x in batch])
+        packs = [pack_name(x.graph, x.pack) for x in batch]
+        files = _Files([(self._writer(folder, x), sum(x.sizes)) for x in batch])
         try:
-            await self._pool.run(partial(files.open, self._state))
+            await self._pool.run(partial(files.open, folder))
             async for data in self._pieces(worker, names, sizes, missing):
                 await self._pool.run(partial(files.add, data))
             await self._pool.run(files.finish)
-        except ConnectionError:
-            return set()
-        except OSError as error:
-            if not self._has_complained:
-                logger.error("cannot save what a draining worker holds: %s", error)
-            self._has_complained = True
-            return set()
+            await self._kept.written(folder, packs)
         finally:
             self._pool.run(files.close)
-            for x in batch:
-                if x.pack not in self._graph_of:  # it was deleted meanwhile
-                    self._pool.run(partial(_unlink, self._path(x.graph, x.pack)))
+            for pack in packs:
+                if pack not in self._kept:  # it was deleted meanwhile
+                    self._pool.run(partial(discard, folder / pack))
         return set(names) - missing
 
-    def _writer(self, request: KeepPack) -> Writer:
+    def _writer(self, folder: Path, request: KeepPack) -> Writer:
         names, sizes = (np.array(x, "<i8").tobytes() for x in (request.assignments, request.sizes))
-        path = self._path(request.graph, request.pack)
+        path = folder / pack_name(request.graph, request.pack)
         return Writer(path, self._keys[0], self._origin, request.graph, names, sizes)
 
     async def _pieces(
@@ -234,19 +229,12 @@ class Refuge:
     async def _read(self, pull: RelayPull) -> RelayPiece | RelayRefused:
         if (graph := self._graph_of.get(pack := -pull.holder)) is None:
             return RelayRefused(pull.ticket)
+        name, piece = pack_name(graph, pack), methodcaller("piece", pull.assignments, pull.offset)
         try:
-            reader = self._readers.get(pack) or await self._pool.run(
-                partial(Reader, self._path(graph, pack), self._keys, self._origin, graph)
-            )
+            reader, contents = await self._kept.read(name, self._readers.get(pack), piece)
             if pack in self._graph_of:
                 self._readers[pack] = reader
-            contents = await self._pool.run(partial(reader.piece, pull.assignments, pull.offset))
         except OSError as error:
             logger.error("cannot read what a drained worker held: %s", error)
             return RelayRefused(pull.ticket)
         return RelayPiece(pull.ticket, *contents)
-
-
-def _unlink(path: Path) -> None:
-    with contextlib.suppress(OSError):
-        path.unlink()

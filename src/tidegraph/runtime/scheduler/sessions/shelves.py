@@ -2,21 +2,18 @@
 
 A shelf goes in its graph's checkpoint folder if there is one that works, and otherwise with the
 state. Its values come from the workers through the relay, so they need not see either.
-One that is with the state is in any mirror too, and whichever copy is sound mends the other.
-If only the mirror has room, it goes there, and is copied to the state's disk once that has too.
+For the second, see ``state.kept_files``.
 """
 
 import asyncio
 import contextlib
 import errno
 import logging
-import math
 import os
-import re
-import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Sequence
 from functools import partial
+from operator import methodcaller
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -29,18 +26,17 @@ from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import identity
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.state.files import results_name
-from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, sync_path
-from tidegraph.runtime.scheduler.state.mirror import NoMirror, copy_file
+from tidegraph.runtime.scheduler.state.kept_files import KeptFiles, discard
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer, check_room
+from tidegraph.runtime.scheduler.state.stakes import packs_with_state
 
 logger = logging.getLogger(__name__)
 
 _WITH_STATE: Final = "state"  # as a place, since that folder is renamed at each start
-_NAME: Final = re.compile(r"results-(\d+)(\.\w+\.part)?")
 _THREADS: Final = 4
 _VALUES_PER_PULL: Final = 4096
 _PAUSE_SECONDS: Final = 0.1
-_RECHECK_SECONDS: Final = 30.0
 _LEASES_OF_PATIENCE: Final = 2  # for workers that hand nothing over, and are not given up either
 
 _T = TypeVar("_T")
@@ -59,9 +55,11 @@ def storage_in_use(core: SchedulerCore) -> set[Path]:
     return {_folder_of(place).parent for place in places}
 
 
-def results_lacking(core: SchedulerCore, state: Path) -> list[str]:
+def kept_lacking(core: SchedulerCore, state: Path) -> list[str]:
+    """The names of the ``kept_files`` that the state refers to, and does not have."""
     saved = (g.id for g in core.graphs.values() if g.shelf.saved and g.shelf.place == _WITH_STATE)
-    return [name for name in map(results_name, saved) if not os.path.exists(state / name)]
+    names = *map(results_name, saved), *packs_with_state(core)
+    return [name for name in names if not os.path.exists(state / name)]
 
 
 def _folder_of(place: str) -> Path:
@@ -100,55 +98,46 @@ class Shelves:
         storage: Path | None,
         state: Path | None,
         mirror: NoMirror,
+        originals: Collection[str] = (),
     ) -> None:
-        """``storage`` is the checkpoint folder that was asked for, even if that failed."""
+        """``storage`` is the checkpoint folder that was asked for, even if that failed.
+
+        Nothing is deleted in the ``originals``, of which this cluster's folders are copies.
+        """
         self.inherited = storage_in_use(core)
         self._storage, self._keys = storage, keys
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # by holder
         self._promised: Counter[bool] = Counter()  # bytes of shelves that are being written
         self._core, self._origin, self._relay, self._post = core, origin, relay, post
-        self._folders, self._state, self._mirror = folders, state, mirror
+        self._folders, self._originals = folders, originals
         # Storage that hangs must not take the threads that the state's disk needs.
         self._pools = {own: DaemonPool(_THREADS, "tidegraph-shelves") for own in (False, True)}
         self._places = {g.id: {g.shelf.place} for g in core.graphs.values() if g.shelf.place}
         self._readers: dict[int, tuple[int, Reader]] = {}  # by graph, with the shelf's ticket
         self._saving: dict[int, asyncio.Task[None]] = {}
         self._complained: set[int] = set()
-        self._checker = DaemonPool(1, "tidegraph-mending")
-        self._checked_at: dict[int, float] = {}
-        self._lone: dict[int, int] = {}  # the bytes of each graph that only the mirror has
-        self._is_failing = bool(mirror.problem)
+        self.kept = KeptFiles(state, mirror, keys, origin)
+        own = (graph for graph, places in self._places.items() if _WITH_STATE in places)
+        self.kept.resume([*map(results_name, own), *packs_with_state(core)])
 
     def close(self) -> None:
         for task in self._saving.values():
             task.cancel()
 
     def remove_leftovers(self) -> None:
-        """Those of graphs whose end a predecessor recorded, but did not live to act on."""
-        if self._state is not None:
-            for name in filter(None, map(_NAME.fullmatch, os.listdir(self._state))):
-                if name[2] or int(name[1]) not in self._core.graphs:
-                    _unlink(self._state / name[0])
-                else:
-                    self._places.setdefault(int(name[1]), set()).add(_WITH_STATE)
+        """Of packs too. A living graph's results may have been saved just before the end."""
+        self.kept.remove_leftovers({*map(results_name, self._core.graphs)}.__contains__)
 
     def remove(self, graph: int) -> None:
         self._readers.pop(graph, None)
         self._complained.discard(graph)
-        self._checked_at.pop(graph, None)
-        self._lone.pop(graph, None)
         if (task := self._saving.pop(graph, None)) is not None:
             task.cancel()
-        for place in self._places.pop(graph, ()):
-            path = self._path(place, graph)
-            self._pools[place == _WITH_STATE].run(partial(_unlink, path))
-            if place == _WITH_STATE:
-                self._pools[True].run(partial(self._mirror.remove, path.name))
-
-    def _path(self, place: str, graph: int) -> Path:
-        folder = self._state if place == _WITH_STATE else _folder_of(place)
-        assert folder is not None
-        return folder / results_name(graph)
+        if results_name(graph) in self.kept:
+            self.kept.remove(results_name(graph))
+        for folder in map(_folder_of, self._places.pop(graph, set()) - {_WITH_STATE}):
+            if str(folder.parent) not in self._originals:
+                self._pools[False].run(partial(discard, folder / results_name(graph)))
 
     async def _on_disk(self, place: str, work: Callable[[], _T]) -> _T:
         call = self._pools[place == _WITH_STATE].run(work)
@@ -175,10 +164,7 @@ class Shelves:
         ways: list[tuple[object, Callable[[Shelve], Coroutine[Any, Any, str]]]] = []
         if self._folders is not None:
             ways.append((self._folders.root, self._save_to_storage))
-        if self._state is not None:
-            ways.append((self._state.parent, partial(self._write, _WITH_STATE)))
-        if self._mirror.stands_in or (self._mirror.may_stand_in and not self._mirror.problem):
-            ways.append((self._mirror.root, self._save_to_mirror))
+        ways += [(x.parent, partial(self._save_with_state, x)) for x in self.kept.folders()]
         try:
             for where, way in ways:
                 try:
@@ -205,19 +191,18 @@ class Shelves:
         assert self._folders is not None
         folder = await self._in_time(self._folders.make_now(order.graph))
         place = await self._in_time(self._pools[False].run(partial(_place_of, folder)))
-        return await self._write(place, order)
-
-    async def _save_to_mirror(self, order: Shelve) -> str:
-        """It is read from there, as if the state's own copy had been lost."""
-        if await self._on_disk(_WITH_STATE, (own := self._path(_WITH_STATE, order.graph)).exists):
-            await self._on_disk(_WITH_STATE, own.unlink)  # of an earlier attempt
-        place = await self._write(_WITH_STATE, order, self._copies(order.graph)[0])
-        self._lone[order.graph] = sum(memoryview(order.sizes).cast("q"))
+        await self._write(place, folder, order)
         return place
 
-    async def _write(self, place: str, order: Shelve, mirrored: Path | None = None) -> str:
+    async def _save_with_state(self, folder: Path, order: Shelve) -> str:
+        self.kept.expect(name := results_name(order.graph))
+        await self._write(_WITH_STATE, folder, order)
+        await self.kept.written(folder, [name])
+        return _WITH_STATE
+
+    async def _write(self, place: str, folder: Path, order: Shelve) -> None:
         self._places.setdefault(order.graph, set()).add(place)
-        path = mirrored or self._path(place, order.graph)
+        path = folder / results_name(order.graph)
         own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
         writer = Writer(
             path, self._keys[0], self._origin, order.graph, order.assignments, order.sizes
@@ -230,13 +215,10 @@ class Shelves:
                 self._promised[own] -= len(data)
                 left -= len(data)
             await self._on_disk(place, writer.finish)
-            if own and not mirrored:
-                await self._on_disk(place, partial(self._mirror.keep, path))
         finally:
             self._promised[own] -= left
             is_removed = order.graph not in self._places
             self._pools[own].run(partial(_discard, writer, path) if is_removed else writer.close)
-        return place
 
     async def _promise_room(self, place: str, folder: Path, size: int) -> None:
         """Only what fits is counted, or results that never do would keep all others out."""
@@ -286,15 +268,13 @@ class Shelves:
 
     def _open(self, place: str, graph: int) -> Reader:
         """This blocks. The checkpoint folder may have been moved since, at a restart."""
-        paths = [path := self._path(place, graph)]
-        if place != _WITH_STATE and self._storage is not None:
+        paths = [path := _folder_of(place) / results_name(graph)]
+        if self._storage is not None:
             paths.append(self._storage.resolve().joinpath(*path.parts[-3:]))
         for candidate in paths:
             with contextlib.suppress(FileNotFoundError):
                 return Reader(candidate, self._keys, self._origin, graph)
-        if place == _WITH_STATE:
-            path.parent.stat()  # a successor may have renamed it
-        elif not _is_mounted(place):
+        if not _is_mounted(place):
             raise OSError(f"{path.parent.parent} is not the folder that it was. Is it mounted?")
         raise Damaged(f"{path} is missing")
 
@@ -306,28 +286,20 @@ class Shelves:
         place, ticket = g.shelf.place, g.shelf.ticket
         known, reader = self._readers.get(graph, (0, None))
 
-        def read() -> tuple[Reader, tuple[list[int], bytes]]:
-            with contextlib.suppress(FileNotFoundError, Damaged):
-                if reader and known == ticket:
-                    return reader, reader.piece(pull.assignments, pull.offset)
-            own = self._open(place, graph)
-            return own, own.piece(pull.assignments, pull.offset)
+        last = reader if known == ticket else None
+        piece = methodcaller("piece", pull.assignments, pull.offset)
 
-        def read_any() -> tuple[Reader, tuple[list[int], bytes]]:
-            try:
-                return read()
-            except OSError:
-                is_away = place == _WITH_STATE and self._is_away(graph)
-                for path in self._copies(graph) if place == _WITH_STATE else ():
-                    with contextlib.suppress(Damaged, FileNotFoundError):
-                        copy = Reader(path, self._keys, self._origin, graph)
-                        return copy, copy.piece(pull.assignments, pull.offset)
-                if is_away:
-                    raise OSError("they may be in the mirror, which is not in use yet") from None
-                raise
+        def read_from_storage() -> tuple[Reader, tuple[list[int], bytes]]:
+            with contextlib.suppress(FileNotFoundError, Damaged):
+                if last is not None:
+                    return last, piece(last)
+            return (own := self._open(place, graph)), piece(own)
 
         try:
-            reader, contents = await self._on_disk(place, read_any)
+            if place == _WITH_STATE:
+                reader, contents = await self.kept.read(results_name(graph), last, piece)
+            else:
+                reader, contents = await self._on_disk(place, read_from_storage)
         except OSError as error:
             job = format_job_id(self._origin, graph)
             logger.error("cannot read the saved results of job %s: %s", job, error)
@@ -336,8 +308,6 @@ class Shelves:
             return RelayRefused(pull.ticket)
         if graph in self._places:
             self._readers[graph] = ticket, reader
-            if place == _WITH_STATE and reader.path.parent != self._state:
-                self._check_soon(graph)
         return RelayPiece(pull.ticket, *contents)
 
     async def lost_with(self, roots: Collection[Path]) -> list[ShelfDamaged]:
@@ -355,91 +325,18 @@ class Shelves:
         found = await asyncio.gather(*(loss(g.id, g.shelf.place, g.shelf.ticket) for g in there))
         return list(filter(None, found))
 
-    def _is_away(self, graph: int) -> bool:
-        """This blocks. A mirror that was not there at the start may have the only sound copy."""
-        try:
-            return any((x / results_name(graph)).exists() for x in self._mirror.predecessors())
-        except OSError:
-            return True
-
-    # Mending.
-
     @property
     def problem(self) -> str:
-        count = len(self._lone)
-        return f"the results of {count} jobs are only in its mirror" if count else ""
+        return self.kept.problem
 
     def tick(self) -> None:
-        was_failing, self._is_failing = self._is_failing, bool(self._mirror.problem)
-        if was_failing and not self._is_failing:  # either may have missed a change
-            self._checked_at.clear()
-            self.check_copies()
-        for graph, size in list(self._lone.items()):
-            with contextlib.suppress(OSError):
-                if not (own := self._path(_WITH_STATE, graph)).exists():
-                    check_room(own.parent, size)
-                if graph not in self._saving:
-                    self._check_soon(graph)
+        self.kept.tick()
 
     def check_copies(self) -> None:
-        """In the background, since a start cannot wait for them all to be read."""
-        for g in self._core.graphs.values():
-            if self._mirror.path and g.shelf.place == _WITH_STATE:
-                self._check_soon(g.id)
-
-    def _check_soon(self, graph: int) -> None:
-        def checked(mending: asyncio.Future[int]) -> None:
-            self._checked_at[graph] = time.monotonic()
-            self._lone.pop(graph, None)
-            if not mending.cancelled() and (size := mending.result()):
-                self._lone[graph] = size
-            if graph not in self._places:  # a copy may have outlived it
-                self._places[graph] = {_WITH_STATE}
-                self.remove(graph)
-
-        if time.monotonic() > self._checked_at.get(graph, -math.inf) + _RECHECK_SECONDS:
-            self._checked_at[graph] = math.inf
-            self._checker.run(partial(self._mend, graph)).add_done_callback(checked)
-
-    def _copies(self, graph: int) -> list[Path]:
-        """A state that gave way to its mirror may have had what that lacks."""
-        if self._state is None or self._mirror.path is None:
-            return []
-        return [
-            x / results_name(graph) for x in (self._mirror.path, self._state.parent / SET_ASIDE)
-        ]
-
-    def _mend(self, graph: int) -> int:
-        """This blocks. Gives the size of a copy that the state's own disk still lacks."""
-        is_away = self._is_away(graph)
-        sound: dict[Path, bytes] = {}
-        own, mirrored, *_ = paths = self._path(_WITH_STATE, graph), *self._copies(graph)
-        for path in paths:
-            with contextlib.suppress(OSError):
-                sound[path] = Reader(path, self._keys, self._origin, graph).check()
-        if (best := next(iter(sound), None)) is None:
-            return int(is_away)  # so that it is looked for again
-        if sound.get(mirrored) != sound[best]:
-            self._mirror.keep(best)
-        if best != own:
-            size = 0
-            try:
-                check_room(own.parent, size := best.stat().st_size)
-                copy_file(best, own)
-                sync_path(own.parent)
-                logger.warning("took %s from its copy in %s", own.name, best.parent)
-            except OSError as error:
-                logger.error("only %s has a sound copy of %s: %s", best.parent, own.name, error)
-                return size
-        return 0
+        self.kept.check_copies()
 
 
 def _discard(writer: Writer, path: Path) -> None:
     """It may have been finished in another thread just as its graph was removed."""
     writer.close()
-    _unlink(path)
-
-
-def _unlink(path: Path) -> None:
-    with contextlib.suppress(OSError):
-        path.unlink()
+    discard(path)

@@ -24,7 +24,6 @@ from tidegraph.protocol.control import (
     DropGraph,
     Finished,
     Goodbye,
-    Grant,
     Replicate,
     Returned,
     SchedulerMessage,
@@ -333,7 +332,7 @@ class WorkerSession(Party):
         graphs = self._context.graphs
         if self._postponed:
             messages, self._postponed = self._postponed + messages, []
-        outgoing: list[Record] = []
+        outgoing: list[Record] = [*self.news_of(self._context.state.mark)]
         for message in messages:
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
@@ -380,8 +379,6 @@ class WorkerSession(Party):
                 data.briefed.discard(self.id)
             elif type(message) is Cancel:
                 self._context.turns.runs_cancelled(message.graph, self.id)
-            elif type(message) is Grant:
-                outgoing += self.news_of(self._context.state.mark)
             outgoing.append(message)
         self._send_in_turn(outgoing)
 

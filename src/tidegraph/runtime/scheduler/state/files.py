@@ -6,6 +6,7 @@
     snapshot-7          the core and the ledger as they were when ``log-7`` began
     spare-7             a copy of that, in case it is damaged
     log-7, log-8        a ``Header``, and then each step's user data, ledger entries and stimuli
+    results-<graph>     and ``pack-<graph>-<pack>``: see ``kept_files``
     user-data-<graph>-7 what ``snapshot-7`` needs of a graph's user data, and no earlier file has
 
 Logs and user data are sequences of the event log's checksummed frames. User data goes to the log
@@ -20,6 +21,7 @@ import functools
 import hashlib
 import itertools
 import os
+import re
 import shutil
 import sys
 from collections.abc import Iterable, Iterator, Mapping
@@ -48,6 +50,7 @@ HEADER: Final = -1.0
 ENTRIES: Final = -2.0
 USER_DATA: Final = -3.0  # in a log, the frame's mark is the graph
 
+_KEPT: Final = re.compile(r"results-(\d+)|pack-(\d+)-\d+")
 _ROOM_FOR_LOGS: Final = 512 << 20
 _SAVED_MODULES: Final = (
     "tidegraph.core.scheduler.model.",
@@ -241,6 +244,26 @@ def is_intact(file: Path, count: int, history: Ledger | None = None) -> bool:
 
 def results_name(graph: int) -> str:
     return f"results-{graph}"
+
+
+def pack_name(graph: int, pack: int) -> str:
+    return f"pack-{graph}-{pack}"
+
+
+def kept_graph(name: str) -> int | None:
+    """Whose results or pack this is, if it is either."""
+    return int(found[1] or found[2]) if (found := _KEPT.fullmatch(name)) else None
+
+
+def is_kept(name: str) -> bool:
+    return kept_graph(name) is not None
+
+
+def require_unreplaced(log: int, path: Path, length: int) -> None:
+    """A backup that is put back takes an open log's name, or cuts it short."""
+    written = os.fstat(log)
+    if not os.path.samestat(written, path.stat()) or written.st_size < length:
+        raise OSError(f"{path} has been replaced, as by a backup that was put back")
 
 
 def remove_unneeded(state: Path, snapshot: int, graphs: Mapping[int, GraphEntry]) -> None:

@@ -67,6 +67,8 @@ class StateFolder:
 
     def try_lock(self) -> bool:
         if self._lock is None:
+            make_folders(self.root, 0o700)  # it may have gone while a standby waited
+            require_own(self.root)
             self._lock = os.open(self.root / "lock", os.O_WRONLY | os.O_CREAT, 0o600)
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -180,6 +182,9 @@ def require_own(folder: Path) -> None:
 
 def overwrite(path: Path, data: bytes) -> None:
     """In place, which needs no more room on the disk after the first time."""
+    with contextlib.suppress(FileNotFoundError):
+        if path.stat().st_nlink > 1:  # so a backup shares it, or this is in one
+            path.unlink()
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
         file.write(data)
 

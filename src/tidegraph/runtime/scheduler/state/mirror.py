@@ -26,7 +26,7 @@ import re
 import secrets
 import shutil
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -46,9 +46,7 @@ from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 logger = logging.getLogger(__name__)
 
 _FOLDER: Final = re.compile(r"epoch-(\d+)(?:-(\d+))?")
-_RESULTS: Final = re.compile(r"results-(\d+)")
-_BULKY: Final = re.compile(r"results-\d+|user-data-\d+-\d+")  # and never changed in place
-_CORE: Final = re.compile(r"(log|snapshot|spare)-\d+")
+_CORE: Final = re.compile(r"(log|snapshot|spare|user-data-\d+)-\d+")
 _MARK: Final = "mark"
 _DRAFT: Final = "snapshot.draft"
 
@@ -113,7 +111,7 @@ class NoMirror:
     def tidy(self, graphs: Mapping[int, GraphEntry], is_living: Callable[[int], bool]) -> None:
         pass
 
-    def keep(self, file: Path) -> None:
+    def keep(self, kept: Sequence[Path]) -> None:
         pass
 
     def remove(self, name: str) -> None:
@@ -140,7 +138,7 @@ class Mirror(NoMirror):
         self._path = self.path = self._root / f"epoch-{cluster.epoch}"
         self._pending: deque[int | bytes] = deque()  # a number begins a log
         self._file: int | None = None  # of the latest log, unless some of it is missing
-        self._number = 0
+        self._number = self._length = 0
         self._has: set[str] = set()
         self._failures = 0
         self._prepared: int | None = None  # how many there had been, as a whole draft was begun
@@ -219,15 +217,16 @@ class Mirror(NoMirror):
                 if writer >= ledger.origin and path != self._path:
                     self._inherit(path, ledger)
             for name in set(os.listdir(state)) - self._has:
-                if _CORE.fullmatch(name) or _BULKY.fullmatch(name):
+                if _is_mirrored(name):
                     self._copy(state / name)
             self._declare_whole()
             self._remove_older()
 
     def _inherit(self, copy: Path, ledger: Ledger) -> None:
-        """Results take too long to check now, and this may be their sound copy. See ``Shelves``."""
+        """``kept_files`` take too long to check now, and this may be their sound copy."""
         counts = files.filed_data(ledger)
-        for name in {*counts, *map(files.results_name, ledger.graphs)} - self._has:
+        kept = (x.name for x in copy.glob("*") if files.kept_graph(x.name) in ledger.graphs)
+        for name in {*counts, *kept} - self._has:
             with contextlib.suppress(OSError):  # then the state's is copied
                 if name not in counts or files.is_intact(copy / name, counts[name], ledger):
                     link_or_copy(copy / name, self._path / name)
@@ -267,13 +266,14 @@ class Mirror(NoMirror):
                 if isinstance(item, int):
                     self._open_log(item)
                 elif self._file is not None:
-                    data = memoryview(item)
+                    data, self._length = memoryview(item), self._length + len(item)
                     while data:
                         data = data[os.write(self._file, data) :]
         if count and self._file is not None:
             with self._trying(vital=True):
                 os.fdatasync(self._file)
-                files.log_path(self._path, self._number).stat()  # or the folder has been emptied
+                log = files.log_path(self._path, self._number)
+                files.require_unreplaced(self._file, log, self._length)
         claims = [0]
         with contextlib.suppress(OSError):
             claims += [claimer for _, claimer, _ in _folders(self._root)]
@@ -301,6 +301,7 @@ class Mirror(NoMirror):
         self.close()
         self._make_folder()
         self._file, self._number = frames.create(files.log_path(self._path, number)), number
+        self._length = 0
         sync_path(self._path)
 
     def close(self) -> None:
@@ -326,9 +327,9 @@ class Mirror(NoMirror):
                 self._forget(file.name)
             self._make_folder()
             self._has.intersection_update(os.listdir(self._path))
-            self._rescue_results()
-            results = [file for file in draft.parent.iterdir() if _RESULTS.fullmatch(file.name)]
-            for file in (*needed, *results):
+            self._rescue_kept()
+            kept = [file for file in draft.parent.iterdir() if files.is_kept(file.name)]
+            for file in (*needed, *kept):
                 if file.name not in self._has:
                     self._copy(file)
             copy_file(draft, self._path / _DRAFT)
@@ -356,9 +357,9 @@ class Mirror(NoMirror):
             elif not (self._path / files.ABOUT).exists():  # it may be these that fill the disk
                 files.remove_unneeded(self._path, self._number, graphs)
                 self._remove_older()
-            for name in filter(None, map(_RESULTS.fullmatch, os.listdir(self._path))):
-                if not is_living(int(name[1])):
-                    self._forget(name[0])
+            for name in os.listdir(self._path):
+                if (graph := files.kept_graph(name)) is not None and not is_living(graph):
+                    self._forget(name)
 
     def _declare_whole(self) -> None:
         sync_path(self._path)
@@ -366,7 +367,7 @@ class Mirror(NoMirror):
             write_private(self._path / files.ABOUT, self._about, make_folder=False)
 
     def _remove_older(self) -> None:
-        self._rescue_results()
+        self._rescue_kept()
         for writer, path in self._ours_and_older():
             if writer < self._origin and (path / files.ABOUT).exists():  # it may be the last copy
                 shutil.rmtree(aside := self._root / SET_ASIDE, ignore_errors=True)
@@ -375,22 +376,24 @@ class Mirror(NoMirror):
             elif path != self._path:
                 shutil.rmtree(path, ignore_errors=True)
 
-    def _rescue_results(self) -> None:
+    def _rescue_kept(self) -> None:
         """Those that were not inherited, as when it was away, may be the only sound ones."""
         for writer, copy in reversed(self._ours_and_older()):
             if writer >= self._origin and copy != self._path:
                 for file in lacking(copy, self._path):
-                    if is_results(file.name):
+                    if files.is_kept(file.name):
                         file.rename(self._path / file.name)
                         self._has.add(file.name)
                 sync_path(self._path)
 
     # Single files.
 
-    def keep(self, file: Path) -> None:
+    def keep(self, kept: Sequence[Path]) -> None:
         with self._trying():
-            self._forget(file.name)
-            self._copy(file)
+            for file in kept:
+                self._forget(file.name)
+            for file in kept:
+                self._copy(file)
             sync_path(self._path)
 
     def remove(self, name: str) -> None:
@@ -411,13 +414,13 @@ class Mirror(NoMirror):
             self._has.add(file.name)
 
 
-def is_results(name: str) -> bool:
-    return bool(_RESULTS.fullmatch(name))
+def _is_mirrored(name: str) -> bool:
+    return bool(_CORE.fullmatch(name)) or files.is_kept(name)
 
 
 def lacking(copy: Path, state: Path) -> list[Path]:
     names = set(os.listdir(copy)).difference(os.listdir(state))
-    return [copy / name for name in names if _CORE.fullmatch(name) or _BULKY.fullmatch(name)]
+    return [copy / name for name in names if _is_mirrored(name)]
 
 
 def size_of(found: Iterable[Path]) -> int:
@@ -429,7 +432,7 @@ def size_of(found: Iterable[Path]) -> int:
 
 
 def restore(copy: Path, state: Path, bring: Callable[[Path, Path], None]) -> None:
-    """Into a folder with at most some results, which is no state until all is there."""
+    """Into a folder with at most some ``kept_files``, which is no state until all is there."""
     for file in lacking(copy, state):
         bring(file, state / file.name)
     sync_path(state)

@@ -30,7 +30,6 @@ from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.state.mirror import (
     NoMirror,
     copy_file,
-    is_results,
     lacking,
     link_or_copy,
     restore,
@@ -235,8 +234,8 @@ def _replace(
     """With the mirror's copy, or with nothing."""
     if not fault:
         for leftover in folder.path.iterdir():
-            name = leftover.name  # a mirror may have had no room for some results
-            if state is None or not is_results(name) or (state.path / name).exists():
+            name = leftover.name  # a mirror may have had no room for some of the kept ones
+            if state is None or not files.is_kept(name) or (state.path / name).exists():
                 leftover.unlink()
     elif state is None:
         give_up(folder, fault)

@@ -23,6 +23,8 @@ class Register(msgspec.Struct):
     sites: list[Site] = []  # those, checkpoint storage, and earlier ones, the latest first
     is_idle: bool = False  # that scheduler stopped cleanly, with no detached job
     given_up: list[str] = []  # for the next start
+    home: Site | None = None  # the private folder: see ``relocation``
+    originals: list[str] = []  # the paths of the sites that it had before it was copied
 
     @classmethod
     def read(cls, cluster_file: Path) -> "Register":

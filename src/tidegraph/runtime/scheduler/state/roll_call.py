@@ -30,6 +30,7 @@ from tidegraph.runtime.scheduler.state.identities import Look, Site, look_at, st
 from tidegraph.runtime.scheduler.state.mirror import Mirror, NoMirror, part_of
 from tidegraph.runtime.scheduler.state.recovery import holds_jobs
 from tidegraph.runtime.scheduler.state.register import Register
+from tidegraph.runtime.scheduler.state.relocation import Whereabouts
 from tidegraph.runtime.scheduler.state.storage_mirror import StorageMirror
 
 _MOST_SITES: Final = 32
@@ -39,9 +40,12 @@ _STAMP_SECONDS: Final = 10.0
 class RollCall:
     """Nothing is changed before ``record``. A refusal is a ``StateError``."""
 
-    def __init__(self, config: SchedulerConfig, cluster: ClusterFile, has_run: bool) -> None:
-        self._config, self._cluster = config, cluster
-        self._last = Register.read(config.cluster_file)
+    def __init__(
+        self, config: SchedulerConfig, cluster: ClusterFile, found: Whereabouts, has_run: bool
+    ) -> None:
+        self._config, self._cluster, self._home = config, cluster, found.home
+        self._last = last = Register.read(config.cluster_file)
+        self.originals = {*last.originals, *(site.path for site in last.sites if found.is_copy)}
         self._private = os.path.realpath(private_folder(config.cluster_file))
         is_blank = self._last == Register() and not workers_file(config.cluster_file).exists()
         self._is_register_lost = has_run and is_blank
@@ -223,7 +227,9 @@ class RollCall:
         names = {name for site in sites for name in (site.given, site.path)}
         sites += [x for x in last.sites if names.isdisjoint((x.given, x.path))]
         is_default = self._config.state_mirror is None
-        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES])
+        self.originals -= names
+        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES], home=self._home)
+        now.originals = sorted(self.originals)
         with contextlib.suppress(OSError):  # the mirror may be standing in for this very disk
             if now != last:
                 now.write(self._config.cluster_file)

@@ -4,6 +4,7 @@ from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE
+from tidegraph.runtime.scheduler.state.files import pack_name
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
 
@@ -23,6 +24,11 @@ def has_precious_packs(core: SchedulerCore) -> bool:
     """Whether checkpoint storage has values that it may be impossible to make again."""
     kept = (g for g in core.graphs.values() if g.submit.persist or g.any_flags & AT_MOST_ONCE)
     return any(any(g.copies.saved) for g in kept)
+
+
+def packs_with_state(core: SchedulerCore) -> list[str]:
+    """Their files' names."""
+    return [pack_name(g.id, pack) for g in core.graphs.values() for pack in g.copies.sheltered]
 
 
 def detached_jobs(core: SchedulerCore) -> list[int]:

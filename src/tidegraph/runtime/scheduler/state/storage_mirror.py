@@ -7,7 +7,7 @@ alone until that call returns. It never stands in, since the state would then wa
 import contextlib
 import logging
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future, wait
 from functools import partial
 from pathlib import Path
@@ -108,8 +108,8 @@ class StorageMirror(NoMirror):
     def tidy(self, graphs: Mapping[int, GraphEntry], is_living: Callable[[int], bool]) -> None:
         self._tell(partial(self._inner.tidy, graphs, is_living))
 
-    def keep(self, file: Path) -> None:
-        self._tell(partial(self._inner.keep, file), size=size_of([file]))
+    def keep(self, kept: Sequence[Path]) -> None:
+        self._tell(partial(self._inner.keep, kept), size=size_of(kept))
 
     def remove(self, name: str) -> None:
         self._tell(partial(self._inner.remove, name))

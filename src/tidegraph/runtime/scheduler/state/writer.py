@@ -51,7 +51,6 @@ from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.state.mirror import (
     NoMirror,
     copy_file,
-    is_results,
     lacking,
     size_of,
 )
@@ -439,6 +438,7 @@ class StateWriter(NoState):
         mark = self._marks.sign(self._epoch, self._awaited) if self._held else self.mark
         logs, disowning = self._logs, self._left_behind and (bool(self._held) or self.is_behind())
         settles = disowning or not self._left_behind
+        log = files.log_path(self._path, self._number), logs[-1].length if logs else 0
 
         def sync() -> None:
             if disowning:
@@ -446,6 +446,7 @@ class StateWriter(NoState):
             if file is not None:
                 os.fdatasync(file)
                 self._mirror.sync()
+                self._require_unreplaced(file, *log)
             self._check()
             # A mark of steps that may not be there would condemn the state.
             if mark is not None and mark != self.mark and (disowning or self._spoilt is not logs):
@@ -467,6 +468,13 @@ class StateWriter(NoState):
                 self._wake()
 
         self._on_disk(sync, synced).add_done_callback(finished)
+
+    def _require_unreplaced(self, file: int, path: Path, length: int) -> None:
+        try:
+            files.require_unreplaced(file, path, length)
+        except OSError:
+            self._check()  # a successor may have renamed the folder
+            raise
 
     def _release(self) -> None:
         marked = self.mark.steps if self.mark else -1
@@ -768,7 +776,7 @@ class StateWriter(NoState):
         """This blocks, while work goes on. Gives whether the state's own disk is fit again."""
         home, results = self._folder.path, []
         with contextlib.suppress(OSError):  # it may be the mirror that fails now
-            results = [x for x in lacking(self._path, home) if is_results(x.name)]
+            results = [x for x in lacking(self._path, home) if files.is_kept(x.name)]
         try:
             self._empty_home()
             if Room(home, self._core).look() <= needed + size_of(results):
