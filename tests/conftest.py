@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import pytest
 
 from tests.support.kernels import pytest_runtest_setup  # noqa: F401
+from tests.support.seeds import no_earlier_seed  # noqa: F401
 from tidegraph import Client, LocalCluster
 from tidegraph.client import current
 

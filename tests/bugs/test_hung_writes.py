@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.faults.rig import PATIENCE
 
 pytestmark = pytest.mark.slow
@@ -38,7 +38,6 @@ with tidegraph.LocalCluster(1) as cluster, tidegraph.Client(cluster) as client:
 """
 
 
-@open_bug("V266: a killed run's late write passes for its user's repair", varies=True)
 def test_a_file_whose_write_hung_as_it_was_killed_stays_half_written(tmp_path):
     if os.geteuid() or subprocess.run(["unshare", "--mount", "true"]).returncode:
         pytest.skip("it needs a disk of its own")

@@ -114,6 +114,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     disks: tuple[Disk, ...] = ()  # likewise
     shipped_from: tuple[bytes, ...] = ()  # the folders that ``beside`` is of
     release: str = ""  # that sent it, from 0.5.0: see ``executor.old_fingerprints``
+    servers: tuple[str, ...] = ()  # that have answered the client: see ``storage_errors``
 
 
 def survey() -> dict[str, str]:
