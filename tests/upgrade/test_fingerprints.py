@@ -22,9 +22,8 @@ def test_each_is_made_again(rig, case):
     restart_with_todays_libraries(rig)
     rig.add_worker()
     ada, lost = connect(rig, "ada", {"ada": 2}), []
-    assert (
-        len(names := ada.list_datasets()) == len(specimens.MAKERS) + 2 * len(specimens.ERRORS) + 3
-    )
+    names = ada.list_datasets()
+    assert len(names) == len(specimens.MAKERS) + 2 * len(specimens.ERRORS) + 3
     for name in names:
         try:
             assert len(ada.get_dataset(name).compute(scheduler=ada)[1]) == 5000

@@ -62,7 +62,7 @@ def reducer_of(kind: type) -> Any:
         return registered
     is_traced = not _is_analysts(kind)
     if earlier_forms.is_undone(_BY_HISTORY):
-        is_traced ^= earlier_forms.is_undone(kind)
+        is_traced ^= earlier_forms.is_undone(id(kind))
     if not (is_traced or _is_failure.get()):
         return None
     from tblib import pickling_support
