@@ -197,3 +197,18 @@ def test_values_are_restored_where_there_is_room():
     holder.kill()
     lab.assert_all_is_kept()
     assert not any(w.core.counters["became full"] for w in small)
+
+
+def test_what_stands_beside_an_at_most_once_task_gives_way_to_kept_data():
+    lab, fields = Lab(), 45
+    lab.add(2, slots=2)
+    inputs = [[]] * (fields + 2) + [list(range(fields + 2))]
+    seconds, sizes = [0.01] * (fields + 1) + [1e5, 0.01], [8] + [2 * MB] * fields + [8, 8]
+    plan = Plan("job", inputs, seconds, sizes, [0] * len(inputs), at_most_once={0})
+    lab.client.submit(plan)
+    lab.world.run_for(5.0)
+    lab.replace_pool()
+    assert lab.core.sheltered_bytes > 0.8 * REFUGE
+    lab.keep(10, 3 * MB)
+    lab.replace_pool()
+    lab.assert_all_is_kept()

@@ -25,12 +25,14 @@ def packs_in_need(g: Graph) -> set[int]:
     return _packs_of(g, _is_needed(g))
 
 
-def admit(s: Cluster, g: Graph, tasks: list[int], *, is_last_copy: bool) -> list[int]:
-    """As many of these irreplaceable values as fit."""
+def admit(
+    s: Cluster, g: Graph, tasks: list[int], *, is_last_copy: bool, is_certain: bool
+) -> list[int]:
+    """As many of these irreplaceable values as fit. Those that only may be so give way."""
     fitting = _admit(s, g, tasks, s.settings.refuge)
     if len(fitting) < len(tasks) and is_last_copy and not s.pool.has_evicted:
         s.pool.has_evicted = True
-        _evict(s, min([g.size[task] for task in set(tasks).difference(fitting)]))
+        _evict(s, min([g.size[task] for task in set(tasks).difference(fitting)]), is_certain)
         _rewrite_emptiest(s)
         return _fitting(s, g, tasks, s.settings.refuge)
     return fitting
@@ -59,11 +61,11 @@ def _fitting(s: Cluster, g: Graph, tasks: list[int], limit: int) -> list[int]:
     return fitting
 
 
-def _evict(s: Cluster, size: int) -> None:
+def _evict(s: Cluster, size: int, is_certain: bool) -> None:
     """Unless even that would leave no room for a value of this size."""
 
     def is_vital(g: Graph) -> Mask:
-        is_precious = np.full(len(g.state), bool(g.any_flags & AT_MOST_ONCE))
+        is_precious = np.full(len(g.state), bool(g.any_flags & AT_MOST_ONCE) and not is_certain)
         is_precious[commands.irreplaceable(g)] = True
         is_precious &= _is_needed(g) & (_sound_copies(s, g) == 0)
         return is_precious

@@ -38,7 +38,7 @@ def save(s: Cluster, g: Graph, tasks: list[int], rank: int) -> bool:
     due = [task for task in tasks if _is_due_for_refuge(s, g, task)]
     known = [task for task in due if g.pack_of(task) in g.copies.sheltered]
     new = [task for task in due if g.pack_of(task) not in g.copies.sheltered]
-    fitting = refuge.admit(s, g, new, is_last_copy=rank < COPIED)
+    fitting = refuge.admit(s, g, new, is_last_copy=rank < COPIED, is_certain=rank < UNREPEATABLE)
     _order(s, g, fitting + known, sheltered=True)
     return len(fitting) + len(known) == len(tasks)
 
