@@ -1,0 +1,11 @@
+# J529: late storage fails a saved job
+
+**Found by:** An independent tester.
+
+**How it showed.** After the whole site was stopped, a start before the checkpoint folder is back fails a detached `at_most_once` job for good, though the workers had saved its value there.
+
+**Cause.** A pack that a worker wrote unasked is unknown to the state, so its value is only *missing*. `reinstating._is_overdue` ignores `storage_away`, and `storage.give_up` keeps the job for a retry only if the pack is known. The same start fails, with no retry, a detached job that reads persisted data which was saved that way.
+
+**Open.**
+
+**Script.** `tests/bugs/found_in_0_4/operator/late_storage_fails_a_job_that_a_drain_saved.py`, run by hand.
