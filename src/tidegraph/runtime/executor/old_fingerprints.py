@@ -19,7 +19,8 @@ _CONTAINERS: Final = (dict, list, tuple)
 
 def as_stored(result: Any, mark: int, stored: Callable[[], int], origin_of: OriginOf) -> int:
     """``mark`` is the result's own. The scheduler sets the lowest bit of the ``stored`` one."""
-    if type(result) in ATOMS or arrays.is_plain(result) or (wanted := stored()) in (0, 1, mark | 1):
+    is_flat = type(result) in ATOMS or arrays.is_plain(result) or arrays.flatten_number(result)
+    if is_flat or (wanted := stored()) in (0, 1, mark | 1):
         return mark
 
     def matches() -> bool:
