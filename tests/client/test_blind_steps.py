@@ -219,7 +219,7 @@ x.u.clip(0.5)
 x.u.replace(7, np.nan)
 x.v.case_when([(x.u == 7, 0.5)])
 x.v // x.u
-x.v.floordiv(x.u)
+x[["v"]].floordiv(x.u, axis=0)
 x.eval("z = v // u")
 x.v + x.k[x.u != 7]
 x.assign(z=x.k[x.u != 7])
