@@ -10,6 +10,6 @@
 
 Dropping all tracebacks was simpler, but most executors sent them, and tblib's reducer also keeps a library's `__init__` from running twice. For names, merging all equal strings needs a call in Python for each object, and would change every stored fingerprint. Looking at any object's `__dict__` changed the pickle of a `partial`, which has none until then, as tblib does to an exception. So only classes that are written in Python are looked at.
 
-**Test.** `tests/values/test_history.py`.
+**Test.** `tests/values/test_value_history.py`.
 
 **Cost.** A look at the names of each such object that is encoded. That was not timed.
