@@ -2163,12 +2163,13 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | The fixture `in_place` is now `not_undone`, and shares a new file in place of updating an old one | As strict. An update is now refused before the rerun starts, which `test_an_update_is_not_made_twice` demands |
 | The tests of a database's journal and log, and four of resuming a Zarr array that was not undone, give `retries=1` | The same assertions, for the only tasks that may still do that |
 | Tests that matched "did without" match `UnrepeatableRun`, and the archive must now be untouched | Stricter |
-| A result that does not come again, and a rerun that hears nothing, must now raise and keep the file | They demanded T406 |
+| A lost run's result that does not come again must now raise and stay. A failed try's report must stay, where it had to go | They demanded T406 |
 | A status or a log with times that was read must now raise. Unread, they must pass as before | They demanded V190 |
 | A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
 | V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
 | V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
 | `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` and `test_a_store_is_not_repeated_over_a_later_tasks_change` give `retries=1` | The same assertions. Without that, their finished writers are refused |
+| In `tests/outside`, tasks that share a log have every chore, the log is read, and a new workload has writers return receipts. Only a fault on its own machine excuses a cancelled writer that was heard. A full disk excuses a program only by its message, and only during an unfinished run, and a slow one excuses nothing | Stricter. The closing set has not been run with these. A chore that is not heard still has any worker's fault for an excuse |
 | `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` counts every destroyed original as set aside | As strict, with the same seeds |
 
 ## Saves' turns, and sorts in doubt (0.5.0)
