@@ -385,6 +385,20 @@ def test_so_may_a_status_that_is_written_anyway(client, tmp_path, stage, is_read
     assert f"taken {path} as an" in str(error) if is_read else error is None
 
 
+@pytest.mark.parametrize("mode", "wa")
+@pytest.mark.parametrize("has_a_draw", [False, True])
+def test_a_note_of_its_process_may_differ_only_in_that(client, tmp_path, stage, mode, has_a_draw):
+    def note():
+        with path.open(mode) as file:
+            print(os.getpid(), os.urandom(8).hex() * has_a_draw, file=file)
+        step()
+
+    path, step = tmp_path / "pid", stage.step
+    future = client.submit(note)
+    error = stage.play(future, lambda: (time.sleep(0.05), path.read_text(), stage.kill()))
+    assert f"taken {path} as an" in str(error) if has_a_draw else error is None
+
+
 @pytest.mark.parametrize("is_old", [False, True])
 def test_lines_that_others_add_during_the_rerun_stay(client, tmp_path, stage, is_old):
     def add(line):

@@ -12,7 +12,9 @@ access time can say that nobody has. So no run sets that of a file of its own: s
 import contextlib
 import errno
 import os
+import re
 import shutil
+import socket
 import stat
 import time
 from collections.abc import Callable, Iterable
@@ -28,6 +30,7 @@ from tidegraph.runtime.executor.recorder.run_log import RunLog, Written
 
 _RESTING_SECONDS: Final = 2.0  # after which a shorter draft was not cut short by an exception
 _BLOCK: Final = 1 << 20
+_LARGEST_NOTE: Final = 1 << 12  # of which process is at work
 
 
 @dataclass(slots=True)
@@ -47,6 +50,7 @@ class Drafts:
     def __init__(
         self,
         veil: Veil,
+        executor: int,
         processes: Iterable[int],
         payments: Payments,
         log: Callable[[], RunLog],
@@ -55,7 +59,7 @@ class Drafts:
         self.by_path: dict[bytes, Draft] = {}
         self.touched: set[bytes] = set()  # veiled paths in which it has made or removed a name
         self.veil, self.payments, self.log = veil, payments, log
-        self._processes, self._send = processes, send
+        self._executor, self._processes, self._send = executor, processes, send
 
     def check(self, path: bytes, *, is_update: bool = False) -> None:
         """What somebody else has changed is theirs, unless they have only added to it."""
@@ -164,7 +168,8 @@ class Drafts:
             veil.dispute(path)
             return
         elif not is_one_file(place, path):
-            if _may_be_read(file) and not _has_its_bytes(place, file):
+            differs = _may_be_read(file) and not _has_its_bytes(place, file)
+            if differs and not _only_says_who(place, file, self._executor):
                 veil.dispute(path)
             self._replace(file, place, is_open=is_open)
         with contextlib.suppress(FileNotFoundError):
@@ -224,6 +229,19 @@ def _has_its_bytes(place: bytes, file: Veiled) -> bool:
     """One that is added to may have more by now."""
     fits = os.path.isfile(place) and (file.adds or os.path.getsize(place) == file.size)
     return fits and _begin_alike(place, file.path, file.size)
+
+
+def _only_says_who(place: bytes, file: Veiled, executor: int) -> bool:
+    """The two differ only where the draft names its executor, its worker or its machine."""
+    if not os.path.isfile(place) or max(file.size, os.path.getsize(place)) > _LARGEST_NOTE:
+        return False
+    with open(place, "rb") as draft, open(file.path, "rb") as earlier:
+        ours, theirs = draft.readlines(), earlier.readlines()
+    host = re.escape(socket.gethostname().encode())
+    who = re.compile(rb"(?<!\d)(?:%d|%d)(?!\d)|\b%s\b" % (executor, os.getppid(), host))
+    shapes = (rb"[\w.-]+".join(map(re.escape, who.split(line))) for line in ours)
+    fits = len(ours) == len(theirs) or (file.adds and len(ours) > len(theirs))
+    return fits and all(map(re.fullmatch, shapes, theirs))
 
 
 def _has_grown(file: Veiled) -> bool:
