@@ -2166,6 +2166,7 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A result that does not come again, and a rerun that hears nothing, must now raise and keep the file | They demanded T406 |
 | A status or a log with times that was read must now raise. Unread, they must pass as before | They demanded V190 |
 | A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
+| The marker of `test_a_worker_on_a_slow_link_is_named_and_done_without_until_it_is_quick` is not recorded | The same assertions. A graph whose tasks write files no longer gives values up |
 | V89's script gives its writers `retries=1` | As strict. Without that they are refused, and it could stage nothing |
 | V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
 | V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |

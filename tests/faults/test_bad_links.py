@@ -10,6 +10,7 @@ import pytest
 
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE, Outlasting, Stencil, each_form
 from tests.support.waiting import eventually
+from tidegraph.runtime.executor.files.recording import unrecorded
 
 slow = pytest.mark.slow
 
@@ -215,7 +216,8 @@ def test_a_worker_that_no_peer_can_reach_is_done_without_until_they_can(rig):
 def test_a_worker_on_a_slow_link_is_named_and_done_without_until_it_is_quick(rig):
     def load(block, arrived):
         """Every worker makes some."""
-        (arrived / str(os.getppid())).touch()
+        with unrecorded():  # or it would be a writer, whose values are not given up
+            (arrived / str(os.getppid())).touch()
         while len(list(arrived.iterdir())) < 5:
             time.sleep(0.01)
         return block
