@@ -37,6 +37,7 @@ Each was right on 0.4.0. Their tests are in `tests/faults/test_repeating.py`.
 | `to_parquet` with `partition_cols` | Its parts' UUIDs were owed | The same bytes under another UUID pay |
 | Overwriting a large netCDF file | HDF5 first opens it for updating | That open fails, and is excused if the file is emptied next |
 | A report that only a failed try writes | It was owed, with no fault | It stays, unless the retry has made a name of the same shape |
+| A task stages files, a second loads them, and a third removes them | The loaded value was lost and made again from no files, with no error | It must come out the same, or the graph fails. 0.4.0 staged them again |
 | A pid file that the script had read | Other bytes raised | They may differ in the process and the host |
 
 An update that kept its date, or went through a map on tmpfs, passed for no change. It no longer does.

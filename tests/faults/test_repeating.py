@@ -24,7 +24,7 @@ from tests.faults.half_writers import for_ever, is_named, text, tree, unless_the
 from tests.faults.rig import PATIENCE
 from tests.faults.test_undoing import add, by_flock, by_mkdir, latest_aside
 from tests.support.waiting import eventually
-from tidegraph import TaskError, keep_files, wait
+from tidegraph import TaskError, TidegraphError, keep_files, wait
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay
 from tidegraph.protocol.begun import BegunFile, ChangeLog, FileNewsHeard, Place, Stage, Start
@@ -312,7 +312,12 @@ def test_but_it_never_writes_over_what_has_come_since(rig, diary):
     (out := rig.folder / "out").mkdir()
     (out / "old").write_text("old"), (out / "log").write_text("old ")
     recomputed(rig, diary, write, then)
-    assert tree(out) == {"status": b"second", "old": b"first second\n", "stays": b"first", "log": b"old first\n"}
+    assert tree(out) == {
+        "status": b"second",
+        "old": b"first second\n",
+        "stays": b"first",
+        "log": b"old first\n",
+    }
 
 
 @pytest.mark.slow
@@ -320,6 +325,26 @@ def test_nor_does_it_leave_two_of_a_random_name_unsaid(rig, diary):
     (out := rig.folder / "out").mkdir()
     with pytest.raises(TaskError, match=f"{out}/part-.* may be missing"):
         recomputed(rig, diary, lambda: (out / f"part-{os.urandom(4).hex()}").write_text("1"))
+
+
+@pytest.mark.slow
+def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary):
+    def stage():
+        (out / "day").write_text("1")
+        return out
+
+    (out := rig.folder / "out").mkdir()
+    graph = {"stage": (stage,), "load": (lambda x: bytes(len(os.listdir(x)) << 20), "stage")}
+    graph["clean"] = lambda _: (out / "day").unlink(), "load"
+    graph["b"] = lambda x, _: diary.wait("open", len(x)), "load", "clean"
+    rig.start(1)
+    job = rig.client.submit(graph, "b")
+    eventually(lambda: diary.runs("b"), PATIENCE)
+    rig.workers[0].kill()
+    rig.add_worker()
+    diary.open("open")
+    with pytest.raises(TidegraphError, match="gave a different value"):
+        job.result(PATIENCE)
 
 
 def test_what_a_library_leaves_among_the_temporary_files_is_not_owed(client, crash):

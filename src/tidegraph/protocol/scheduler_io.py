@@ -108,6 +108,7 @@ class FilesChanged(Record):
     task: int
     is_final: bool  # so it could not be undone and run again
     is_replay: bool = False  # its files are an earlier run's, so its result must be that one's too
+    has_destroyed: bool = False  # an old file, which a task that runs again may need
 
 
 class Bequeathed(Record):

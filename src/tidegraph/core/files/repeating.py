@@ -75,11 +75,15 @@ def lasting(changes: Iterable[Change]) -> list[Change]:
 def must_be_remembered(changes: Collection[Change], repeats: Repeats) -> bool:
     """Whether a run that has finished would do harm if it were simply repeated."""
     if repeats:
-        return any(change.how is not How.EDIT for change in lasting(changes))
+        return has_destroyed(changes)
     return any(
         not x.is_waived if x.how is How.UNKNOWN else x.how in WRITES and not x.is_cache
         for x in changes
     )
+
+
+def has_destroyed(changes: Iterable[Change]) -> bool:
+    return any(change.how is not How.EDIT for change in lasting(changes))
 
 
 def is_final(changes: Collection[Change]) -> bool:

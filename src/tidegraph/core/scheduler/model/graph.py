@@ -28,9 +28,9 @@ from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
 from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues, Room
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, RESTORING
 from tidegraph.protocol.control import Directory, Manner, Running
-from tidegraph.protocol.scheduler_io import FilesChanged
 from tidegraph.protocol.jobs import GraphFailed, Submit
 from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
+from tidegraph.protocol.scheduler_io import FilesChanged
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
@@ -152,6 +152,7 @@ class Attempts:
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
     writers: dict[int, FilesChanged] = field(default_factory=dict)  # until their results come
+    has_destroyed: bool = False  # as one of those has said
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 
     def wait_anew_for_packs(self) -> None:

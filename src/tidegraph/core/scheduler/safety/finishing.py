@@ -64,6 +64,7 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
 
 def on_files_changed(_: Cluster, g: Graph, news: FilesChanged) -> None:
     g.attempts.writers[news.task] = news
+    g.attempts.has_destroyed |= news.has_destroyed
 
 
 def _keep_writers_results(g: Graph, tasks: list[int]) -> None:
@@ -152,7 +153,8 @@ def _see_to_unusual(
                 g.trial.changed.append(task)
                 s.fail(g, Ending.UNSTABLE, task)
             writer = g.attempts.writers.get(task)
-            if old_fingerprint != g.fingerprint[task] and writer and writer.is_replay:
+            is_bound = g.attempts.has_destroyed or (writer and writer.is_replay)
+            if old_fingerprint != g.fingerprint[task] and is_bound:  # it may have missed a file
                 s.fail(g, Ending.UNSTABLE, task)
             elif old_fingerprint != g.fingerprint[task]:
                 rollback.on_changed_value(s, g, task)

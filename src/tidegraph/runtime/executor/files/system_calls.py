@@ -133,7 +133,8 @@ MACHINES: Final = {
         renameat=38 renameat2=276 chroot=51 pivot_root=41 newfstatat=79 statx=291 faccessat=48
         faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201
         getdents64=61 chdir=49 fchmodat=53 fchownat=54 utimensat=88 readlinkat=78 setxattr=5
-        lsetxattr=6 getxattr=8 lgetxattr=9 listxattr=11 llistxattr=12 execve=221 getcwd=17 statfs=43"""
+        lsetxattr=6 getxattr=8 lgetxattr=9 listxattr=11 llistxattr=12 execve=221
+        getcwd=17 statfs=43"""
     )),
 }  # fmt: skip
 

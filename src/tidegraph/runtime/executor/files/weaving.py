@@ -102,7 +102,9 @@ class Weaver:
         for path in sorted(filter(will_be_there, self._absent)):
             if os.path.isdir(folder_of(path) or b"/") and not files.keys() & upwards(path):
                 files[path] = Veiled(path, was_moved=path in self._sources)
-        files |= {x: Veiled(x, is_superseded=True, is_in_place=y) for x, y in self.superseded.items()}
+        files |= {
+            x: Veiled(x, is_superseded=True, is_in_place=y) for x, y in self.superseded.items()
+        }
         lists = defaultdict[bytes, list[Veiled]](list)
         for path in sorted([*files, *doomed]):
             file = files.get(path) or self._left[path]
@@ -110,7 +112,9 @@ class Weaver:
             place = self.holding.put(path, BASE[1:] + path, how if file.sight else _nothing)
             self._places[path] = place
             with contextlib.suppress(OSError):
-                if file.is_in_place and file.sight:  # only the first read since a change sets the access time
+                if (
+                    file.is_in_place and file.sight
+                ):  # only the first read since a change sets the access time
                     os.chown(path, -1, -1)
             with contextlib.suppress(FileNotFoundError):
                 file.accessed = os.lstat(path).st_atime_ns

@@ -180,7 +180,9 @@ class BegunFiles:
                 raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
-            has_changed = account.has_log or bool(self._inheritance.debts or self._inheritance.veils)
+            has_changed = account.has_log or bool(
+                self._inheritance.debts or self._inheritance.veils
+            )
             self._end(Event.RETURNED)
         return has_changed
 

@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.core.files import FilesCore
+from tidegraph.core.files import FilesCore, repeating
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.eventlog import LoggedCore, LogSettings
 from tidegraph.protocol.begun import (
@@ -140,7 +140,10 @@ class BegunFiles:
         logs = self._files.logs
         if any(x.id in logs.unreported for x in logs.of_task(run)) and logs.must_be_remembered(run):
             is_replay = any(log.is_superseded for log in logs.of_task(run))
-            self._inbox.post(FilesChanged(run.graph, run.task, logs.is_final(run), is_replay))
+            changes = (logs.changes[log.id].values() for log in logs.of_task(run))
+            has_destroyed = any(map(repeating.has_destroyed, changes))
+            news = logs.is_final(run), is_replay, has_destroyed
+            self._inbox.post(FilesChanged(run.graph, run.task, *news))
 
     def _filling_edition(self, user: str, graph: int) -> int:
         """As it was when this user's latest job began, so that runs seldom have to ask again."""
