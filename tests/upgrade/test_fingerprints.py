@@ -3,6 +3,8 @@
 If a change to the encoding breaks this, keep the old way behind ``earlier_forms.is_undone``.
 """
 
+import sys
+
 import pytest
 
 from tests.faults.rig import AMPLE
@@ -12,7 +14,9 @@ from tests.upgrade.test_earlier_states import for_this_python, restart_with_toda
 from tidegraph import GraphLost
 
 _WITH_PATHS = {"bare named tuple", "library's error after failures"}
-"""Their stored fingerprints are of the path of the Python that made them."""
+"""Their stored fingerprints are of the path of the Python that made them, so they must differ."""
+if sys.version_info < (3, 12):  # whose executors had given tblib every class from the start
+    _WITH_PATHS.add("library's error")
 
 
 @pytest.mark.parametrize("case", for_this_python("specimens-4", "specimens-5"))
@@ -29,4 +33,4 @@ def test_each_is_made_again(rig, case):
             assert len(ada.get_dataset(name).compute(scheduler=ada)[1]) == 5000
         except GraphLost:
             lost.append(name)
-    assert not set(lost) - _WITH_PATHS, ", ".join(lost)
+    assert set(lost) == _WITH_PATHS, ", ".join(lost)
