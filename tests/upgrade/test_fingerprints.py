@@ -14,7 +14,7 @@ from tests.upgrade.test_earlier_states import for_this_python, restart_with_toda
 from tidegraph import GraphLost
 
 _WITH_PATHS = {"bare named tuple", "library's error after failures"}
-"""Their stored fingerprints are of the path of the Python that made them. Only that has them all."""
+"""Their stored fingerprints have the path of the Python that made them, so only that can do so."""
 if sys.version_info < (3, 12):  # whose executors had given tblib every class from the start
     _WITH_PATHS.add("library's error")
 

@@ -46,6 +46,17 @@ def test_its_traceback_does_not_say_where_a_library_is():
     assert traceback.extract_tb(decode(blob).__traceback__)[-1].filename == "json/decoder.py"
 
 
+def test_a_traceback_of_any_depth_arrives_whole():
+    def deeper():
+        deeper()
+
+    with pytest.raises(RecursionError) as raised:
+        deeper()
+    copy = decode(blob := bytes(encode(raised.value)))
+    places = ([x[1:] for x in traceback.extract_tb(e.__traceback__)] for e in (copy, raised.value))
+    assert next(places) == next(places) and bytes(encode(copy)) == blob
+
+
 def test_a_failure_may_hold_a_traceback_with_nothing_registered(monkeypatch):
     monkeypatch.delitem(copyreg.dispatch_table, types.TracebackType, raising=False)
     (error := caught("raise GapError(1990)")).origin = caught("float('n/a')").__traceback__

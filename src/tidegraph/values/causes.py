@@ -10,6 +10,7 @@ here, or a result's fingerprint would depend on what its executor had done befor
 
 import contextlib
 import copyreg
+import functools
 import json
 import sys
 import traceback
@@ -132,15 +133,22 @@ def reduce_traceback(first: types.TracebackType) -> Any:
     return _traceback, (json.dumps(entries),)
 
 
-def _traceback(entries: str) -> Any:
-    from tblib import Traceback
-
+def _traceback(entries: str) -> types.TracebackType | None:
     first = None
     for file, name, line in reversed(json.loads(entries)):
-        code = {"co_filename": file, "co_name": name}
-        frame = {"f_globals": {}, "f_code": code, "f_lineno": line}
-        first = {"tb_frame": frame, "tb_lineno": line, "tb_next": first}
-    return first and Traceback.from_dict(first).as_traceback()
+        first = types.TracebackType(first, _frame(file, name), -1, line)
+    return first
+
+
+@functools.lru_cache(1024)
+def _frame(file: str, name: str) -> types.FrameType:
+    """A generator's, since that has no caller to keep alive."""
+    code = _idle.__code__.replace(co_filename=file, co_name=name, co_qualname=name)
+    return types.FunctionType(code, {})().gi_frame  # type: ignore[no-any-return]
+
+
+def _idle() -> Iterator[None]:
+    yield
 
 
 def _with_fields(error: BaseException, reduced: Any) -> Any:
