@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -62,8 +61,9 @@ class Holding:
             return None
         self.came.append(own := object())
         if self.came[0] is own:
+            refusal = self.end()
             threading.Timer(1, self.going.set).start()
-            if refusal := self.end():
+            if refusal:
                 self.came[0] = None
                 return refusal
         self.going.wait(PATIENCE)
@@ -85,8 +85,27 @@ def refuse():
     return 400, "IncompleteBody"
 
 
+_unheard = []
+
+
 def interrupt():
-    os.kill(os.getpid(), signal.SIGINT)
+    """Python acts on a signal that comes just as a wait begins only once that wait has ended."""
+    _unheard.append(True)
+    while _unheard:
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        threading.Event().wait(0.05)
+
+
+@pytest.fixture(autouse=True)
+def one_error_for_each_interrupt():
+    def hear(*_):
+        if _unheard and _unheard.pop():
+            raise KeyboardInterrupt
+
+    before = signal.signal(signal.SIGINT, hear)
+    yield
+    _unheard.clear()
+    signal.signal(signal.SIGINT, before)
 
 
 @pytest.mark.parametrize(("end", "error"), [(refuse, OSError), (interrupt, KeyboardInterrupt)])
@@ -102,7 +121,8 @@ def test_a_failed_append_from_memory_ends_with_its_requests(front, bucket, clien
 def test_after_a_second_ctrl_c_its_turn_lasts_until_they_have(front, bucket, client):
     def twice():
         interrupt()
-        threading.Timer(0.3, interrupt).start()
+        threading.Event().wait(0.3)
+        interrupt()
 
     days(0, STEPS, 1).to_zarr(url := f"{bucket.url}/z", encoding=ONE_EACH, **bucket.options)
     rule = Holding(front, twice)
