@@ -6,7 +6,7 @@
 
 **Cause.** cloudpickle sends `bytes(view)`.
 
-**Fix.** `lossy_pickles` keeps the format, the shape and whether it can be written. A format that `cast` cannot make raises. A plain read-only view still arrives as `bytes`, which has the same items.
+**Fix.** `lossy_pickles` keeps the format, the shape and whether it can be written. A format that `cast` cannot make goes by way of NumPy. A plain read-only view still arrives as `bytes`, which has the same items.
 
 **Cost.** None.
 

@@ -76,6 +76,8 @@ SAME = {
     ),
     "a view": "V = memoryview(bytearray(range(8))).cast('h', (2, 2))\n"
     "def get(): return V.tolist(), V.readonly",
+    "a view that Python cannot cast": "import numpy\nV = numpy.arange(3, dtype='>i4').data\n"
+    "def get(): return V.format, len(V), bytes(V)",
     "a grid": "import shapely as s\nG = [s.set_precision(x, 2) for x in "
     "(s.Point(0, 0), s.box(0, 0, 4, 4), s.box(0, 0, 4, 4).exterior)]\n"
     "def get(): return [(x.wkt, float(s.get_precision(x))) for x in G]",

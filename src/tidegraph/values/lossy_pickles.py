@@ -28,16 +28,18 @@ def _view(view: memoryview) -> Any:
     try:
         cast(data, view.format, view.shape)
     except (TypeError, ValueError):
-        raise TypeError(
-            f"a memoryview of format {view.format!r} and shape {view.shape} cannot be copied: "
-            "use an array"
-        ) from None
+        array = importlib.import_module("numpy").array(view, order="C")  # it knows more formats
+        return view_of, (array, view.readonly)
     return cast, (data, view.format, view.shape)
 
 
 def cast(data: bytes | bytearray, format: Any, shape: Any) -> Any:
     view = memoryview(data)
     return view.cast(format) if len(shape) == 1 else view.cast(format, shape)
+
+
+def view_of(array: Any, is_read_only: bool) -> Any:
+    return memoryview(array).toreadonly() if is_read_only else memoryview(array)
 
 
 def _geometry(geometry: Any) -> Any:
