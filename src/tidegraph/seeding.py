@@ -20,12 +20,12 @@ class _Noticing(_random.Random):
     listener: Listener = contextlib.nullcontext
 
     def seed(self, seed: Any = None, /) -> None:
-        with self.listener(True):  # type: ignore[misc, call-arg]
+        with self.listener(True):
             super().seed(seed)
         vars(self).update(_is_seeded=True, _is_by_chance=seed is None)
 
     def setstate(self, state: Any, /) -> None:
-        with self.listener(False):  # type: ignore[misc, call-arg]
+        with self.listener(False):
             super().setstate(state)
         vars(self).update(_is_seeded=True, _is_by_chance=False)
 
