@@ -299,6 +299,13 @@ def test_a_module_without_source_is_refused_if_it_may_have_set_a_library_up(lone
     run_script(lone, script)
 
 
+def test_a_stub_package_is_no_own_module(run, monkeypatch):
+    (package := type(sys)("stub")).__path__ = []
+    monkeypatch.setitem(sys.modules, "stub", package)
+    monkeypatch.setitem(sys.modules, "stub.api", type(sys)("stub.api"))
+    assert run(lambda: 1) == 1
+
+
 GAIN = 1
 
 

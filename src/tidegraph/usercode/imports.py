@@ -70,7 +70,7 @@ def is_imaged(name: str, loaded: Mapping[str, Any] = sys.modules) -> bool:
     if spec is None and type(name) is str:
         above = name.rpartition(".")[0]
         path = getattr(loaded.get(above), "__dict__", {}).get("__path__", ()) if above else None
-        spec = _replaced(name, path and tuple(path), id(module))
+        spec = _replaced(name, None if path is None else tuple(path), id(module))
     return _is_own(spec) and spec.name == name and not _is_marked(name)  # type: ignore[union-attr]
 
 
