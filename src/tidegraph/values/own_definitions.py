@@ -17,6 +17,8 @@ from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple, Protocol
 
+import cloudpickle
+
 from tidegraph.errors import GraphError
 from tidegraph.values import authors, compiled, randomness, roll_calls, streams, unsent
 
@@ -74,7 +76,13 @@ def module_of(function: Any) -> str:
     name = (named := function.__globals__).get("__name__")
     if type(name) is not str or getattr(sys.modules.get(name), "__dict__", None) is not named:
         return ""
-    return name if has_module(name) else ""
+    return name if has_module(name) and not _is_to_stand_alone(name) else ""
+
+
+def _is_to_stand_alone(name: str) -> bool:
+    """The script has asked for that, and no image goes with what is being pickled."""
+    asked = () if running or place_in_image.get() else cloudpickle.list_registry_pickle_by_value()
+    return any(f"{name}.".startswith(f"{x}.") for x in asked)
 
 
 def place_of(definition: Any) -> Place | None:
