@@ -80,7 +80,8 @@ SAME = {
     "def get(): return V.format, len(V), bytes(V)",
     "a grid": "import shapely as s\nG = [s.set_precision(x, 2) for x in "
     "(s.Point(0, 0), s.box(0, 0, 4, 4), s.box(0, 0, 4, 4).exterior)]\n"
-    "def get(): return [(x.wkt, float(s.get_precision(x))) for x in G]",
+    "G.append(G[1] & s.box(8, 8, 10, 10))\n"
+    "def get(): return [(x.wkt, x.is_empty or float(s.get_precision(x))) for x in G]",
     "a method under wrapt": "import wrapt\n@wrapt.decorator\n"
     "def twice(f, me, a, k): return 2 * f(*a, **k)\nclass C:\n @twice\n def a(s): return 1\n"
     " @twice\n @classmethod\n def b(k): return 2\n"

@@ -45,11 +45,16 @@ def view_of(array: Any, is_read_only: bool) -> Any:
 def _geometry(geometry: Any) -> Any:
     """GEOS snaps each overlay to the grid of its operands, for which WKB has no room."""
     grid = float(sys.modules["shapely"].get_precision(geometry))
-    return (on_grid, (grid, *geometry.__reduce__())) if grid else NotImplemented
+    is_lost = grid and not geometry.is_empty  # GEOS would make an empty polygon a ring
+    return (on_grid, (grid, *geometry.__reduce__())) if is_lost else NotImplemented
 
 
 def on_grid(grid: float, make: Any, arguments: tuple[Any, ...]) -> Any:
-    return sys.modules["shapely"].set_precision(make(*arguments), grid, mode="pointwise")
+    bare = make(*arguments)
+    made = sys.modules["shapely"].set_precision(bare, grid, mode="pointwise")
+    if made.wkb != bare.wkb:
+        raise ValueError(f"a {bare.geom_type} cannot be put on its precision grid as it was")
+    return made
 
 
 def _geometries(array: Any) -> Any:
