@@ -12,13 +12,14 @@ import sys
 import tempfile
 import time
 import uuid
-from contextlib import chdir, closing, nullcontext
+from contextlib import chdir, closing, contextmanager, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers, test_undoing
 from tests.faults.half_writers import for_ever, is_named, text, tree, unless_there
 from tests.faults.rig import PATIENCE
@@ -327,24 +328,47 @@ def test_nor_does_it_leave_two_of_a_random_name_unsaid(rig, diary):
         recomputed(rig, diary, lambda: (out / f"part-{os.urandom(4).hex()}").write_text("1"))
 
 
-@pytest.mark.slow
-def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary):
+def load_and_clear_away(rig, diary, is_last):
     def stage():
         (out / "day").write_text("1")
         return out
 
+    def clean(loaded):
+        (out / "day").unlink(missing_ok=True)
+        return diary.wait("open", len(loaded)) if is_last else None
+
     (out := rig.folder / "out").mkdir()
     graph = {"stage": (stage,), "load": (lambda x: bytes(len(os.listdir(x)) << 20), "stage")}
-    graph["clean"] = lambda _: (out / "day").unlink(), "load"
-    graph["b"] = lambda x, _: diary.wait("open", len(x)), "load", "clean"
+    graph |= {"clean": (clean, "load"), "b": (lambda x, _: diary.wait("open", len(x)), "load", "clean")}
     rig.start(1)
     job = rig.client.submit(graph, "b")
-    eventually(lambda: diary.runs("b"), PATIENCE)
+    eventually(diary.runs, PATIENCE)
     rig.workers[0].kill()
     rig.add_worker()
     diary.open("open")
-    with pytest.raises(TidegraphError, match="gave a different value"):
-        job.result(PATIENCE)
+    try:
+        return job.result(PATIENCE)
+    except TidegraphError as error:
+        return str(error)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_last", [False, True])
+def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary, is_last):
+    assert "gave a different value" in load_and_clear_away(rig, diary, is_last)
+
+
+@pytest.mark.slow
+@open_bug("N605: nothing stages the files again, or keeps what was read from them")
+def test_nor_need_it_fail(rig, diary):
+    expect((found := load_and_clear_away(rig, diary, False)) == 1 << 20, found)
+
+
+@open_bug("N607: an open that only identifies a file cannot be told from a read")
+def test_a_program_may_look_at_a_large_output_that_it_replaces(client, tmp_path, crash):
+    (path := tmp_path / "map").write_bytes(bytes(5 << 20))
+    future = client.submit(lambda: (os.system(f"true < {path}; echo 1 > {path}"), crash()))
+    expect(not (error := future.exception(PATIENCE)), str(error))
 
 
 def test_what_a_library_leaves_among_the_temporary_files_is_not_owed(client, crash):
@@ -396,18 +420,43 @@ def test_a_half_file_is_known_on_the_machine_that_its_disk_has_moved_to(tmp_path
 # Turns.
 
 
-@pytest.mark.parametrize("locked", [by_flock, by_mkdir])
-def test_tasks_that_write_a_new_file_under_one_lock_do_not_wait(client, tmp_path, pause, locked):
+@contextmanager
+def by_locking_it(folder):
+    with open(folder / "ledger", "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+@pytest.mark.parametrize("others", [0, 40])
+@pytest.mark.parametrize("locked", [by_flock, by_mkdir, by_locking_it])
+def test_tasks_that_write_a_new_file_under_one_lock_do_not_wait(client, tmp_path, pause, locked, others):
     def note(entry, then):
-        with locked(tmp_path):
+        out.mkdir(exist_ok=True)
+        for number in range(others):
+            text(out / f"{entry}{number}", bool)
+        with locked(out):
             path.write_text((path.read_text() if path.exists() else "") + entry)
         then(False)
 
-    path = tmp_path / "ledger"
+    path = (out := tmp_path / "out") / "ledger"
     future = client.submit(note, "a", pause)
     with pause.meanwhile():
         client.submit(note, "b", bool).result(PATIENCE)
     assert future.exception(PATIENCE) is None and path.read_text() == "ab"
+
+
+def test_a_lock_may_be_removed_while_another_task_awaits_it(client, tmp_path, pause):
+    def hold(then):
+        with by_flock(tmp_path):
+            then(False)
+            (tmp_path / "guard").unlink(missing_ok=True)
+
+    (tmp_path / "guard").touch()
+    first = client.submit(hold, pause)
+    with pause.meanwhile():
+        second = client.submit(hold, bool)
+        time.sleep(2)  # for it to ask. A slower machine only tries less
+    assert first.exception(PATIENCE) is second.exception(PATIENCE) is None
 
 
 def test_locks_of_their_own_spare_them_no_turn(client, tmp_path):

@@ -108,7 +108,12 @@ class FilesChanged(Record):
     task: int
     is_final: bool  # so it could not be undone and run again
     is_replay: bool = False  # its files are an earlier run's, so its result must be that one's too
-    has_destroyed: bool = False  # an old file, which a task that runs again may need
+
+
+class FileDestroyed(Record):
+    """A run is about to move or remove an old file, which a task that runs again may need."""
+
+    graph: int
 
 
 class Bequeathed(Record):
@@ -192,6 +197,7 @@ SchedulerStimulus = (
     | RecipesSpooled
     | SpoolFailed
     | FilesChanged
+    | FileDestroyed
     | Bequeathed
     | BequestsUnread
     | Durable

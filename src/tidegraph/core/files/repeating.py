@@ -86,6 +86,12 @@ def has_destroyed(changes: Iterable[Change]) -> bool:
     return any(change.how is not How.EDIT for change in lasting(changes))
 
 
+def may_take_inputs(latest: Collection[Change]) -> bool:
+    """By a run's latest changes alone, in which a folder of its own may pass for an old one."""
+    is_taken = any(change.how in (How.REMOVE, How.MOVE) for change in latest)
+    return is_taken and has_destroyed(latest)
+
+
 def is_final(changes: Collection[Change]) -> bool:
     """Whether such a run could not be repeated once what it had destroyed is discarded."""
     return any(x.how is How.UNKNOWN for x in changes) or any(

@@ -441,6 +441,7 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
     io.SpoolFailed: _on_spool_failed,
+    io.FileDestroyed: finishing.on_file_destroyed,
     io.FilesChanged: finishing.on_files_changed,
     io.Bequeathed: storage.on_bequeathed,
     io.Shelved: shelving.on_shelved,

@@ -20,7 +20,7 @@ from tidegraph.protocol.names import (
     OUTPUT,
     WRITES,
 )
-from tidegraph.protocol.scheduler_io import FilesChanged
+from tidegraph.protocol.scheduler_io import FileDestroyed, FilesChanged
 
 
 def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
@@ -64,7 +64,10 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
 
 def on_files_changed(_: Cluster, g: Graph, news: FilesChanged) -> None:
     g.attempts.writers[news.task] = news
-    g.attempts.has_destroyed |= news.has_destroyed
+
+
+def on_file_destroyed(_: Cluster, g: Graph, __: FileDestroyed) -> None:
+    g.attempts.has_destroyed = True
 
 
 def _keep_writers_results(g: Graph, tasks: list[int]) -> None:

@@ -16,6 +16,7 @@ from tidegraph.protocol.begun import (
     Aside,
     BegunFile,
     Changed,
+    Changes,
     Errand,
     Event,
     FileNews,
@@ -34,7 +35,7 @@ from tidegraph.protocol.begun import (
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.jobs import GraphFailed
 from tidegraph.protocol.names import Record, client_of
-from tidegraph.protocol.scheduler_io import FilesChanged
+from tidegraph.protocol.scheduler_io import FileDestroyed, FilesChanged
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -79,6 +80,9 @@ class BegunFiles:
         if news.call and not (g and g.submit.separate):
             news = replace(news, call=0)
         others = self._all_news() if news.event in _ABOUT_OTHERS else []
+        changes = news.about.changes if type(news.about) is Changes else []
+        if g and not g.attempts.has_destroyed and repeating.may_take_inputs(changes):
+            self._inbox.post(FileDestroyed(g.id))
         told = Told(worker.id, g.user.name if g else None, news)
         self._step([*others, *self._news([news.run], [worker.id]), told])
         if news.event is Event.RETURNED:
@@ -140,10 +144,7 @@ class BegunFiles:
         logs = self._files.logs
         if any(x.id in logs.unreported for x in logs.of_task(run)) and logs.must_be_remembered(run):
             is_replay = any(log.is_superseded for log in logs.of_task(run))
-            changes = (logs.changes[log.id].values() for log in logs.of_task(run))
-            has_destroyed = any(map(repeating.has_destroyed, changes))
-            news = logs.is_final(run), is_replay, has_destroyed
-            self._inbox.post(FilesChanged(run.graph, run.task, *news))
+            self._inbox.post(FilesChanged(run.graph, run.task, logs.is_final(run), is_replay))
 
     def _filling_edition(self, user: str, graph: int) -> int:
         """As it was when this user's latest job began, so that runs seldom have to ask again."""
