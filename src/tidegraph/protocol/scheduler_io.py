@@ -111,7 +111,7 @@ class FilesChanged(Record):
 
 
 class FileDestroyed(Record):
-    """A run is about to move or remove an old file, which a task that runs again may need."""
+    """A run is about to move or remove a file that an earlier task may have written for a third."""
 
     graph: int
 

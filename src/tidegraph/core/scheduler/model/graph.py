@@ -152,6 +152,7 @@ class Attempts:
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
     writers: dict[int, FilesChanged] = field(default_factory=dict)  # until their results come
+    has_written: bool = False  # there has been one of those
     has_destroyed: bool = False  # see ``FileDestroyed``
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 

@@ -63,7 +63,7 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
 
 
 def on_files_changed(_: Cluster, g: Graph, news: FilesChanged) -> None:
-    g.attempts.writers[news.task] = news
+    g.attempts.writers[news.task], g.attempts.has_written = news, True
 
 
 def on_file_destroyed(_: Cluster, g: Graph, __: FileDestroyed) -> None:

@@ -26,7 +26,8 @@ from tidegraph.filesystem import access
 from tidegraph.runtime.executor.files import half_files, programs
 from tidegraph.runtime.executor.files.owed_files import Payments
 from tidegraph.runtime.executor.files.veils import Veil, Veiled
-from tidegraph.runtime.executor.recorder.run_log import RunLog, Written
+from tidegraph.runtime.executor.recorder.plans import Written
+from tidegraph.runtime.executor.recorder.run_log import RunLog
 
 _RESTING_SECONDS: Final = 2.0  # after which a shorter draft was not cut short by an exception
 _BLOCK: Final = 1 << 20

@@ -20,7 +20,7 @@ from tidegraph.runtime.executor.files.system_calls import Kind, Shape
 from tidegraph.runtime.executor.files.veils import Veiled
 from tidegraph.runtime.executor.recorder.drafts import Draft, Drafts, is_one_file
 from tidegraph.runtime.executor.recorder.listings import Listings
-from tidegraph.runtime.executor.recorder.run_log import Call
+from tidegraph.runtime.executor.recorder.plans import Call
 from tidegraph.runtime.executor.recorder.tracing import Stop, Tracer
 
 _STEPS: Final = 128  # calls that a thread is followed for, to see it close a draft

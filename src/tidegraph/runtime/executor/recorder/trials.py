@@ -8,7 +8,7 @@ import contextlib
 import os
 
 from tidegraph.runtime.executor.files.system_calls import Kind
-from tidegraph.runtime.executor.recorder.run_log import Call
+from tidegraph.runtime.executor.recorder.plans import Call
 
 
 class Trials:

@@ -81,7 +81,8 @@ class BegunFiles:
             news = replace(news, call=0)
         others = self._all_news() if news.event in _ABOUT_OTHERS else []
         changes = news.about.changes if type(news.about) is Changes else []
-        if g and not g.attempts.has_destroyed and repeating.may_take_inputs(changes):
+        is_news = g and g.attempts.has_written and not g.attempts.has_destroyed
+        if g and is_news and repeating.may_take_inputs(changes):
             self._inbox.post(FileDestroyed(g.id))
         told = Told(worker.id, g.user.name if g else None, news)
         self._step([*others, *self._news([news.run], [worker.id]), told])
