@@ -2167,11 +2167,15 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A status or a log with times that was read must now raise. Unread, they must pass as before | They demanded V190 |
 | A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
 | The marker of `test_a_worker_on_a_slow_link_is_named_and_done_without_until_it_is_quick` is not recorded | The same assertions. A graph whose tasks write files no longer gives values up |
-| V89's script gives its writers `retries=1` | As strict. Without that they are refused, and it could stage nothing |
+| V89's script gives its writers `retries=1`, and a new case does not | As strict. With `retries` they are repeated as before |
+| `tests/bugs/kit/forks.py` keeps its folder's name as bytes | No check changes. As text it passed for a drawn name, for which untraced workers refuse a graph |
+| The worker that `worker_without_namespaces` starts inside a task has `--allow-untraced` | As strict. It was untraced before too |
+| `test_a_finished_writer_outlasts_one_death_and_is_refused_after_two` updates an old file, where it made a new one. `test_a_file_that_a_rerun_skips_by_its_memory_stays` must succeed, where it had to raise | A run that only made a file is now undone, which `test_nor_does_it_leave_two_of_a_random_name_unsaid` checks. The file must stay as before |
+| In `tests/outside`, `FinishedRun` is excused if every copy of that result went | A new error, with the evidence that a lost dataset needs |
 | V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
 | V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
 | `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` and `test_a_store_is_not_repeated_over_a_later_tasks_change` give `retries=1` | The same assertions. Without that, their finished writers are refused |
-| In `tests/outside`, tasks that share a log have every chore, the log is read, and a new workload has writers return receipts. Only a fault on its own machine excuses a cancelled writer that was heard. A full disk excuses a program only by its message, and only during an unfinished run, and a slow one excuses nothing | Stricter. The closing set has not been run with these. A chore that is not heard still has any worker's fault for an excuse |
+| In `tests/outside`, tasks that share a log have every chore, the log is read, and a new workload has writers return receipts. Only a fault on its own machine excuses a cancelled writer that was heard. A full disk excuses a program only by its message, and only during an unfinished run, and a slow one excuses nothing | Stricter. The closing set has not been run with these. A chore that is not heard still has any worker's fault for an excuse, and any full disk of its operation |
 | `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` counts every destroyed original as set aside | As strict, with the same seeds |
 
 ## Saves' turns, and sorts in doubt (0.5.0)

@@ -25,7 +25,7 @@ from tests.faults.half_writers import for_ever, is_named, text, tree, unless_the
 from tests.faults.rig import PATIENCE
 from tests.faults.test_undoing import add, by_flock, by_mkdir, latest_aside
 from tests.support.waiting import eventually
-from tidegraph import TaskError, TidegraphError, keep_files, wait
+from tidegraph import Client, LocalCluster, TaskError, TidegraphError, keep_files, wait
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay
 from tidegraph.protocol.begun import BegunFile, ChangeLog, FileNewsHeard, Place, Stage, Start
@@ -134,7 +134,7 @@ def test_a_reader_of_a_database_with_a_log_runs_again(client, tmp_path, crash):
     assert client.submit(count).result(PATIENCE) == (0,)
 
 
-def test_a_file_that_a_rerun_skips_by_its_memory_stays(client, tmp_path):
+def test_a_file_that_a_rerun_skips_by_its_memory_stays(tmp_path):
     def prepare():
         if not hasattr(sys, "lab_weights"):  # as ``functools.cache`` would keep it
             sys.lab_weights = path.write_text("1")
@@ -142,7 +142,8 @@ def test_a_file_that_a_rerun_skips_by_its_memory_stays(client, tmp_path):
         del sys.lab_weights
 
     path = tmp_path / "weights"
-    client.submit(prepare, retries=1).exception(PATIENCE)
+    with LocalCluster(1, slots=1) as one, Client(one) as client:
+        assert client.submit(prepare, retries=1).exception(PATIENCE) is None
     assert path.read_text() == "1"
 
 
@@ -322,23 +323,38 @@ def test_but_it_never_writes_over_what_has_come_since(rig, diary):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("reads", [False, True])
+def test_it_still_finds_the_log_that_it_had_added_to_but_may_not_read_it(rig, diary, reads):
+    def write():
+        is_there = log.exists() and log.name in os.listdir(out)
+        (out / "seen").write_text(log.read_text() if is_there and reads else str(is_there))
+        add(log, "row")
+
+    (out := rig.folder / "out").mkdir()
+    (log := out / "log").write_text("old ")
+    with pytest.raises(TaskError, match=str(log)) if reads else nullcontext():
+        recomputed(rig, diary, write)
+    assert tree(out) == {"log": b"old row\n", "seen": b"old " if reads else b"True"}
+
+
+@pytest.mark.slow
 def test_nor_does_it_leave_two_of_a_random_name_unsaid(rig, diary):
     (out := rig.folder / "out").mkdir()
     with pytest.raises(TaskError, match=f"{out}/part-.* may be missing"):
         recomputed(rig, diary, lambda: (out / f"part-{os.urandom(4).hex()}").write_text("1"))
 
 
-def load_and_clear_away(rig, diary, is_last):
+def load_and_clear_away(rig, diary, is_last, clear=Path.unlink):
     def stage():
         (out / "day").write_text("1")
         return out
 
     def clean(loaded):
-        (out / "day").unlink(missing_ok=True)
+        (out / "day").exists() and clear(out / "day")
         return diary.wait("open", len(loaded)) if is_last else None
 
     (out := rig.folder / "out").mkdir()
-    graph = {"stage": (stage,), "load": (lambda x: bytes(len(os.listdir(x)) << 20), "stage")}
+    graph = {"stage": (stage,), "load": (lambda x: bytes(sum(map(len, tree(x).values())) << 20), "stage")}
     graph |= {"clean": (clean, "load"), "b": (lambda x, _: diary.wait("open", len(x)), "load", "clean")}
     rig.start(1)
     job = rig.client.submit(graph, "b")
@@ -353,9 +369,11 @@ def load_and_clear_away(rig, diary, is_last):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_last", [False, True])
-def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary, is_last):
-    assert "gave a different value" in load_and_clear_away(rig, diary, is_last)
+@pytest.mark.parametrize(
+    ("is_last", "clear"), [(False, Path.unlink), (True, Path.unlink), (False, lambda x: x.write_text(""))]
+)
+def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary, is_last, clear):
+    assert "gave a different value" in load_and_clear_away(rig, diary, is_last, clear)
 
 
 @pytest.mark.slow

@@ -23,7 +23,7 @@ def keys_to_explain(timeline: Timeline) -> set[tuple[str, str]]:
         source = timeline.source(timeline.ops[error["op"]])
         if _LOST.search(error["text"]):
             found |= {(source.name, key) for x in source["keeps"] for key in x["keys"]}
-        elif _ONCE in error["text"] and source.has_tasks("once"):
+        elif "FinishedRun" in error["types"] or (_ONCE in error["text"] and source.has_tasks("once")):
             found.add((source.name, error["key"]))
     return found
 
@@ -64,7 +64,8 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
     if "TaskError" not in types:
         return None
     if "FinishedRun" in types:
-        return _copy_could_not_be_kept(timeline, op, t)
+        stories = [x for x in source["story"] if x["key"] == error["key"]]
+        return _every_copy_went(timeline, source, stories, t)
     if "UnfinishedFile" in types:
         return _writer_was_hit(timeline, op, error)
     if _ONCE in text and source["commits"]:
@@ -115,13 +116,6 @@ def _cannot_retry(op: Operation, t: float) -> str | None:
     if op.when("overwritten") < t:
         return "the target had been written since: by this operation"
     return None
-
-
-def _copy_could_not_be_kept(timeline: Timeline, op: Operation, t: float) -> str | None:
-    """One death may take a finished writer's result only if no other worker could take a copy."""
-    faults = timeline.on(timeline.workers, op.start, t, (*ENDINGS, *SILENCES))
-    is_enough = len({x.machine for x in faults}) >= min(2, len(timeline.workers))
-    return f"both copies of its result went: {timeline.tell(*faults)}" if is_enough else None
 
 
 def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | None:

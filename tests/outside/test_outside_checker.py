@@ -230,11 +230,13 @@ def test_only_a_fault_on_its_own_machine_may_interrupt_a_cancelled_writer():
     assert broken(half, fault("kill", "w2", 2.5)) == ["cancelling interrupts no writer"]
 
 
-def test_a_finished_writer_may_be_refused_only_after_two_deaths():
-    types = ["TaskError", "UnfinishedFile", "FinishedRun"]
-    refused = operation(1, 9) + at(8, "raised", types=types, text="this task had finished")
-    assert broken(refused, fault("kill", "w1", 3)) == [ERROR]
-    assert broken(refused, fault("kill", "w1", 3), fault("kill", "w2", 4)) == []
+def test_a_finished_writer_may_be_refused_only_if_every_copy_of_its_result_went():
+    def refused(kills):
+        error = {"types": ["TaskError", "UnfinishedFile", "FinishedRun"], "text": "had finished"}
+        return [x | error if "types" in x else x for x in lost_dataset(kills, kinds=["plain"])]
+
+    assert broken(refused({1: 10, 2: 11})) == []
+    assert broken(refused({1: 10, 2: 15})) == broken(refused({1: 10, 3: 11})) == [ERROR]
 
 
 def test_a_drain_excuses_a_loss_only_if_it_could_not_save():

@@ -111,7 +111,7 @@ class FilesChanged(Record):
 
 
 class FileDestroyed(Record):
-    """A run is about to move or remove a file that an earlier task may have written for a third."""
+    """A run is about to destroy a file that an earlier task may have written for a third."""
 
     graph: int
 

@@ -86,10 +86,14 @@ def has_destroyed(changes: Iterable[Change]) -> bool:
     return any(change.how is not How.EDIT for change in lasting(changes))
 
 
-def may_take_inputs(latest: Collection[Change]) -> bool:
-    """By a run's latest changes alone, in which a folder of its own may pass for an old one."""
-    is_taken = any(change.how in (How.REMOVE, How.MOVE) for change in latest)
-    return is_taken and has_destroyed(latest)
+def may_take_inputs(latest: Collection[Change], since: float) -> bool:
+    """By a run's latest changes alone, in which a folder of its own may pass for an old one.
+
+    To overwrite a file counts only if that was written since this time of day.
+    """
+    old = [x for x in latest if x.before and x.how in WRITES and not (x.is_cache or x.only_appends)]
+    is_fresh = any(x.before and x.before.size and x.before.modified >= since * 1e9 for x in old)
+    return is_fresh or (bool(old) and has_destroyed(latest))
 
 
 def is_final(changes: Collection[Change]) -> bool:

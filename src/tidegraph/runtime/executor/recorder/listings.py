@@ -55,7 +55,8 @@ class Listings:
             path = folder + b"/" + bytes(entry[_HEAD.size :]).partition(b"\0")[0]
             if path in self._veil.files:
                 self._drafts.check(path)
-            if path not in self._veil.files or os.path.lexists(self._veil.at(path)):
+            file = self._veil.files.get(path)
+            if not file or (file.is_superseded and file.is_in_place) or os.path.lexists(self._veil.at(path)):
                 shown += entry
             at += len(entry)
         if entry:

@@ -56,6 +56,8 @@ class Rerouting:
         for path in filter(None, (call.path, call.source)):
             drafts.check(path, is_update=not (call.is_a_look or _appends(call)))
         if veil.is_superseded(call.path) and veil.files[veil.top(call.path)].is_in_place:
+            if self._is_a_test_of_an_old_file(call):
+                return None
             self._refuse_reading(call)
         if not call.is_a_look:
             if self._hides_again(call) or self._enters(call):
@@ -102,6 +104,13 @@ class Rerouting:
             draft.is_cut |= was_killed
         self.returned(thread, -errno.EINTR, has_closed=False)
         self._followed.pop(thread, None)
+
+    def _is_a_test_of_an_old_file(self, call: Call) -> bool:
+        """The earlier run had found it there, and so does this one."""
+        is_a_test = call.kind is Kind.LOOK and call.path not in self._emptied
+        if is_a_test and not os.path.lexists(call.path):
+            self.veil.dispute(call.path)
+        return is_a_test
 
     def _refuse_reading(self, call: Call) -> None:
         """What the earlier run had found there has gone."""

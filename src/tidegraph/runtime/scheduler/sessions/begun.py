@@ -81,9 +81,10 @@ class BegunFiles:
             news = replace(news, call=0)
         others = self._all_news() if news.event in _ABOUT_OTHERS else []
         changes = news.about.changes if type(news.about) is Changes else []
-        is_news = g and g.attempts.has_written and not g.attempts.has_destroyed
-        if g and is_news and repeating.may_take_inputs(changes):
-            self._inbox.post(FileDestroyed(g.id))
+        if g and g.attempts.has_written and not g.attempts.has_destroyed:
+            began = time.time() - views.age(self._core, g.id)
+            if repeating.may_take_inputs(changes, began):
+                self._inbox.post(FileDestroyed(g.id))
         told = Told(worker.id, g.user.name if g else None, news)
         self._step([*others, *self._news([news.run], [worker.id]), told])
         if news.event is Event.RETURNED:
