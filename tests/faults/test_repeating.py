@@ -354,8 +354,14 @@ def load_and_clear_away(rig, diary, is_last, clear=Path.unlink):
         return diary.wait("open", len(loaded)) if is_last else None
 
     (out := rig.folder / "out").mkdir()
-    graph = {"stage": (stage,), "load": (lambda x: bytes(sum(map(len, tree(x).values())) << 20), "stage")}
-    graph |= {"clean": (clean, "load"), "b": (lambda x, _: diary.wait("open", len(x)), "load", "clean")}
+    graph = {
+        "stage": (stage,),
+        "load": (lambda x: bytes(sum(map(len, tree(x).values())) << 20), "stage"),
+    }
+    graph |= {
+        "clean": (clean, "load"),
+        "b": (lambda x, _: diary.wait("open", len(x)), "load", "clean"),
+    }
     rig.start(1)
     job = rig.client.submit(graph, "b")
     eventually(diary.runs, PATIENCE)
@@ -370,7 +376,8 @@ def load_and_clear_away(rig, diary, is_last, clear=Path.unlink):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("is_last", "clear"), [(False, Path.unlink), (True, Path.unlink), (False, lambda x: x.write_text(""))]
+    ("is_last", "clear"),
+    [(False, Path.unlink), (True, Path.unlink), (False, lambda x: x.write_text(""))],
 )
 def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary, is_last, clear):
     assert "gave a different value" in load_and_clear_away(rig, diary, is_last, clear)
@@ -447,7 +454,9 @@ def by_locking_it(folder):
 
 @pytest.mark.parametrize("others", [0, 40])
 @pytest.mark.parametrize("locked", [by_flock, by_mkdir, by_locking_it])
-def test_tasks_that_write_a_new_file_under_one_lock_do_not_wait(client, tmp_path, pause, locked, others):
+def test_tasks_that_write_a_new_file_under_one_lock_do_not_wait(
+    client, tmp_path, pause, locked, others
+):
     def note(entry, then):
         out.mkdir(exist_ok=True)
         for number in range(others):

@@ -23,7 +23,9 @@ def keys_to_explain(timeline: Timeline) -> set[tuple[str, str]]:
         source = timeline.source(timeline.ops[error["op"]])
         if _LOST.search(error["text"]):
             found |= {(source.name, key) for x in source["keeps"] for key in x["keys"]}
-        elif "FinishedRun" in error["types"] or (_ONCE in error["text"] and source.has_tasks("once")):
+        elif "FinishedRun" in error["types"] or (
+            _ONCE in error["text"] and source.has_tasks("once")
+        ):
             found.add((source.name, error["key"]))
     return found
 

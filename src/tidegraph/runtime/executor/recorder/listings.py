@@ -56,7 +56,11 @@ class Listings:
             if path in self._veil.files:
                 self._drafts.check(path)
             file = self._veil.files.get(path)
-            if not file or (file.is_superseded and file.is_in_place) or os.path.lexists(self._veil.at(path)):
+            if (
+                not file
+                or (file.is_superseded and file.is_in_place)
+                or os.path.lexists(self._veil.at(path))
+            ):
                 shown += entry
             at += len(entry)
         if entry:
