@@ -8,7 +8,6 @@ import os
 import shutil
 import sqlite3
 import subprocess
-import sys
 import tempfile
 import time
 import uuid
@@ -25,7 +24,7 @@ from tests.faults.half_writers import for_ever, is_named, text, tree, unless_the
 from tests.faults.rig import PATIENCE
 from tests.faults.test_undoing import add, by_flock, by_mkdir, latest_aside
 from tests.support.waiting import eventually
-from tidegraph import Client, LocalCluster, TaskError, TidegraphError, keep_files, wait
+from tidegraph import TaskError, TidegraphError, keep_files, wait
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay
 from tidegraph.protocol.begun import BegunFile, ChangeLog, FileNewsHeard, Place, Stage, Start
@@ -134,16 +133,15 @@ def test_a_reader_of_a_database_with_a_log_runs_again(client, tmp_path, crash):
     assert client.submit(count).result(PATIENCE) == (0,)
 
 
-def test_a_file_that_a_rerun_skips_by_its_memory_stays(tmp_path):
+def test_a_file_that_a_rerun_skips_by_its_memory_stays(client, tmp_path):
     def prepare():
-        if not hasattr(sys, "lab_weights"):  # as ``functools.cache`` would keep it
-            sys.lab_weights = path.write_text("1")
+        if not memory.exists():
+            path.write_text("1")
+            os.mkfifo(memory)  # which is no more recorded than ``functools.cache`` is
             raise ValueError
-        del sys.lab_weights
 
-    path = tmp_path / "weights"
-    with LocalCluster(1, slots=1) as one, Client(one) as client:
-        assert client.submit(prepare, retries=1).exception(PATIENCE) is None
+    path, memory = tmp_path / "weights", tmp_path / "memory"
+    assert client.submit(prepare, retries=1).exception(PATIENCE) is None
     assert path.read_text() == "1"
 
 
