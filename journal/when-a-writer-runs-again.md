@@ -43,6 +43,18 @@ Each was right on 0.4.0. Their tests are in `tests/faults/test_repeating.py`.
 
 An update that kept its date, or went through a map on tmpfs, passed for no change. It no longer does.
 
+## Generated programs
+
+`python -m tests.file_programs.cases FIRST LAST` runs one to three tasks in one folder, and kills an executor or a worker at a random moment. Some kills come after the task has ended. These are 422 seeds from 1000 and 2000, on a local disk with access times. Shared storage was not measured, and there each finished output of `cdo` or `gzip` fails a rerun.
+
+| Programs | Right | Refused | Wrong, stalled or failed |
+|---|---|---|---|
+| With no fault | 88 | 0 | 0 |
+| Ordinary ones, with a kill | 173 | 6 | 0 |
+| With updates, shared logs and the like, and a kill | 138 | 17 | 0 |
+
+Four of those six had `ncatted` update a file whose history then differed, in a rerun that was taken to have heard from outside. In two, a neighbour's `tar` or `gzip` only opened a folder, which counted as listing it.
+
 ## Wrong guesses
 
 - Matching our own names whole first missed the writers' staged `.NAME.tidegraph-*`.
