@@ -53,7 +53,7 @@ An update that kept its date, or went through a map on tmpfs, passed for no chan
 | Ordinary ones, with a kill | 173 | 6 | 0 |
 | With updates, shared logs and the like, and a kill | 138 | 17 | 0 |
 
-Four of those six had `ncatted` update a file whose history then differed, in a rerun that was taken to have heard from outside. In two, a neighbour's `tar` or `gzip` only opened a folder, which counted as listing it.
+Four of those six had `ncatted` update a file whose history then differed, in a rerun that was taken to have heard from outside. In two, a neighbour's `tar` or `gzip` only opened a folder, which counted as listing it. Only `getdents64` does now.
 
 ## Wrong guesses
 

@@ -197,6 +197,9 @@ def test_a_half_file_is_met_by_whatever_lists_or_moves_its_folder(client, tmp_pa
     half_writers.begin(client, path := folder / "day").cancel(force=True)
     for meet in (lambda: os.system(f"ls {folder} >/dev/null"), lambda: folder.rename(f"{folder}2")):
         assert is_named(path, client.submit(meet).exception(PATIENCE))
+    (folder / "other").write_text("1")
+    packing = f"tar -C {folder} -cf {tmp_path}/all.tar other && gzip {folder}/other"
+    assert client.submit(os.system, packing).result(PATIENCE) == 0  # which only open that folder
     monkeypatch.chdir(folder)
     monkeypatch.syspath_prepend(folder)
     (folder / "saved").touch()

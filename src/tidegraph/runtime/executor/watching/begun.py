@@ -224,14 +224,10 @@ class BegunFiles:
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
         self._told = *_, filling = self._to_tell()
-        if veils := self._inheritance.veils:
+        veils, minds_local = self._inheritance.veils, any(x[:1] == "/" for x in self.left.watched)
+        if veils or (minds_local and not self._is_known):
             stop_at_all()
-        if (
-            debts
-            or veils
-            or filling.folders
-            or any(path.startswith("/") for path in self.left.watched)
-        ):
+        if debts or veils or filling.folders or minds_local:
             stop_at(looks=False)
             stop_at(looks=True)
             self._stops_at_looks = True
