@@ -60,6 +60,19 @@ class BequestsUnread(Record):
     """Storage cannot be searched, so a worker that goes in this step may have left values there."""
 
 
+class Backlog(Record):
+    """More is waiting than this step has. Both are counts of all that has ever come."""
+
+    taken: int
+    arrived: int
+
+
+class Unread(Record):
+    """The driver is not reading these workers' links for now, so their silence says nothing."""
+
+    workers: list[int]
+
+
 class ClientJoined(Record):
     client: int
     user: str
@@ -183,6 +196,8 @@ SchedulerStimulus = (
     | SpoolFailed
     | Bequeathed
     | BequestsUnread
+    | Backlog
+    | Unread
     | Durable
     | Shelved
     | ShelfDamaged

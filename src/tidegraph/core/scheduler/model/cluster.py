@@ -1,6 +1,7 @@
 """Everything the scheduler knows, and the few operations that all its parts share."""
 
 from array import array
+from bisect import bisect_right
 from collections import Counter
 from dataclasses import dataclass
 
@@ -22,7 +23,7 @@ from tidegraph.protocol.control import (
 )
 from tidegraph.protocol.jobs import CallFailed, Ending, GraphFailed, JobMessage
 from tidegraph.protocol.names import OUTPUT
-from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerSettings
+from tidegraph.protocol.scheduler_io import Backlog, SchedulerInstruction, SchedulerSettings
 from tidegraph.protocol.views import DeathView
 
 
@@ -56,6 +57,9 @@ class Cluster:
         self.settings = settings
         self.tick_seconds = settings.lease / TICKS_PER_LEASE
         self.now = 0.0
+        self.heard_at = 0.0  # all that had reached the driver by then has been recorded
+        self.arrivals: list[tuple[int, float]] = []  # since then: as in ``Backlog``, and when
+        self.ticked_at = self.pinged_at = -NEVER
         self.tick_at = NEVER
         self.wake_at = NEVER
         self.drains_at = NEVER  # when to look at what draining workers hold, if no tick will
@@ -128,6 +132,16 @@ class Cluster:
     def is_on_hold(self) -> bool:
         """Whether workers are still coming back after a restart, so that nothing is decided."""
         return bool(self.returning) and self.now < self.resume_at
+
+    def note_backlog(self, backlog: Backlog) -> None:
+        self.arrivals.append((backlog.arrived, self.now))
+        if heard := bisect_right(self.arrivals, (backlog.taken, NEVER)):
+            self.heard_at = self.arrivals[heard - 1][1]
+            del self.arrivals[:heard]
+
+    def stall_of(self, w: Worker) -> float:
+        """For how long it has finished nothing. Reports that are unread do not count."""
+        return max(0.0, self.heard_at - w.progress_at)
 
     def note_arrival(self) -> None:
         if self.is_on_hold:

@@ -65,6 +65,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.must_hold_all = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
     s.drains_at = s.resume_at = NEVER
+    s.heard_at, s.arrivals = s.now, []
     away, s.returning = s.returning, {worker: {} for worker in s.workers}
     for w in s.workers.values():
         w.is_accounted |= w.id not in away and w.silent_ticks > SILENT_TICKS

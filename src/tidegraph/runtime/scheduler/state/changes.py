@@ -18,6 +18,7 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.core.scheduler.model.graph import Trial
+from tidegraph.core.scheduler.model.plan import Control
 from tidegraph.eventlog import flat_pickle, snapshots
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
@@ -25,6 +26,10 @@ from tidegraph.version import VERSION
 
 ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
+    "Cluster.arrivals": lambda _: [],
+    "Cluster.heard_at": lambda old: old.now,
+    "Cluster.pinged_at": lambda old: old.now,
+    "Cluster.ticked_at": lambda old: old.now,
     "Cluster.working": lambda old: dict(old.graphs),
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
@@ -36,9 +41,11 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
     "Pool.chores": lambda _: {},
+    "Pool.control": lambda _: Control(),
     "Pool.exposed": lambda _: {},
     "Pool.handing": lambda _: {},
     "Pool.has_seats": lambda _: False,
+    "Pool.peak_rates": lambda _: {},
     "Pool.restoring": lambda _: {},
     "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
