@@ -1,8 +1,8 @@
 """Workers joining, falling silent, draining and dying.
 
 A lease is counted in ticks that the scheduler itself has lived through. However long the
-scheduler was stalled, that is one tick. A tick also waits until all that arrived before it has been read. So
-neither the scheduler's pauses nor its backlog count against a worker.
+scheduler was stalled, that is one tick. A tick also waits until all that arrived before it has been
+read. So neither the scheduler's pauses nor its backlog count against a worker.
 """
 
 from typing import Final
