@@ -30,6 +30,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Cluster.heard_at": lambda old: old.now,
     "Cluster.pinged_at": lambda old: old.now,
     "Cluster.ticked_at": lambda old: old.now,
+    "Attempts.writers": lambda _: {},
     "Cluster.working": lambda old: dict(old.graphs),
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
