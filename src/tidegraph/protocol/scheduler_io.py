@@ -61,7 +61,7 @@ class BequestsUnread(Record):
 
 
 class Backlog(Record):
-    """More is waiting than this step has. Both are counts of all that has ever come."""
+    """It comes first, if more is waiting than this step has. Both count all that has ever come."""
 
     taken: int
     arrived: int

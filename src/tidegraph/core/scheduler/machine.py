@@ -6,6 +6,7 @@ out the core asks to be stepped again at once, so no step takes long and message
 """
 
 from collections.abc import Callable, Collection, Iterable
+from itertools import chain
 from typing import Any, Final
 
 from tidegraph.core.scheduler import policy
@@ -52,12 +53,13 @@ class SchedulerCore(Cluster):
         if now > self.tick_at + self.tick_seconds:
             self.last_before_stall = self.last_assignment
             self.excusing_until = now + self.tick_seconds
-        finished, stimuli = self.finished, list(stimuli)
-        if backlog := next((x for x in stimuli if type(x) is io.Backlog), None):
-            self.note_backlog(backlog)
+        finished, rest = self.finished, iter(stimuli)
+        if type(first := next(rest, None)) is io.Backlog:
+            self.note_backlog(first)
         else:
             self.heard_at, self.arrivals = now, []
-        self._record(stimuli)
+            rest = rest if first is None else chain([first], rest)
+        self._record(rest)
         if self.pool.is_busy:  # reports come first, or a queue of them forms that all must wait in
             self.budget -= min(self.finished - finished, self.budget * 7 // 8)
         is_overdue = now > self.tick_at + self.tick_seconds  # never after a restart, which sets it
@@ -74,8 +76,6 @@ class SchedulerCore(Cluster):
         batches = self.unrecorded
         waiting = list(batches)  # since earlier steps
         for stimulus in stimuli:
-            if type(stimulus) is io.Backlog:
-                continue
             if type(stimulus) is not io.FromWorker:
                 self._finish(waiting if type(stimulus) in _FROM_CLIENTS else ())
                 self._notice(stimulus)

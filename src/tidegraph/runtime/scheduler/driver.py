@@ -509,12 +509,13 @@ class Driver:
             return
         try:
             stimuli, self._notes, actions = self.inbox.take()
+            front = 1 if self.inbox else 0  # a ``Backlog`` stays first
             if stimuli and self._bequests and self._bequests.may_lack_some:
-                stimuli.insert(0, BequestsUnread())
+                stimuli.insert(front, BequestsUnread())
             for bequest in self._bequests.take() if self._bequests else ():
                 name = bequest.name
                 if not self.state.is_outdated_by(bequest.mark):  # or its names may be reused
-                    stimuli.insert(0, Bequeathed(name.graph, name.pack, bequest.assignments))
+                    stimuli.insert(front, Bequeathed(name.graph, name.pack, bequest.assignments))
                 actions.append(partial(self._close_bequest, name))
             now = self._now()
             if now >= self.core.tick_at and (unread := self._unread_workers()):
