@@ -165,3 +165,14 @@ def test_many_kept_futures_are_saved_in_slices_and_then_left_alone(monkeypatch):
     assert views.is_drained(play.core)
     play.step(*map(io.WorkerExited, (1, 2, 3)), joined(4))
     assert play.core.counters["values restored"] == count == len(play.runs)
+
+
+@pytest.mark.parametrize("separate", [False, True])
+def test_later_graphs_wait_for_the_replaced_run_of_one_that_is_kept(separate):
+    play, graph, _, new = with_a_replaced_run(separate)
+    play.finish(new)
+    play.submit()
+    play.wait(3)
+    assert [x.worker for x in play.stops(graph)] == [0] and len(play.runs) == 3
+    play.wait(10)
+    assert not (play.stops(graph) or play.failures()) and len(play.runs) >= 4

@@ -364,7 +364,7 @@ def _on_finished(s: Cluster, g: Graph, results: Results) -> None:
         if g.state[task] == DONE:
             repair.do_without(s, g, task)
     policy.observe(s, g, results)
-    if g.setback.failures:
+    if g.setback.failures or g.repairs.replaced:
         s.changed[g.id] = g
 
 

@@ -212,7 +212,8 @@ class Cluster:
             finishing.slots = min(finishing.slots + len(assignments), self.workers[worker].slots)
         if manner == Manner.STOP:
             last.forced = sorted(g.repairs.forced)
-            g.repairs.stops.setdefault(worker, Stop()).ticket = last.ticket
+            stop = g.repairs.stops.setdefault(worker, Stop())
+            stop.ticket, stop.is_redundant = last.ticket, stop.is_redundant and not assignments
             g.user.stopping.setdefault(g.id, Stopping(g.client, self.now))
         if manner != Manner.STOP or not g.submit.separate:  # a cancelled call never runs again
             g.repairs.stopping[last.ticket] = worker

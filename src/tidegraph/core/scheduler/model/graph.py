@@ -83,7 +83,7 @@ class Stop:
 
     ticket: int = 0  # of the latest order, whose answer covers the earlier ones
     tasks: set[int] = field(default_factory=set)
-    is_redundant: bool = False  # they were all replaced, and their graph has since finished
+    is_redundant: bool = False  # they were all replaced, and an answer has since come without them
 
 
 @dataclass(eq=False)
