@@ -176,3 +176,14 @@ def test_later_graphs_wait_for_the_replaced_run_of_one_that_is_kept(separate):
     assert [x.worker for x in play.stops(graph)] == [0] and len(play.runs) == 3
     play.wait(10)
     assert not (play.stops(graph) or play.failures()) and len(play.runs) >= 4
+
+
+def test_graphs_that_have_ended_are_not_offered_to_workers_again():
+    play = Play(2)
+    play.holds_runs = True
+    for _ in range(40):
+        graph = play.submit(2)
+        play.step(io.FromClient(1, [jobs.Forget(graph, [1])]))
+        play.finish(next(run for run in play.runs if run[1:3] == (graph, 0)))
+    play.core.step(play.now, [io.ClientRejoined(1, [])])
+    assert len(play.core.graphs) == 40 and not play.core.runnable

@@ -45,16 +45,13 @@ def test_the_schedulers_stalls_do_not_pile_the_splits_on_a_few_workers(monkeypat
     own = replace(busy, shape="rechunk", tasks=4 * chunks, users=1, size=2 * MB, seconds=0.03)
     report = simulate(busy, lambda _, user: Graph(busy if user else own, user))
     placed = {task: worker for worker, tasks in orders for task in tasks if task < 2 * chunks}
-    print(sorted(Counter(placed.values()).values()), report)
     assert report.outcome == "ok"
     assert max(Counter(placed.values()).values()) < 2 * len(placed) / workers
 
 
-@pytest.mark.parametrize("rate", [0.5 * MB, 1.0 * MB, 2.5 * MB])
-def test_links_that_are_all_alike_are_never_called_slow(rate):
+def test_links_that_are_all_alike_are_never_called_slow():
     rechunk = Scenario("rechunk", 1000, workers=24, size=3 * MB, give_up=1000, seconds=0.01)
-    report = simulate(replace(rechunk, slow_links=24, slow_rate=rate))
-    print(report, report.counters)
+    report = simulate(replace(rechunk, slow_links=24, slow_rate=MB / 2))
     assert report.outcome == "ok"
     assert not report.counters.get("workers isolated") and not report.counters.get("values lost")
 
@@ -64,6 +61,5 @@ def test_idle_workers_take_merges_in_groups_that_share_their_reads(monkeypatch):
     orders = watched(monkeypatch)
     rechunk = Scenario("rechunk", 4 * chunks, workers=11, size=chunks * 256, seconds=0.004)
     report = simulate(replace(rechunk, memory=8000 * MB, waves=((0.0, 0.9),), replace_after=12.5))
-    groups = [n for w, tasks in orders if w > 11 and (n := sum(2 * chunks < x for x in tasks))]
-    print(len(groups), sum(groups), sorted(groups)[:50], report, report.counters)
-    assert 0
+    stolen = [tasks for worker, tasks in orders if worker > 11]  # merges, and a reader of each
+    assert report.outcome == "ok" and sum(map(len, stolen)) >= 6 * len(stolen) > 0

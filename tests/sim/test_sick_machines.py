@@ -109,13 +109,17 @@ def test_only_a_link_that_holds_up_several_and_carries_little_is_slow(flows, sec
     assert states_after(flows, seconds) == [state, *["active"] * 5]
 
 
-@pytest.mark.parametrize(("readings", "state"), [(1, "active"), (2, "slow")])
-def test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand(readings, state):
+@pytest.mark.parametrize(
+    ("sent", "readings", "state"),
+    [(100 * MB, 1, "active"), (100 * MB, 2, "slow"), (0, 2, "active"), (0, 5, "slow")],
+)
+def test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand(sent, readings, state):
+    """If no other link is known to be quicker, one is tried first."""
     world, (_, *others) = cluster(6)
     world.run_for(1.5)
     for _ in range(readings):
         for worker in others:
-            worker.up.send([Flow(1.9, 0, 0, {1: MB})])
+            worker.up.send([Flow(1.9, sent, 0, {1: MB})])
         world.run_for(1.9)
     assert views.status(world.scheduler.core).workers[0].state == state
 

@@ -28,7 +28,8 @@ from tidegraph.core.scheduler.tuning import BALANCE_SECONDS
 
 def offer(s: Cluster, g: Graph) -> None:
     """Whatever held back a graph's tasks may have passed."""
-    if g.running and g.tally.done < len(g.state):
+    has_ended = g.reported and not (g.tally.outputs_left or g.queues.count or g.queues.following)
+    if g.running and g.tally.done < len(g.state) and not has_ended:
         s.runnable[g.id] = g
         for worker in (*g.queues.homes, *g.queues.following):
             if worker in s.accepting:

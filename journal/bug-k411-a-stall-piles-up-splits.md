@@ -1,0 +1,11 @@
+# K411: after a stall, a rechunk's splits pile up on a few workers
+
+**Found by:** An independent tester.
+
+**How it showed.** The scheduler was frozen four times for 3.3 s early in a rechunk. A few of 16 workers then loaded most of it.
+
+**Cause.** `splits.loosen` doubled each worker's part whenever the graph had taken no root for 3 s, whatever the reason, and nothing lowered it. An exchange that was alone on the cluster was not spread at all.
+
+**Fix.** Parts grow only while every worker that comes for work has its part full, and they halve again once that is not so. A lone exchange is spread too. In the test, the fullest of 16 workers had 640 of 1,280 tasks before, and has 84.
+
+**Test.** `tests/sim/test_large_rechunks.py`.
