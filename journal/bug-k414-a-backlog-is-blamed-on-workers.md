@@ -6,7 +6,7 @@
 
 **Cause.** One long step counted as one tick. But ticks went on during many short steps, while the pongs waited behind them.
 
-**Fix.** A step that leaves work in the inbox begins with a `Backlog`, from which the core knows up to when it has heard everything. A tick waits until that time has reached it, and stalls, lateness and slow links are judged by it. Pings go on meanwhile, so leases are renewed. A worker whose link the driver is not reading is named in an `Unread`, and that tick does not count for it.
+**Fix.** A step that leaves work in the inbox begins with a `Backlog`, from which the core knows up to when it has heard everything. A tick waits until that time has reached it, and stalls, lateness and slow links are judged by it. Pings go on meanwhile, but renew a lease only from the latest pong that has been read. So workers pause, and are not given up, while a backlog is longer than a lease. A worker whose link the driver is not reading is named in an `Unread`, and that tick does not count for it.
 
 **Cost.** A silent worker is noticed later by the length of the backlog.
 

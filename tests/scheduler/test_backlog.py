@@ -38,7 +38,7 @@ def play(backlog, ahead=0, mute=(), seconds=60):
 
 @pytest.mark.parametrize("ahead", [0, 1, 24])
 @pytest.mark.parametrize("backlog", [50, 200])
-def test_nobody_is_blamed_and_leases_are_renewed(backlog, ahead):
+def test_nobody_is_blamed_and_pings_go_on(backlog, ahead):
     core, blamed, pinged = play(backlog, ahead)
     assert not blamed and list(core.workers) == list(WORKERS)
     assert max(b - a for a, b in pairwise(pinged)) < 2 * core.tick_seconds

@@ -171,6 +171,7 @@ def test_many_kept_futures_are_saved_in_slices_and_then_left_alone(monkeypatch):
 def test_later_graphs_wait_for_the_replaced_run_of_one_that_is_kept(separate):
     play, graph, _, new = with_a_replaced_run(separate)
     play.finish(new)
+    assert play.core.graphs[graph].reported
     play.submit()
     play.wait(3)
     assert [x.worker for x in play.stops(graph)] == [0] and len(play.runs) == 3

@@ -206,7 +206,7 @@ def ping_leavers(s: Cluster) -> None:
 
 
 def ping(s: Cluster) -> None:
-    """While a tick waits its turn, leases are still renewed."""
+    """While a tick waits its turn, leases are renewed as far as pongs have been read."""
     s.pinged_at = s.now
     for w in s.workers.values():
         s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))

@@ -158,7 +158,8 @@ def stop_overtaken(s: Cluster, g: Graph) -> None:
         is_answered = g.submit.separate and any(g.state[task] >= DONE for task in tasks)
         if is_answered or not g.tally.outputs_left:
             _stop_replaced(s, g, worker, tasks)
-            g.repairs.stops[worker].is_redundant = True
+            (stop := g.repairs.stops[worker]).is_redundant = True
+            g.repairs.stopping.pop(stop.ticket, None)  # its own graph goes on, and is announced
 
 
 def stop_replaced_calls(s: Cluster, g: Graph, tasks: list[int]) -> None:
