@@ -3,8 +3,6 @@
 from collections import Counter
 from dataclasses import replace
 
-import pytest
-
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.scheduler_io import ToWorker
 from tidegraph.sim.large import Scenario, run, simulate

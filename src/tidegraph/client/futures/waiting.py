@@ -96,7 +96,9 @@ def to_cancel(holder: Any) -> list[Future | Job]:
         _job_of(Chunk(key))._cancelled_outputs.add(key.task)
     whole = {x for x in items if isinstance(x, Job)}
     handles = dict.fromkeys(x if isinstance(x, Future) else _job_of(x) for x in items)
-    return [x for x in handles if isinstance(x, Future) or x in whole or not x._has_wanted_outputs()]
+    return [
+        x for x in handles if isinstance(x, Future) or x in whole or not x._has_wanted_outputs()
+    ]
 
 
 def _leaves(
