@@ -2183,7 +2183,7 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | Change | Verdict |
 |---|---|
 | `test_splits_go_to_disk_only_as_memory_fills_and_work_goes_on_if_they_cannot` freezes its worker while it puts a file in the spill folder's place. The worker once made the folder again between the two steps, which failed the set-up | As strict, by an independent tester |
-| `test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand` demands the verdict after two readings only where other links are known to be quick. Where none is, it must come after five, and not after two | It demanded K412: a verdict against an assumed rate. As strict, by an independent tester |
+| `test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand` demands the verdict after two readings only where other links are known to be quick. Where none is, a new test demands it after four, and not after two | It demanded K412: a verdict against an assumed rate. As strict, by an independent tester |
 | In the scenario `unknown_code_is_not_preempted`, the first user's queued run is no longer handed back | It demanded H413. Its expectations are the same, which an independent tester found fair |
 | The simulator's audit lets one backup stay on a draining worker, if its holder is draining too and the value wants a backup | It demanded J405. An independent tester found the first form too wide, and named this one |
 | Only `test_drains.py` lets storage fail without the refuge | As strict. An independent tester found that an earlier form had spared the refuge in every run |
