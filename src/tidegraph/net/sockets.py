@@ -109,7 +109,8 @@ def reset_on_close(transport: asyncio.BaseTransport, wanted: bool) -> None:
 def keep_from_forks(transport: asyncio.BaseTransport) -> None:
     """So that the connection ends with this process, though a child that it forked lives on."""
     if not transport.is_closing() and (sock := transport.get_extra_info("socket")) is not None:
-        _unshared[sock.fileno()] = os.fstat(sock.fileno())
+        with contextlib.suppress(OSError):
+            _unshared[sock.fileno()] = os.fstat(sock.fileno())
 
 
 def _drop_unshared() -> None:
