@@ -264,7 +264,7 @@ class Pool:
     # By machine: when to judge it, and when it last seemed slow.
     accused: dict[str, tuple[float, float]] = field(default_factory=dict)
     slow: dict[str, Slowness] = field(default_factory=dict)
-    peak_rates: dict[tuple[str, bool], float] = field(default_factory=dict)  # each way, fading
+    peak_rates: dict[str, float] = field(default_factory=dict)  # that each has received, fading
     control: Control = field(default_factory=Control)
     ballast_at: dict[str, float] = field(default_factory=dict)
     pausing: set[int] = field(default_factory=set)  # workers; see ``policy.health.lateness``

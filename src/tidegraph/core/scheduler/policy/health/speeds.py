@@ -5,8 +5,8 @@ it is put down to the end that has more such partners. That machine is *slow* if
 and yet carries little in all. If it has fewer, a round of *ballast* gives it enough. Ballast also
 shows when a slow machine, which is then given nothing to send, has recovered.
 
-A link is slow only beside others. Either two machines have been seen to carry several times as
-much that way, or a *control*, which is any other machine, takes ballast without trickling.
+A link is slow only beside others. Either two machines have been seen to take in several times as
+much, or a *control*, which is any other machine, takes a round of ballast without trickling.
 
 In a *jam*, as when workers all fetch from each other, that evidence is mostly chance. There is one
 when the trickles take very many slow links to explain, or more than could ever be done without.
@@ -45,23 +45,24 @@ def look(s: Cluster) -> bool:
     pool.flows_at = s.now + max(tuning.FLOW_SECONDS, (trickles + len(pool.flows)) / 20_000)
     pool.accused = {x: at for x, at in pool.accused.items() if now < at[1] + tuning.ACCUSED_SECONDS}
     carried = _carried(s)
-    for end, rate in carried.items():
-        pool.peak_rates[end] = max(rate, pool.peak_rates.get(end, 0.0))
+    for (host, is_sending), rate in carried.items():
+        if not is_sending:  # what is sent may only have filled a buffer
+            pool.peak_rates[host] = max(rate, pool.peak_rates.get(host, 0.0))
     laggards, soonest = _laggards(s, carried) if trickles else [], now + tuning.ACCUSED_SECONDS
     is_jammed = now < pool.jammed_until
     several = max(2, min(tuning.LINKS_PER_ROUND, max(pool.hosts, default=0) - 1))
-    suspects = {host for (host, _), partners, _, _ in laggards if partners >= several}
+    suspects = {host for host, partners, _, _ in laggards if partners >= several}
     if not is_jammed and suspects.difference(pool.accused, pool.slow):  # one may be beginning
         pool.accused = {x: (max(due, soonest), at) for x, (due, at) in pool.accused.items()}
     pool.control.has_trickled |= pool.control.host in suspects
-    for (host, is_sending), partners, rate, stale_at in laggards:
+    for host, partners, rate, stale_at in laggards:
         due, _ = pool.accused.get(host, (max(soonest, stale_at), now))
         if known := pool.slow.get(host):
             known.seen_at, known.rate = s.now, known.rate + (rate - known.rate) / 8
         elif partners >= several:
             pool.accused[host] = due, now
             is_due = now >= due + is_jammed * tuning.JAM_SECONDS_PER_WORKER * len(s.workers)
-            if _is_slower_than_peers(s, is_sending, rate, suspects) and is_due:
+            if _is_slower_than_peers(s, rate, suspects) and is_due:
                 s.counters["slow links found"] += 1
                 pool.slow[host] = Slowness(rate, s.now, s.now)
         elif not is_jammed and s.now >= pool.ballast_at.get(host, -NEVER) + tuning.BALLAST_SECONDS:
@@ -69,10 +70,9 @@ def look(s: Cluster) -> bool:
     return len(pool.slow) > count
 
 
-def _is_slower_than_peers(s: Cluster, is_sending: bool, rate: float, suspects: set[str]) -> bool:
+def _is_slower_than_peers(s: Cluster, rate: float, suspects: set[str]) -> bool:
     pool = s.pool
-    peaks = [peak for (_, way), peak in pool.peak_rates.items() if way == is_sending]
-    if sum([peak >= tuning.SLOW_LINK_RATIO * rate for peak in peaks]) > 1:
+    if sum([x >= tuning.SLOW_LINK_RATIO * rate for x in pool.peak_rates.values()]) > 1:
         return True
     if s.now >= pool.control.at + tuning.BALLAST_SECONDS:
         hosts = (w.peer.host for w in pool.members)
@@ -93,7 +93,7 @@ def _carried(s: Cluster) -> defaultdict[_End, float]:
     return carried
 
 
-def _laggards(s: Cluster, carried: defaultdict[_End, float]) -> list[tuple[_End, int, float, float]]:
+def _laggards(s: Cluster, carried: defaultdict[_End, float]) -> list[tuple[str, int, float, float]]:
     """Machines that carry little: partners held up, bytes a second, and when all that is stale."""
     trickled: defaultdict[_End, float] = defaultdict(float)
     stale_at: defaultdict[_End, float] = defaultdict(float)
@@ -123,7 +123,7 @@ def _laggards(s: Cluster, carried: defaultdict[_End, float]) -> list[tuple[_End,
     if rates and s.heard_at < s.pool.jammed_until:  # every link carries little then
         limit = min(limit, median_low(rates.values()) / tuning.SLOW_LINK_RATIO)
     return [
-        (end, blamed[end], rate, stale_at[end]) for end, rate in rates.items() if rate < limit
+        (end[0], blamed[end], rate, stale_at[end]) for end, rate in rates.items() if rate < limit
     ]
 
 
