@@ -2187,3 +2187,4 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | In the scenario `unknown_code_is_not_preempted`, the first user's queued run is no longer handed back | It demanded H413. Its expectations are the same, which an independent tester found fair |
 | The simulator's audit lets one backup stay on a draining worker, if its holder is draining too and the value wants a backup | It demanded J405. An independent tester found the first form too wide, and named this one |
 | Only `test_drains.py` lets storage fail without the refuge | As strict. An independent tester found that an earlier form had spared the refuge in every run |
+| The simulator's witness allows an empty stop to a worker that owes an answer for a replaced run of that graph | J591's fix sends it. Narrow and acceptable, by an independent tester |
