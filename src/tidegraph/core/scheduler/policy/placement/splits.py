@@ -1,4 +1,4 @@
-"""Where an exchange is split.
+"""Where an exchange that shares the cluster is split.
 
 One that is too large to stay on a worker is *spread*. Nearly all that a worker loads of it must
 then leave by its one link, which takes far longer than the loading. So each worker gets only an
@@ -39,10 +39,10 @@ def room(s: Cluster, w: Worker, g: Graph) -> int:
 
 
 def _room(s: Cluster, w: Worker, g: Graph, slack: int) -> int:
-    if not g.barriers or g.pin or g.needs:
+    if len(s.runnable) < 2 or not g.barriers or g.pin or g.needs:
         return len(g.roots)
     if not _is_spread(w, g):
-        return 0 if len(s.runnable) > 1 and _is_left_to_another(w, g) else len(g.roots)
+        return 0 if _is_left_to_another(w, g) else len(g.roots)
     slots = len(affinity.ring(s, g.queues.environments))
     even, each = slack * w.slots / max(1, slots), g.profile.root_bytes
     own = max(tuning.SPLIT_BYTES, tuning.SPLITS_OVER_MEAN * even * _size(g)) - _loaded(w, g)
