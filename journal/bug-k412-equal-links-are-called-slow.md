@@ -6,7 +6,7 @@
 
 **Cause.** A link was compared with an assumed rate, which measurements could not take below 10 MB/s.
 
-**Fix.** A link is slow only beside others. Either two machines have been seen to take in four times as much, or another machine takes a round of ballast without trickling. A first form counted what machines sent too, and failed the script: buffers made links of 2.5 MB/s seem to send up to 24.
+**Fix.** A link is slow only beside others. Either two machines have been seen to take in four times as much, or another machine takes a round of ballast without trickling. A first form counted what machines sent too, and failed the script: buffers made links of 2.5 MB/s seem to send up to 24. A second failed it by one low reading beside two high ones. So once such a trial has trickled, only another trial can condemn a link.
 
 **Cost.** In a cluster that has carried little lately, the verdict waits for three readings after the trial begins. That is about 1 s, or 6 s on a thousand workers.
 

@@ -213,6 +213,7 @@ class Control:
     host: str = ""
     at: float = -NEVER
     has_trickled: bool = False
+    follows_a_trickle: bool = False
 
 
 @dataclass(eq=False)

@@ -7,6 +7,7 @@ shows when a slow machine, which is then given nothing to send, has recovered.
 
 A link is slow only beside others. Either two machines have been seen to take in several times as
 much, or a *control*, which is any other machine, takes a round of ballast without trickling.
+Once a control has trickled, only another will do.
 
 In a *jam*, as when workers all fetch from each other, that evidence is mostly chance. There is one
 when the trickles take very many slow links to explain, or more than could ever be done without.
@@ -72,12 +73,13 @@ def look(s: Cluster) -> bool:
 
 def _is_slower_than_peers(s: Cluster, rate: float, suspects: set[str]) -> bool:
     pool = s.pool
-    if sum([x >= tuning.SLOW_LINK_RATIO * rate for x in pool.peak_rates.values()]) > 1:
+    quicker = sum([x >= tuning.SLOW_LINK_RATIO * rate for x in pool.peak_rates.values()])
+    if quicker > 1 and not (pool.control.has_trickled or pool.control.follows_a_trickle):
         return True
     if s.now >= pool.control.at + tuning.BALLAST_SECONDS:
         hosts = (w.peer.host for w in pool.members)
         host = next((x for x in hosts if x not in suspects and x not in pool.slow), "")
-        pool.control = Control(host, s.now, has_trickled=not host)
+        pool.control = Control(host, s.now, not host, pool.control.has_trickled)
         _send_ballast(s, host)
     flows = tuning.CONTROL_FLOWS * min([flow.seconds for _, flow in pool.flows.values()])
     return not pool.control.has_trickled and s.heard_at >= pool.control.at + flows
