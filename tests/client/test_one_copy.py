@@ -41,6 +41,8 @@ UNNAMED = {
     "decorated without wraps": f"@bare\n{BODY}",
     "lambda": "get = lambda _: LOCK and (fill() or TABLE.get('k', 0))",
     "closure": "get = closure()",
+    "partial": "import functools\n"
+    "get = functools.partial(lambda table, _: fill() or table.get('k', 0), TABLE)",
     "closure that the script makes": "def __getattr__(name):\n"
     " if name == 'get': return closure()\n raise AttributeError(name)",
 }
@@ -66,10 +68,13 @@ def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
                 fill()
             return TABLE.get("k"), default is TABLE, given is None or given is TABLE
 
+        BOX = {"tables": [TABLE]}
+
         def add(rows):
             rows.append(2)
             return len(rows), h.count()
 
+        assert client.submit(lambda: BOX["tables"][0] is h.TABLE).result()
         assert client.submit(named).result() == (7, True, True)
         assert client.submit(named, TABLE).result() == (7, True, True)
         assert client.submit(named, given=[]).result() == (7, True, False)
@@ -77,6 +82,58 @@ def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
         assert [client.submit(add, ROWS).result() for _ in "ab"] == [(2, 1)] * 2, "an input's copy"
     """
     run_script(lone, script)
+
+
+def test_a_failed_task_that_refers_to_the_image_runs_again_in_the_script(lone, load):
+    pathlib.Path("h.py").write_text("import dask\nT = {}\n@dask.delayed\ndef get(): return T['k']")
+    script = """
+        import contextlib, h
+        from h import T
+
+        failed = [client.submit(h.get()), client.submit(lambda: T["k"])]
+        for each in failed:
+            with contextlib.suppress(KeyError):
+                each.result()
+        h.OTHER, h.other, T["k"] = [[]], lambda: 0, 3
+        assert [client.recreate_error_locally(x) for x in failed] == [3, 3]
+    """
+    run_script(lone, script)
+
+
+IDENTITIES = """
+class Station:
+    def __init__(self, name): self.name = name
+class _Missing:
+    def __repr__(self): return "missing"
+MISSING, ALP, LIST, NAMES = _Missing(), Station("alp"), [Station("sea")], {}
+HEIGHTS = {ALP: 3}
+def register(function): return NAMES.setdefault(function, function)
+"""
+
+
+def test_a_key_or_a_marker_of_a_module_keeps_its_identity(lone, load):
+    pathlib.Path("h.py").write_text(IDENTITIES)
+    script = """
+        import h
+
+        @h.register
+        def mine(): pass
+
+        assert client.submit(lambda x: h.HEIGHTS.get(x), h.ALP).result() == 3
+        assert client.submit(lambda x: x in h.NAMES, mine).result()
+        assert client.submit(lambda x: x is h.MISSING, h.MISSING).result()
+        assert client.submit(lambda x: x is h.MISSING, client.scatter([h.MISSING])[0]).result()
+        assert client.submit(lambda: h.MISSING).result() is h.MISSING
+    """
+    run_script(lone, script)
+
+
+@open_bug("V554: a task may change its inputs, so most are copies, as are its results")
+def test_any_other_object_of_a_module_keeps_its_identity(lone, load):
+    helper = load(IDENTITIES)
+    with Client(lone) as client:
+        found = client.submit(lambda x: x in helper.LIST, helper.LIST[0]).result()
+    expect(found, "the task took it for another")
 
 
 def test_a_module_that_is_refused_still_lends_its_table(lone, load):

@@ -70,6 +70,8 @@ class Copying(codec.ValuePickler):
             return cloudpickle._make_typevar, (*described, self._tracker(obj, obj.__name__))
         if is_named:
             return self._class(obj)
+        if own_definitions.is_marker(obj):
+            return NotImplemented
         if kind.__reduce__ is not object.__reduce__ and type(obj.__reduce__()) is str:
             raise TypeError(f"a {kind.__name__} pickles by its name, which readers do not have")
         return None

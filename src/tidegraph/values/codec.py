@@ -36,6 +36,7 @@ import cloudpickle
 
 from tidegraph.values import (
     arrays,
+    authors,
     causes,
     classes,
     compiled,
@@ -139,8 +140,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return sys.modules["pyarrow"].py_buffer, (view,)
             self.from_arrow.append(obj)
             return NotImplemented
-        if self.refers and callable(obj) and (place := self._place_of(obj)):
+        if self.refers and (place := self._place_of(obj)):
             return place.__reduce__()
+        if not self.redefines_classes and own_definitions.is_marker(obj):
+            return own_definitions.reduce_marker(obj)
         if issubclass(type(obj), types.ModuleType) and own_definitions.is_stray(obj):
             self._strays[id(vars(obj))] = obj
             return own_definitions.reduce_stray(obj)
@@ -214,7 +217,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_definition = issubclass(type(obj), type | types.FunctionType)
         if is_definition and cloudpickle.cloudpickle._should_pickle_by_reference(obj):
             return None
-        return own_definitions.place_of(obj)
+        place = own_definitions.place_of(obj)
+        if place and classes.is_noting() and is_definition and obj.__module__ in authors.SCRIPT:
+            encode(obj, None, CommonPickler)  # which notes the globals that it names
+        return place
 
     def name_stream(self, source: Any) -> str | None:
         return makers.name_of(source)

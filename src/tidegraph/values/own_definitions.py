@@ -7,6 +7,7 @@ its id. Saved jobs and results name the functions here.
 """
 
 import builtins
+import functools
 import gc
 import importlib
 import itertools
@@ -21,6 +22,8 @@ from tidegraph.errors import GraphError
 from tidegraph.values import authors, compiled, randomness, roll_calls, streams, unsent
 
 _OWN: Final = "own:"  # begins a class's id
+_MOST_SEARCHED: Final = 1000  # items of a function's own containers
+_ACTIVE: Final = frozenset({"__init__", "__call__", "__setitem__", "__enter__", "__next__"})
 _serial: Final = itertools.count()
 
 
@@ -29,9 +32,14 @@ class Place(NamedTuple):
 
     part: str
     index_in_memo: int
+    label: str  # by which a client finds it again, to run a failed task itself
 
     def __reduce__(self) -> Any:
         return held, tuple(self)
+
+
+class Finder(Protocol):
+    def __call__(self, obj: Any, *, for_its_identity: bool = False) -> Place | None: ...
 
 
 class Running(Protocol):
@@ -50,7 +58,10 @@ running: Running | None = None
 is_own: Callable[[str], bool] = lambda _: False  # noqa: E731
 """Set by a client. Whether its images have the loaded module of this name."""
 
-place_in_image: Final = ContextVar[Callable[[Any], Place | None] | None]("place", default=None)
+in_client: Callable[[str, int, str], Any] = lambda *_: None  # noqa: E731
+"""Set by a client. Gives what is at a ``Place``, though the modules may have changed since."""
+
+place_in_image: Final = ContextVar[Finder | None]("place", default=None)
 """Set by a client while it pickles calls, which must then run with that very image."""
 
 
@@ -58,10 +69,11 @@ def _module(name: str) -> Any:
     return sys.modules.get(name) or importlib.import_module(name)
 
 
-def held(part: str, index: int) -> Any:
+def held(part: str, index: int, label: str = "") -> Any:
     _module(name := part.partition("/")[0])
-    if (found := roll_calls.in_image(part, index)) is None:
-        raise GraphError(f"something of {name} is needed while that is being loaded")
+    found = roll_calls.in_image(part, index) if running else in_client(part, index, label)
+    if found is None:
+        raise GraphError(f"{name} no longer has the {label}, or is still being loaded")
     return found
 
 
@@ -77,18 +89,57 @@ def module_of(function: Any) -> str:
     return name if has_module(name) else ""
 
 
-def place_of(definition: Any) -> Place | None:
-    """Of a function or a class that would go by value, or of what has a function's name."""
+def place_of(obj: Any) -> Place | None:
+    """Of a function or a class that would go by value, or of what stands for a function.
+
+    A task may change any other input, so that is referred to only if its identity matters.
+    """
     if (find := place_in_image.get()) is None:
         return None
-    if (kind := type(definition)) is types.FunctionType:
-        named = definition.__globals__
-        is_ours = named is not authors.script_globals() and authors.are_analysts(named)
-    elif issubclass(kind, type):
-        is_ours = type(name := definition.__module__) is str and is_own(name)
-    else:
-        is_ours = kind.__name__ not in compiled.KINDS and _decorates(definition)
-    return find(definition) if is_ours else None
+    if (kind := type(obj)) is types.FunctionType:
+        if obj.__globals__ is authors.script_globals():
+            return find(obj, for_its_identity=True)
+        return find(obj) if authors.are_analysts(obj.__globals__) else None
+    if issubclass(kind, type):
+        return find(obj) if _is_of_a_module(obj) else None
+    if kind is functools.partial:
+        is_function = type(obj.func) is types.FunctionType
+        return find(obj) if is_function and module_of(obj.func) else None
+    if callable(obj) and kind.__name__ not in compiled.KINDS and _decorates(obj):
+        return find(obj)
+    is_unique = hashes_by_identity(obj) and _is_of_a_module(kind)
+    return find(obj, for_its_identity=True) if is_unique else None
+
+
+def hashes_by_identity(obj: Any) -> bool:
+    kind: Any = type(obj)
+    return kind.__hash__ is object.__hash__
+
+
+def _is_of_a_module(kind: type) -> bool:
+    return type(name := kind.__module__) is str and has_module(name)
+
+
+def is_marker(obj: Any) -> bool:
+    """Whether it has nothing but its identity, and its class could give it nothing more."""
+    if (kind := type(obj)) is object or not hashes_by_identity(obj):
+        return False
+    if not all(map(_is_of_a_module, kind.__mro__[:-1])) or issubclass(kind, type):
+        return False
+    names = {name for base in kind.__mro__[:-1] for name in vars(base)}
+    is_idle = names.isdisjoint(_ACTIVE) and all(x[:2] == "__" for x in names)
+    return is_idle and object.__getstate__(obj) is None
+
+
+def reduce_marker(marker: Any) -> Any:
+    """By its name, if it is a global beside its class."""
+    beside = vars(sys.modules[module := type(marker).__module__]).copy()
+    name = next((name for name, x in beside.items() if x is marker), None)
+    return NotImplemented if name is None else (_global, (module, name))
+
+
+def _global(module: str, name: str) -> Any:
+    return getattr(_module(module), name)
 
 
 def _decorates(obj: Any) -> bool:
@@ -108,7 +159,13 @@ def shared_with(function: Any) -> dict[int, Place]:
     found += gc.get_referents(*function.__closure__ or ())
     if not module_of(function):
         found += map(function.__globals__.get, unsent.names_in(function.__code__).used)
-    return {id(x): place for x in found if _may_change(x) and (place := find(x))}
+    shared, most = {}, len(found) + _MOST_SEARCHED
+    for x in found:  # which grows
+        if _may_change(x) and (place := find(x)):
+            shared[id(x)] = place
+        elif type(x) in (list, tuple, dict) and len(found) + len(x) <= most:
+            found += x.values() if type(x) is dict else x
+    return shared
 
 
 def _may_change(value: Any) -> bool:

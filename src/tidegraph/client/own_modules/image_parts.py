@@ -25,7 +25,7 @@ from xxhash import xxh3_128_digest
 
 from tidegraph.client.own_modules import set_orders
 from tidegraph.client.own_modules.outlines import Outline
-from tidegraph.values import classes, sets, sharing, unsent
+from tidegraph.values import classes, own_definitions, sets, sharing, unsent
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging import images
@@ -115,6 +115,14 @@ class Part:
         return list(set_orders.candidates(found.values()))
 
     @functools.cached_property
+    def identities(self) -> set[int]:
+        """The ids of what a copy could not stand for: tables' keys, and markers."""
+        tables = (*self._dicts, *(x for x in self.met if type(x) in (set, frozenset)))
+        keys = (x for table in tables for x in list(_keys_of(table)))
+        markers = filter(own_definitions.is_marker, self.definitions)
+        return set(map(id, filter(own_definitions.hashes_by_identity, (*keys, *markers))))
+
+    @functools.cached_property
     def numbers(self) -> dict[int, tuple[int, int]]:
         """By id, which a pickle forgets: the index of a container that has each, and its place."""
         found = {}
@@ -174,6 +182,10 @@ class Part:
         sizes += ((x.__name__, x.__qualname__) for x in self.classes)
         sizes += ([name for _, name, _ in state_of(x)[1]] for x in self._half_filled)
         return sizes, contents
+
+
+def _keys_of(table: Any) -> Any:
+    return dict.keys(table) if issubclass(type(table), dict) else table
 
 
 def _has_empty_slots(obj: Any) -> bool:

@@ -129,6 +129,12 @@ class _Taken(NamedTuple):
     known: dict[int, Reference]
     unfit: set[str]
     parts: list[Part]  # which keep those ids from being used again
+    places: dict[int, str]
+
+    def label(self, obj: Any) -> str:
+        if id(obj) in self.places or not issubclass(type(obj), type | types.FunctionType):
+            return self.places.get(id(obj), type(obj).__name__)
+        return f"{obj.__module__}.{obj.__qualname__}"
 
 
 class _Images:
@@ -157,8 +163,8 @@ class _Images:
     def take(self) -> _Taken:
         with self._lock:
             if (image := self.capture()) is None:
-                return _Taken(None, {}, set(), [])
-            return _Taken(image, self._known, self._unfit, list(self._parts.values()))
+                return _Taken(None, {}, set(), [], {})
+            return _Taken(image, self._known, self._unfit, list(self._parts.values()), self._places)
 
     def capture(self, needs_code: bool = True, settings: bytes = b"") -> Image | None:
         """A graph of only libraries' code gets only the names, unless something may lead there."""
@@ -495,9 +501,23 @@ def _take() -> _Taken:
     return taken[0]
 
 
-def _place_in_image(obj: Any) -> Place | None:
+def _place_in_image(obj: Any, *, for_its_identity: bool = False) -> Place | None:
     kind, part, index = (taken := _take()).known.get(id(obj), (None, "", 0))
-    return Place(part, index) if kind == loading.SHARED and part not in taken.unfit else None
+    if kind != loading.SHARED or part in taken.unfit:
+        return None
+    if for_its_identity and not any(id(obj) in x.identities for x in taken.parts):
+        return None
+    return Place(part, index, taken.label(obj))
+
+
+def _in_client(name: str, index: int, label: str) -> Any:
+    taken = _images.take()
+    held = ((part.name, *part.memo[x]) for part in taken.parts for x in part.exports)
+    found = {(part, at): x for part, at, x in held if taken.label(x) == label}
+    return found.get((name, index), next(iter(found.values())) if len(found) == 1 else None)
+
+
+own_definitions.in_client = _in_client
 
 
 def capture(needs_code: bool = True, settings: bytes = b"") -> Image | None:
