@@ -120,6 +120,14 @@ def test_a_key_or_a_marker_of_a_module_keeps_its_identity(lone, load):
         def mine(): pass
 
         assert client.submit(lambda x: h.HEIGHTS.get(x), h.ALP).result() == 3
+
+        def rename(station):
+            station.name += "!"
+            return station.name, h.HEIGHTS.get(station)
+
+        assert client.gather(client.map(rename, [h.ALP] * 6)) == [("alp!", 3)] * 6
+        calls = {f"x{i}": (rename, h.ALP) for i in range(6)}
+        assert list(client.get(calls, list(calls))) == [("alp!", 3)] * 6
         assert client.submit(lambda x: x in h.NAMES, mine).result()
         assert client.submit(lambda x: x is h.MISSING, h.MISSING).result()
         assert client.submit(lambda x: x is h.MISSING, client.scatter([h.MISSING])[0]).result()

@@ -33,6 +33,7 @@ class Place(NamedTuple):
     part: str
     index_in_memo: int
     label: str  # by which a client finds it again, to run a failed task itself
+    is_lent: bool  # to a task, which would otherwise have a copy of its own
 
     def __reduce__(self) -> Any:
         return held, tuple(self)
@@ -48,6 +49,8 @@ class Running(Protocol):
     def has_module(self, name: str) -> bool: ...
 
     def changed_by_tasks(self, module: str, names: Iterable[str]) -> dict[str, Any]: ...
+
+    def lend(self, obj: Any) -> None: ...
 
     def class_with(self, tracker: str) -> type | None: ...
 
@@ -69,11 +72,13 @@ def _module(name: str) -> Any:
     return sys.modules.get(name) or importlib.import_module(name)
 
 
-def held(part: str, index: int, label: str = "") -> Any:
+def held(part: str, index: int, label: str = "class", is_lent: bool = False) -> Any:
     _module(name := part.partition("/")[0])
     found = roll_calls.in_image(part, index) if running else in_client(part, index, label)
     if found is None:
         raise GraphError(f"{name} no longer has the {label}, or is still being loaded")
+    if is_lent and running:
+        running.lend(found)
     return found
 
 
@@ -226,7 +231,8 @@ def is_stray(module: Any) -> bool:
     """Whether it is the analyst's, and its name would not find it, as one loaded from a path."""
     named = types.ModuleType.__getattribute__(module, "__dict__")
     name = named.get("__name__")
-    if name in authors.SCRIPT or sys.modules.get(name) is module:
+    has_pickle = type(module).__reduce__ is not object.__reduce__
+    if name in authors.SCRIPT or sys.modules.get(name) is module or has_pickle:
         return False
     as_ever = running is not None and name not in sys.modules  # or a result would change its bytes
     return not as_ever and authors.are_analysts(named)

@@ -507,7 +507,7 @@ def _place_in_image(obj: Any, *, for_its_identity: bool = False) -> Place | None
         return None
     if for_its_identity and not any(id(obj) in x.identities for x in taken.parts):
         return None
-    return Place(part, index, taken.label(obj))
+    return Place(part, index, taken.label(obj), for_its_identity)
 
 
 def _in_client(name: str, index: int, label: str) -> Any:

@@ -24,6 +24,7 @@ from tidegraph.usercode.image_plan import SHARED_PART
 from tidegraph.values import (
     classes,
     codec,
+    digests,
     lent_orders,
     own_definitions,
     roll_calls,
@@ -67,6 +68,7 @@ class Images:
         self._searched: set[str] = set()  # modules, for those
         self._count = 0  # of all modules then
         self._lock = threading.Lock()
+        self.lent: dict[int, tuple[Any, bytes | None, ImageCopy]] = {}  # by id, with their digests
         roll_calls.in_image, scripts.vet_module = self._held, self._vet
         own_definitions.running = self
 
@@ -241,6 +243,23 @@ class Images:
     def changed_by_tasks(self, module: str, names: Iterable[str]) -> dict[str, Any]:
         as_loaded = self.current and self.current.as_loaded.get(module)
         return as_loaded.changed(names) if as_loaded else {}
+
+    def lend(self, obj: Any) -> None:
+        if id(obj) not in self.lent:
+            self.lent[id(obj)] = obj, digests.Digest(obj, outward=True).value, self._copy()
+
+    def drop_if_changed(self) -> bool:
+        """Whether a task may have changed an input that it was lent. No other must see that."""
+        lent = list(self.lent.values())
+        self.lent.clear()
+        changed = [
+            copy
+            for obj, digest, copy in lent
+            if digest is None or digest != digests.Digest(obj, outward=True).value
+        ]
+        for copy in changed:
+            copy.is_spoilt = True
+        return bool(changed)
 
     def class_with(self, tracker: str) -> type | None:
         if not (self.current and self.current.image.digest) or self._states:
