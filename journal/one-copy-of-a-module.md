@@ -28,7 +28,7 @@ A value outlives its image, so an index is of no use there.
 | A path from a global, such as `T["k"]` | A sweep that binds the name again would give kept objects another class |
 | A class by value, under cloudpickle's id, which the plan lists | Chosen. Whoever has the class finds it, and anybody else makes a copy |
 | A function by value, over its module's globals | Chosen. But a task may fit a global model and return a lambda that reads it, which was right with copies |
-| The same, with the globals that tasks have changed | Chosen. The executor looks at up to 1,000 objects of each global, and at arrays of up to 1 MB. A digest would read a whole memmap at each load |
+| The same, with the globals that tasks have changed | Chosen. The executor looks at up to 1,000 objects of each global. That alone missed frames and large arrays, so it also digests the globals that inner functions name, but for mapped files |
 
 A graph of 0.4.0 has no such list in its plan. Its results are pickled as they were, and keep their fingerprints.
 

@@ -200,14 +200,18 @@ def test_a_later_run_of_the_script_finds_such_a_class_again(lone, load, source):
     expect(pathlib.Path("same").read_text() == "True", "it was of another class")
 
 
-@pytest.mark.parametrize("fit", ["global M; M = [5]", "M.append(5)", "S.x = [5]", "A[:] = 5"])
+FITS = "global M; M = [5]", "M.append(5)", "S.x = [5]", "A[-1] = 5", "D.append(5)", "F.loc[0] = 5"
+
+
+@pytest.mark.parametrize("fit", FITS)
 def test_a_returned_function_keeps_a_global_that_its_task_has_changed(run, load, fit):
     helper = load(f"""
-        import numpy, types
-        M, S, A, GAIN = [], types.SimpleNamespace(x=[]), numpy.zeros(1), 1
+        import collections, numpy, pandas, types
+        D, F = collections.deque(), pandas.Series([0])
+        M, S, A, GAIN = [], types.SimpleNamespace(x=[]), numpy.zeros(200_000), 1
         def fit():
             {fit}
-            return lambda: GAIN * sum([*M, *S.x, *A])
+            return lambda: GAIN * sum([*M, *S.x, A[-1], *D, *F])
     """)
     assert run(helper.fit)() == 5
 
@@ -404,6 +408,7 @@ import dask, dask.bag, dask.dataframe, pandas, utils
 frame = dask.dataframe.from_pandas(pandas.DataFrame({"x": [10, 20]}), npartitions=2)
 client.publish_dataset(
     readers="bob",
+    override=True,
     lone=utils.Reading(10),
     bag=dask.bag.from_sequence([10, 20], npartitions=2).map(utils.Reading),
     column=frame.x.map(utils.Reading, meta=("x", object)),
@@ -449,6 +454,20 @@ def run_as(tmp_path_factory):
 def test_a_datasets_reader_gets_copies_of_the_owners_definitions(run_as):
     run_as("ada", PUBLISH)
     run_as("bob", READ)
+
+
+@pytest.mark.slow
+def test_a_reader_who_has_imported_the_owners_very_file_has_his_own_classes(run_as):
+    home = run_as("ada", PUBLISH + "print(utils.__file__)")
+    script = f"""
+import sys
+sys.path.insert(0, {os.path.dirname(home)!r})
+import utils
+bag = client.get_dataset("bag", owner="ada")
+assert bag.compute() == [utils.Reading(10), utils.Reading(20)]
+assert bag.map(lambda x: isinstance(x, utils.Reading) and x.kelvin()).compute() == [283, 293]
+"""
+    run_as("bob", script)
 
 
 @pytest.mark.slow

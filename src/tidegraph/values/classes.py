@@ -42,7 +42,6 @@ _ATOMS: Final = (int, float, bool, str, bytes, type(None))
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
 _first_names: Final = weakref.WeakKeyDictionary[type, tuple[str, ...]]()  # as it first arrived
-_of_own: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # see ``tracker_of_own``
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 
 
@@ -301,10 +300,9 @@ def name_by_maker(kind: type) -> None:
 
 def tracker_of_own(kind: type, path_to: Callable[[type], list[str]]) -> str:
     """In a client, for a class of an own module that its name does not find."""
-    _defined.add(kind)
     trackers = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
-    if kind not in _of_own and kind not in lineage.copies:
-        _of_own.add(kind)
+    if kind not in _defined:  # or else it has been sent under its id
+        _defined.add(kind)
         trackers[kind] = own_definitions.new_tracker(kind, path_to(kind))
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[trackers[kind]] = kind
     return str(cloudpickle._get_or_create_tracker_id(kind))

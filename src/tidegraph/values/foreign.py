@@ -97,7 +97,7 @@ def _reduce_text(file: Any) -> Any:
     file.seek(0)
     text, newline = file.read(), newline_of(file)
     file.seek(told)
-    ends = [newline] if "\r" in text and newline not in (None, "\n") else []
+    ends = [newline] if newline is not None and "\r" in (newline or text) else []
     if not (file.writable() or ends) and told == len(text) - left:
         return NotImplemented  # cloudpickle's copy is right, and results have its bytes
     return _FileCopy, (text, len(text) - left, getattr(file, "name", None), *ends)

@@ -21,7 +21,7 @@ from typing import Any, Final, NamedTuple, Protocol
 from tidegraph.errors import GraphError
 from tidegraph.values import authors, compiled, randomness, roll_calls, streams, unsent
 
-_OWN: Final = "own:"  # begins a class's id
+_OWN, _OWNERS = "own:", "owner's:"  # begin a class's id
 _MOST_SEARCHED: Final = 1000  # items of a function's own containers
 _ACTIVE: Final = frozenset({"__init__", "__call__", "__setitem__", "__enter__", "__next__"})
 _serial: Final = itertools.count()
@@ -49,6 +49,8 @@ class Running(Protocol):
     def has_module(self, name: str) -> bool: ...
 
     def changed_by_tasks(self, module: str, names: Iterable[str]) -> dict[str, Any]: ...
+
+    def file_of(self, module: str) -> str: ...
 
     def lend(self, obj: Any) -> None: ...
 
@@ -206,19 +208,48 @@ def new_tracker(kind: type, path: list[str]) -> str:
 
 def namesake(tracker: str) -> type | None:
     """What is now where a class of an earlier run of the script was, as for one with a name."""
+    if tracker.startswith(_OWNERS):
+        _, module, file, name = json.loads(tracker.removeprefix(_OWNERS))
+        if not file or file != file_of(module):
+            return None
+        found = namesake(name) if name.startswith(_OWN) else _at(module, name.split("."))
+        return found if issubclass(type(found), type) else None
     if not tracker.startswith(_OWN):
         return None
     script, _, name, *path = json.loads(tracker.removeprefix(_OWN))
     present = roll_calls.of_script if running else roll_calls.SCRIPT.encode()
     if not path or present.startswith(script.encode()):
         return None
+    found = _at(path[0], path[1:])
+    return found if issubclass(type(found), type) and found.__name__ == name else None
+
+
+def _at(module: str, path: list[str]) -> Any:
     try:
-        found = _module(path[0])
+        found = _module(module)
     except ImportError:
         return None
-    for step in path[1:]:
+    for step in path:
         found = entries_of(found).get(step)
-    return found if issubclass(type(found), type) and found.__name__ == name else None
+    return found
+
+
+def file_of(module: str) -> str:
+    """As the script has it, if it has imported it."""
+    if running:
+        return running.file_of(module)
+    return str(getattr(sys.modules[module], "__file__", "") or "") if is_own(module) else ""
+
+
+def owners_tracker(publication: str, module: str, name: str) -> str:
+    """An id for a dataset's copy of a class. A reader who has imported that very file has its own."""
+    return _OWNERS + json.dumps([publication, module, file_of(module), name])
+
+
+def shared_or(module: str, file: str, name: str, copy: Any) -> Any:
+    """Likewise for a sentinel or a marker."""
+    found = _at(module, name.split(".")) if file and file == file_of(module) else None
+    return copy if found is None else found
 
 
 def entries_of(holder: Any) -> Any:

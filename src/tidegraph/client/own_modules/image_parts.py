@@ -115,6 +115,14 @@ class Part:
         return list(set_orders.candidates(found.values()))
 
     @functools.cached_property
+    def inner_names(self) -> set[str]:
+        """What the lambdas and inner functions of its functions use."""
+        outer = (x.__code__ for x in self.definitions if type(x) is types.FunctionType)
+        inner = (x for code in outer for x in unsent.codes_in(code)[1:])
+        functions = (x for x in inner if x.co_name == "<lambda>" or x.co_name[0] != "<")
+        return {name for x in functions for code in unsent.codes_in(x) for name in code.co_names}
+
+    @functools.cached_property
     def identities(self) -> set[int]:
         """The ids of what a copy could not stand for: tables' keys, and markers."""
         tables = (*self._dicts, *(x for x in self.met if type(x) in (set, frozenset)))

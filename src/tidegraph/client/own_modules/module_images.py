@@ -327,7 +327,8 @@ class _Images:
                     needs[name][target.partition("/")[0]] = None
                 elif kind != loading.ATOM:
                     needs[name][target.decode()] = None
-        modules = {name: self._planned(x, list(needs[name])) for name, x in self._modules.items()}
+        inner = set[str]().union(*(part.inner_names for part in self._parts.values()))
+        modules = {k: self._planned(x, list(needs[k]), inner) for k, x in self._modules.items()}
         shared = image_plan.Module("", None, 0, [], [], list(needs[SHARED_PART]), [], "", False)
         pieces, blobs = _laid_out(self._parts)
         parts = [
@@ -372,7 +373,7 @@ class _Images:
         named = [module.name.rpartition(".")[0], *(module.imported or ())]
         return dict.fromkeys(x for x in named if x in self._modules)
 
-    def _planned(self, module: _Module, needs: list[str]) -> image_plan.Module:
+    def _planned(self, module: _Module, needs: list[str], inner: set[str]) -> image_plan.Module:
         top, named = module.name.partition(".")[0], module.named
         libraries = [x for x in module.imported or () if x.partition(".")[0] not in self._own]
         enrolled = module.name in self._enrolled
@@ -392,6 +393,7 @@ class _Images:
             libraries=libraries,
             refusal=refusal,
             is_plugin=top in imports.plugins() or bool(module.overloads or enrolled),
+            inner_names=tuple(filter(inner.__contains__, module.globals)),
         )
 
     def place_of(self, value: Any) -> str:

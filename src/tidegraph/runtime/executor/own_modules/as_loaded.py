@@ -1,41 +1,43 @@
 """Tell which of a module's globals tasks have changed, for a function that a task returns.
 
-It looks only so far into each, and runs none of the analyst's code.
+It looks only so far into each, and digests those that a lambda or an inner function may use.
 """
 
 import itertools
 import logging
 import operator
-import sys
 from collections.abc import Iterable
 from typing import Any, Final
 
-from xxhash import xxh3_64_intdigest
-
-from tidegraph.values import roll_calls
+from tidegraph.values import digests, roll_calls
 from tidegraph.values.imaging.image_attributes import state_of
 
 _MOST_ITEMS: Final = 1000
-_MOST_BYTES: Final = 1 << 20  # of an array
 
-_Look = tuple[list[Any], list[int]]  # the objects, and the sizes or digests of some
+_Look = tuple[list[Any], list[int]]  # the objects, and the sizes of some
 
 
 class AsLoaded:
-    def __init__(self, named: dict[str, Any]) -> None:
+    def __init__(self, named: dict[str, Any], inner_names: Iterable[str]) -> None:
         self._named = named
         self._looks = {name: _look(x) for name, x in named.copy().items()}
+        self._digests = {name: _digest(named.get(name)) for name in inner_names}
 
     def changed(self, names: Iterable[str]) -> dict[str, Any]:
         return {x: self._named[x] for x in names if x in self._named and not self._is_same(x)}
 
     def _is_same(self, name: str) -> bool:
         (before, sizes), (now, others) = self._looks.get(name, ([], [])), _look(self._named[name])
-        return len(before) == len(now) and sizes == others and all(map(operator.is_, before, now))
+        if len(before) != len(now) or sizes != others or not all(map(operator.is_, before, now)):
+            return False
+        return name not in self._digests or self._digests[name] == _digest(self._named[name])
+
+
+def _digest(value: Any) -> bytes | None:
+    return digests.Digest(value, outward=True, reads_files=False).value
 
 
 def _look(value: Any) -> _Look:
-    ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)
     found, sizes = [value], []
     for item in found:  # which grows
         kind, inner = type(item), list[Any]()
@@ -45,8 +47,6 @@ def _look(value: Any) -> _Look:
         elif kind in (list, tuple, set):
             sizes.append(len(item))
             inner.append(item)
-        elif kind is ndarray and item.nbytes <= _MOST_BYTES:
-            sizes.append(xxh3_64_intdigest(item.tobytes()))
         is_skipped = roll_calls.is_definition(kind) or issubclass(kind, logging.Logger)
         if kind.__dictoffset__ and not is_skipped:
             inner.append([state_of(item)[0]])

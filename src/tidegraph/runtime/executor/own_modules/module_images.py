@@ -20,7 +20,7 @@ from tidegraph.runtime.executor.own_modules.as_loaded import AsLoaded
 from tidegraph.runtime.executor.own_modules.image_copy import ImageCopy, Pull
 from tidegraph.usercode import imports
 from tidegraph.usercode.environment import Environment, Image, ModuleState, unpack_preamble
-from tidegraph.usercode.image_plan import SHARED_PART
+from tidegraph.usercode.image_plan import SHARED_PART, Plan
 from tidegraph.values import (
     classes,
     codec,
@@ -261,10 +261,16 @@ class Images:
             copy.is_spoilt = True
         return bool(changed)
 
+    def _plan(self) -> Plan | None:
+        is_sent = self.current and self.current.image.digest and not self._states
+        return self._copy().plan if is_sent else None
+
+    def file_of(self, module: str) -> str:
+        plan = self._plan()
+        return plan.modules[module].file if plan and module in plan.modules else ""
+
     def class_with(self, tracker: str) -> type | None:
-        if not (self.current and self.current.image.digest) or self._states:
-            return None
-        if (place := (self._copy().plan.classes or {}).get(tracker)) is None:
+        if (plan := self._plan()) is None or (place := (plan.classes or {}).get(tracker)) is None:
             return None
         found = self._held(*place)
         if found is None:
@@ -277,7 +283,8 @@ class Images:
 
 def _note_loaded(kept: _Kept, copy: ImageCopy) -> None:
     for name in copy.loaded.keys() - kept.as_loaded.keys():
-        kept.as_loaded[name] = AsLoaded(ModuleType.__getattribute__(copy.loaded[name], "__dict__"))
+        named = ModuleType.__getattribute__(copy.loaded[name], "__dict__")
+        kept.as_loaded[name] = AsLoaded(named, copy.plan.modules[name].inner_names)
     for tracker, place in (copy.plan.classes or {}).items():
         if issubclass(type(kind := copy.held(*place)), type):
             classes.note_of_image(kind, tracker)
