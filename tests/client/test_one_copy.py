@@ -230,6 +230,29 @@ def test_a_modules_hook_does_not_run_again_for_the_scripts_subclass(lone, load, 
     run_script(lone, script + "assert client.submit(lambda _: h.NAMES, Mine()).result() == h.NAMES")
 
 
+TELLING = {
+    "hook": "class Top:\n def __init_subclass__(cls): cls.__doc__ and tell(cls)\n"
+    "class Base(Top): pass",
+    "metaclass": "class Meta(type):\n def __new__(meta, *made):\n"
+    "  cls = super().__new__(meta, *made)\n  cls.__doc__ and tell(cls)\n  return cls\n"
+    "class Base(metaclass=Meta): pass",
+}
+
+
+@pytest.mark.parametrize("kind", TELLING)
+def test_one_that_has_told_a_library_of_it_is_right_or_refused(lone, load, kind):
+    telling = TELLING[kind].replace("tell(cls)", "mimetypes.add_type(cls.__doc__, '.c2')")
+    get = "def get(_): return mimetypes.guess_type('a.c2')[0]"
+    pathlib.Path("h.py").write_text(f"import mimetypes\n{telling}\n{get}")
+    script = """
+        import h
+        class Mine(h.Base): "a/b"
+        future = client.submit(h.get, Mine())
+        assert "__tidegraph_setup__" in str(future.exception()) or future.result() == "a/b"
+    """
+    run_script(lone, script)
+
+
 def test_a_module_that_was_loaded_from_a_path_is_one_with_its_functions(lone, load):
     pathlib.Path("config.py").write_text("X = 1\ndef double():\n global X\n X *= 2")
     script = """
