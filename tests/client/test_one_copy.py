@@ -144,6 +144,22 @@ def test_any_other_object_of_a_module_keeps_its_identity(lone, load):
     expect(found, "the task took it for another")
 
 
+def test_a_later_graph_does_not_see_what_a_task_left_in_such_a_table(lone, load):
+    pathlib.Path("h.py").write_text("import numpy\nTOTALS = numpy.zeros(1)")
+    script = """
+        from h import TOTALS
+
+        def add():
+            TOTALS[0] += 1
+            return TOTALS[0]
+
+        for _ in range(3):
+            TOTALS[:] = 0
+            assert client.submit(add).result() == 1
+    """
+    run_script(lone, script)
+
+
 def test_a_module_that_is_refused_still_lends_its_table(lone, load):
     pathlib.Path("h.py").write_text("import mimetypes\nmimetypes.add_type('a/b', '.c')\nT = [1]")
     run_script(lone, "from h import T\nassert client.submit(lambda: T[0]).result() == 1")

@@ -33,7 +33,7 @@ class Place(NamedTuple):
     part: str
     index_in_memo: int
     label: str  # by which a client finds it again, to run a failed task itself
-    is_lent: bool  # to a task, which would otherwise have a copy of its own
+    is_input: bool  # of a task, which would otherwise have a copy of its own
 
     def __reduce__(self) -> Any:
         return held, tuple(self)
@@ -52,7 +52,7 @@ class Running(Protocol):
 
     def file_of(self, module: str) -> str: ...
 
-    def lend(self, obj: Any) -> None: ...
+    def lend(self, obj: Any, is_input: bool) -> None: ...
 
     def class_with(self, tracker: str) -> type | None: ...
 
@@ -74,13 +74,13 @@ def _module(name: str) -> Any:
     return sys.modules.get(name) or importlib.import_module(name)
 
 
-def held(part: str, index: int, label: str = "class", is_lent: bool = False) -> Any:
+def held(part: str, index: int, label: str = "class", is_input: bool = False) -> Any:
     _module(name := part.partition("/")[0])
     found = roll_calls.in_image(part, index) if running else in_client(part, index, label)
     if found is None:
         raise GraphError(f"{name} no longer has the {label}, or is still being loaded")
-    if is_lent and running:
-        running.lend(found)
+    if running and _may_change(found) and (is_input or not callable(found)):
+        running.lend(found, is_input)
     return found
 
 

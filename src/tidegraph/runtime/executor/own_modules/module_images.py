@@ -24,7 +24,6 @@ from tidegraph.usercode.image_plan import SHARED_PART, Plan
 from tidegraph.values import (
     classes,
     codec,
-    digests,
     lent_orders,
     own_definitions,
     roll_calls,
@@ -38,6 +37,8 @@ from tidegraph.values.imaging.image_loading import SET_UP
 _KEPT: Final = 3
 _UNPICKLERS: Final = frozenset({"tidegraph", "cloudpickle", "pickle", "pkgutil", "joblib"})
 
+_Loans = dict[int, tuple[AsLoaded, ImageCopy]]  # of an image's objects, by id
+
 
 class _Kept:
     """What one image has in this process."""
@@ -49,12 +50,15 @@ class _Kept:
         self.on_entry: list[Any] = []  # see ``handles``
         self.orders: lent_orders.Places = {}
         self.as_loaded: dict[str, AsLoaded] = {}  # by module
+        self.shared: _Loans = {}  # with the script's functions
+        self.graphs: set[int] = set()  # that have run since it has had any of those
 
 
 class Images:
     def __init__(self, pull: Pull) -> None:
         self._pull = pull
         self._key: object = None
+        self._graph = 0
         self.current: _Kept | None = None  # settings may hold its objects
         self._kept = weakref.WeakValueDictionary[object, _Kept]()  # an open graph holds its own
         self._recent = collections.deque[_Kept](maxlen=_KEPT)
@@ -68,7 +72,7 @@ class Images:
         self._searched: set[str] = set()  # modules, for those
         self._count = 0  # of all modules then
         self._lock = threading.Lock()
-        self.lent: dict[int, tuple[Any, bytes | None, ImageCopy]] = {}  # by id, with their digests
+        self.lent: _Loans = {}  # to the last task, as its inputs
         roll_calls.in_image, scripts.vet_module = self._held, self._vet
         own_definitions.running = self
 
@@ -84,6 +88,10 @@ class Images:
         if sys.meta_path[0] is not self:
             sys.meta_path[:] = [self, *(x for x in sys.meta_path if x is not self)]
         key = image and (image.digest, image.names, modules, image.is_per_graph and graph)
+        if (kept := self._kept.get(key)) and kept.shared and graph not in kept.graphs:
+            kept.graphs.add(graph)
+            _spoil_if_changed(kept.shared)  # the script may have put back what its own still has
+        self._graph = graph
         if (kept := self.current) and kept.copy and kept.copy.is_spoilt:
             self.leave()
         if key == self._key:
@@ -244,22 +252,19 @@ class Images:
         as_loaded = self.current and self.current.as_loaded.get(module)
         return as_loaded.changed(names) if as_loaded else {}
 
-    def lend(self, obj: Any) -> None:
-        if id(obj) not in self.lent:
-            self.lent[id(obj)] = obj, digests.Digest(obj, outward=True).value, self._copy()
+    def lend(self, obj: Any, is_input: bool) -> None:
+        assert self.current is not None
+        loans = self.lent if is_input else self.current.shared
+        if not is_input:
+            self.current.graphs.add(self._graph)
+        if id(obj) not in loans:
+            loans[id(obj)] = AsLoaded({"": obj}, [""]), self._copy()
 
     def drop_if_changed(self) -> bool:
-        """Whether a task may have changed an input that it was lent. No other must see that."""
-        lent = list(self.lent.values())
+        """Whether a task has changed an input that it was lent. No other must see that."""
+        has_changed = _spoil_if_changed(self.lent)
         self.lent.clear()
-        changed = [
-            copy
-            for obj, digest, copy in lent
-            if digest is None or digest != digests.Digest(obj, outward=True).value
-        ]
-        for copy in changed:
-            copy.is_spoilt = True
-        return bool(changed)
+        return has_changed
 
     def _plan(self) -> Plan | None:
         is_sent = self.current and self.current.image.digest and not self._states
@@ -279,6 +284,13 @@ class Images:
 
     def _held(self, part: str, index: int) -> Any:
         return self.current and self.current.copy and self.current.copy.held(part, index)
+
+
+def _spoil_if_changed(loans: _Loans) -> bool:
+    changed = [copy for as_lent, copy in loans.values() if as_lent.changed([""])]
+    for copy in changed:
+        copy.is_spoilt = True
+    return bool(changed)
 
 
 def _note_loaded(kept: _Kept, copy: ImageCopy) -> None:
