@@ -10,7 +10,7 @@ A call runs with the image that was taken for it, so it can name an object by it
 
 | What is referred to | Why |
 |---|---|
-| A function or a class that would go by value, and an object that has taken a function's name | It is the module's |
+| A function or a class that would go by value, and an object that has taken a function's name | It is the module's. A new graph loads the modules again if tasks have changed the globals that it names, of which it used to get fresh copies |
 | A table, array, lock or object that a function has as a global, a default or in its closure | Helpers change the module's. The C pickler never asks about a `dict`, so the pickle is begun again with a `persistent_id`. A new graph loads the modules again if tasks have changed such an object, since the script's reset of an accumulator leaves no trace |
 | An argument that is a marker, or a key of a module's table | A copy would surely be missed there. The executor digests it before and after the task, and loads the modules again if it has changed |
 | No other argument (V554) | A task may change its inputs, and no other task or rerun may see that. Undoing a change would part the object from what its module has noted about it. Loading the modules again after each task that fits a model would lose all that tasks have cached |

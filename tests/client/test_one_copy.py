@@ -7,8 +7,11 @@ import pathlib
 import pickle
 import subprocess
 import sys
+import zipfile
 
 import dask
+import dask.array as da
+import dask.bag
 import numpy as np
 import pytest
 
@@ -55,6 +58,22 @@ def test_a_function_that_its_name_does_not_find_has_its_modules_globals(lone, lo
         assert client.submit(helper.get, [1]).result() == 7
         helper.TABLE["other"] = 1  # so that tasks start afresh
         assert client.get({"x": (helper.get, 1)}, "x") == 7
+
+
+def test_such_a_function_brings_the_chunks_of_its_modules_persisted_array(lone, load):
+    helper = load("import dask\n@dask.delayed\ndef total(): return X.sum().compute()")
+    with Client(lone):
+        helper.X = da.ones(4, chunks=2).persist()
+        assert helper.total().compute() == 4
+
+
+def test_a_package_from_a_zip_has_its_data(lone, load):
+    with zipfile.ZipFile("z.zip", "w") as archive:
+        source = "import pkgutil\ndef get(): return pkgutil.get_data('h', 'data')"
+        archive.writestr("h/__init__.py", source)
+        archive.writestr("h/data", "1")
+    script = "sys.path.insert(0, 'z.zip')\nimport h\nassert client.submit(h.get).result() == b'1'"
+    run_script(lone, script)
 
 
 def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
@@ -145,8 +164,12 @@ def test_any_other_object_of_a_module_keeps_its_identity(lone, load):
 
 
 def test_a_later_graph_does_not_see_what_a_task_left_in_such_a_table(lone, load):
-    pathlib.Path("h.py").write_text("import numpy\nTOTALS = numpy.zeros(1)")
+    pathlib.Path("h.py").write_text(
+        "import dask, numpy\nTOTALS, N = numpy.zeros(1), 0\n"
+        "@dask.delayed\ndef count():\n global N\n N += 1\n return N"
+    )
     script = """
+        import h
         from h import TOTALS
 
         def add():
@@ -156,6 +179,9 @@ def test_a_later_graph_does_not_see_what_a_task_left_in_such_a_table(lone, load)
         for _ in range(3):
             TOTALS[:] = 0
             assert client.submit(add).result() == 1
+        for _ in range(3):
+            h.N = 0
+            assert h.count().compute() == 1
     """
     run_script(lone, script)
 
@@ -186,6 +212,7 @@ def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind):
     same = "def is_same(x): return x == make() and type(x) is type(make())"
     helper = load(f"import collections, dataclasses, enum\n{CLASSES[kind]}\n{same}")
     with Client(lone) as client:
+        assert dask.bag.from_sequence([helper.make()]).persist().map(helper.is_same).all().compute()
         assert client.submit(helper.is_same, made := helper.make()).result()
         assert client.submit(helper.is_same, client.scatter([made])[0]).result()
         assert helper.is_same(client.submit(helper.make).result())

@@ -60,7 +60,9 @@ class Copying(codec.ValuePickler):
         if kind is object:
             module, name = sentinels.Globals().name_of(obj) or ("", "")
             token = f"{self._notes.publication}:{module}.{name}"
-            return _shared_or(module, name, sentinels.revive, "", token) if _is_own(module) else None
+            return (
+                _shared_or(module, name, sentinels.revive, "", token) if _is_own(module) else None
+            )
         is_named = issubclass(kind, type) or kind in (definitions.CACHED, typing.NewType)
         if not _is_own((obj if is_named or kind is typing.TypeVar else kind).__module__):
             return None

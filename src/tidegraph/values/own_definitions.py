@@ -7,6 +7,7 @@ its id. Saved jobs and results name the functions here.
 """
 
 import builtins
+import contextlib
 import functools
 import gc
 import importlib
@@ -19,7 +20,7 @@ from contextvars import ContextVar
 from typing import Any, Final, NamedTuple, Protocol
 
 from tidegraph.errors import GraphError
-from tidegraph.values import authors, compiled, randomness, roll_calls, streams, unsent
+from tidegraph.values import authors, compiled, digests, randomness, roll_calls, streams, unsent
 
 _OWN, _OWNERS = "own:", "owner's:"  # begin a class's id
 _MOST_SEARCHED: Final = 1000  # items of a function's own containers
@@ -81,6 +82,9 @@ def held(part: str, index: int, label: str = "class", is_input: bool = False) ->
         raise GraphError(f"{name} no longer has the {label}, or is still being loaded")
     if running and _may_change(found) and (is_input or not callable(found)):
         running.lend(found, is_input)
+    elif running:
+        for function in [found] if type(found) is types.FunctionType else _functions_in(found):
+            running.lend(function, False)
     return found
 
 
@@ -106,7 +110,7 @@ def place_of(obj: Any) -> Place | None:
     if (kind := type(obj)) is types.FunctionType:
         if obj.__globals__ is authors.script_globals():
             return find(obj, for_its_identity=True)
-        return find(obj) if authors.are_analysts(obj.__globals__) else None
+        return find(obj) if authors.are_analysts(obj.__globals__) and not _carried(obj) else None
     if issubclass(kind, type):
         return find(obj) if _is_of_a_module(obj) else None
     if kind is functools.partial:
@@ -149,13 +153,27 @@ def _global(module: str, name: str) -> Any:
     return getattr(_module(module), name)
 
 
+def _carried(function: Any) -> dict[str, Any]:
+    """Its globals with collections that the image cannot give, whose chunks a call must carry."""
+    if (find := place_in_image.get()) is None:
+        return {}
+    named = function.__globals__
+    used = ((x, named[x]) for x in unsent.names_in(function.__code__).used if x in named)
+    unplaced = ((k, x) for k, x in used if _may_change(x) and not find(x))
+    return {k: x for k, x in unplaced if digests.Digest(x, reads_files=False).has_graph}
+
+
 def _decorates(obj: Any) -> bool:
-    try:
-        attributes = list(object.__getattribute__(obj, "__dict__").values())
-    except AttributeError:
-        return False
-    functions = (x for x in attributes if type(x) is types.FunctionType)
-    return any(x.__globals__.get(x.__name__) is obj and module_of(x) for x in functions)
+    return any(x.__globals__.get(x.__name__) is obj and module_of(x) for x in _functions_in(obj))
+
+
+def _functions_in(obj: Any) -> list[Any]:
+    """Among an object's attributes."""
+    with contextlib.suppress(AttributeError):
+        if not issubclass(type(obj), type):
+            attributes = list(object.__getattribute__(obj, "__dict__").values())
+            return [x for x in attributes if type(x) is types.FunctionType]
+    return []
 
 
 def shared_with(function: Any) -> dict[int, Place]:
@@ -191,7 +209,9 @@ def attach(function: Any, module: Any, reduced: tuple[Any, ...]) -> tuple[Any, .
     """
     make, (code, _, *rest), (attributes, slots), _, _, set_state = reduced
     names = unsent.names_in(function.__code__).used
-    changed = running.changed_by_tasks(module, names) if running and type(module) is str else {}
+    changed = {}
+    if type(module) is str:
+        changed = running.changed_by_tasks(module, names) if running else _carried(function)
     state = attributes, slots | {"__globals__": changed}
     return _attached, (module, bool(changed), make, code, *rest), state, None, None, set_state
 
@@ -242,7 +262,7 @@ def file_of(module: str) -> str:
 
 
 def owners_tracker(publication: str, module: str, name: str) -> str:
-    """An id for a dataset's copy of a class. A reader who has imported that very file has its own."""
+    """An id for a dataset's copy of a class. A reader with that very file keeps his own."""
     return _OWNERS + json.dumps([publication, module, file_of(module), name])
 
 

@@ -158,9 +158,9 @@ class _Judge:
         for name, guard, touches in self._guarded:
             ran = _has_run(guard, self._program, holders) if guard else Ran.UNKNOWN
             blocks += [] if ran is None else [(name, ran, touches)]
-        called = [x for x in self._offered if _is_in_the_script(x[0])]
-        called += (x for x in self._hooks if _has_made_a_scripts_class(x[0]))
-        blocks += ((x.source.module.__name__, Ran.UNKNOWN, touches) for x, touches in called)
+        called = [(Ran.UNKNOWN, *x) for x in self._offered if _is_in_the_script(x[0])]
+        called += ((Ran.SURELY, *x) for x in self._hooks if _has_made_a_scripts_class(x[0]))
+        blocks += ((x.source.module.__name__, how, touches) for how, x, touches in called)
         cases = [(name, (ran, x)) for name, ran, touches in blocks for x in touches]
         cases = [
             x for x in cases if self._evidence.get(x[1]) != [] and not _is_carried(x[1][1].path)

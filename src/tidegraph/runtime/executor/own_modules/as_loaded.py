@@ -18,19 +18,27 @@ _Look = tuple[list[Any], list[int]]  # the objects, and the sizes of some
 
 
 class AsLoaded:
-    def __init__(self, named: dict[str, Any], inner_names: Iterable[str]) -> None:
+    def __init__(
+        self, named: dict[str, Any], inner_names: Iterable[str], only: bool = False
+    ) -> None:
+        """It may be for ``only`` those names."""
         self._named = named
-        self._looks = {name: _look(x) for name, x in named.copy().items()}
-        self._digests = {name: _digest(named.get(name)) for name in inner_names}
+        names = {*inner_names} & named.keys()
+        self._looks = {x: _look(named[x]) for x in (names if only else list(named))}
+        self._digests = {x: _digest(named[x]) for x in names}
 
     def changed(self, names: Iterable[str]) -> dict[str, Any]:
         return {x: self._named[x] for x in names if x in self._named and not self._is_same(x)}
 
+    def has_changed(self) -> bool:
+        return bool(self.changed(self._looks))
+
     def _is_same(self, name: str) -> bool:
-        (before, sizes), (now, others) = self._looks.get(name, ([], [])), _look(self._named[name])
-        if len(before) != len(now) or sizes != others or not all(map(operator.is_, before, now)):
-            return False
-        return name not in self._digests or self._digests[name] == _digest(self._named[name])
+        (before, sizes), value = self._looks.get(name, ([], [])), self._named[name]
+        if digest := self._digests.get(name):
+            return before[0] is value and digest == _digest(value)
+        now, others = _look(value)
+        return len(before) == len(now) and sizes == others and all(map(operator.is_, before, now))
 
 
 def _digest(value: Any) -> bytes | None:

@@ -37,7 +37,7 @@ from tidegraph.values.imaging.image_loading import SET_UP
 _KEPT: Final = 3
 _UNPICKLERS: Final = frozenset({"tidegraph", "cloudpickle", "pickle", "pkgutil", "joblib"})
 
-_Loans = dict[int, tuple[AsLoaded, ImageCopy]]  # of an image's objects, by id
+_Loans = dict[object, tuple[AsLoaded, ImageCopy]]  # of an image's objects, or a function's globals
 
 
 class _Kept:
@@ -50,7 +50,7 @@ class _Kept:
         self.on_entry: list[Any] = []  # see ``handles``
         self.orders: lent_orders.Places = {}
         self.as_loaded: dict[str, AsLoaded] = {}  # by module
-        self.shared: _Loans = {}  # with the script's functions
+        self.shared: _Loans = {}  # with the script's functions, or used by unnamed ones
         self.graphs: set[int] = set()  # that have run since it has had any of those
 
 
@@ -255,10 +255,15 @@ class Images:
     def lend(self, obj: Any, is_input: bool) -> None:
         assert self.current is not None
         loans = self.lent if is_input else self.current.shared
+        key: object = id(obj)
+        named, names = {"": obj}, tuple[str, ...]([""])
+        if type(obj) is FunctionType:
+            named, names = obj.__globals__, unsent.names_in(obj.__code__).used
+            key = id(named), names
+        if key not in loans:
+            loans[key] = AsLoaded(named, names, only=True), self._copy()
         if not is_input:
             self.current.graphs.add(self._graph)
-        if id(obj) not in loans:
-            loans[id(obj)] = AsLoaded({"": obj}, [""]), self._copy()
 
     def drop_if_changed(self) -> bool:
         """Whether a task has changed an input that it was lent. No other must see that."""
@@ -287,7 +292,7 @@ class Images:
 
 
 def _spoil_if_changed(loans: _Loans) -> bool:
-    changed = [copy for as_lent, copy in loans.values() if as_lent.changed([""])]
+    changed = [copy for as_lent, copy in loans.values() if as_lent.has_changed()]
     for copy in changed:
         copy.is_spoilt = True
     return bool(changed)
