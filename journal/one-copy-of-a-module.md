@@ -14,7 +14,7 @@ A call runs with the image that was taken for it, so it can name an object by it
 | A table, array, lock or object that a function has as a global, a default or in its closure | Helpers change the module's. The C pickler never asks about a `dict`, so the pickle is begun again with a `persistent_id`. A new graph loads the modules again if tasks have changed such an object, since the script's reset of an accumulator leaves no trace |
 | An argument that is a marker, or a key of a module's table | A copy would surely be missed there. The executor digests it before and after the task, and loads the modules again if it has changed |
 | No other argument (V554) | A task may change its inputs, and no other task or rerun may see that. Undoing a change would part the object from what its module has noted about it. Loading the modules again after each task that fits a model would lose all that tasks have cached |
-| Not a generator, or anything of a part that holds a future or persisted chunks | Those are watched or carried as they are pickled |
+| Not a generator or what holds one, nor anything of a part that holds a future or persisted chunks | Those are watched or carried as they are pickled |
 | Not anything of a refused module | Its table used to reach tasks, and still does |
 
 A reference also has a label, by which `recreate_error_locally` finds the script's own object, even after the modules have changed.

@@ -186,6 +186,21 @@ def test_a_later_graph_does_not_see_what_a_task_left_in_such_a_table(lone, load)
     run_script(lone, script)
 
 
+def test_the_script_may_seed_such_an_objects_generator_again(lone, load):
+    pathlib.Path("h.py").write_text(
+        "import random, types\nS = types.SimpleNamespace(r=random.Random())"
+    )
+    script = """
+        import random
+        from h import S
+
+        for _ in range(3):
+            S.r.seed(1)
+            assert client.submit(lambda: S.r.random()).result() == random.Random(1).random()
+    """
+    run_script(lone, script)
+
+
 def test_a_module_that_is_refused_still_lends_its_table(lone, load):
     pathlib.Path("h.py").write_text("import mimetypes\nmimetypes.add_type('a/b', '.c')\nT = [1]")
     run_script(lone, "from h import T\nassert client.submit(lambda: T[0]).result() == 1")

@@ -79,8 +79,9 @@ class Copying(codec.ValuePickler):
             if (named := own_definitions.reduce_marker(obj)) is NotImplemented:
                 return named
             return _shared_or(*named[1], object.__new__, kind)
-        if kind.__reduce__ is not object.__reduce__ and type(obj.__reduce__()) is str:
-            raise TypeError(f"a {kind.__name__} pickles by its name, which readers do not have")
+        if kind.__reduce__ is not object.__reduce__ and type(name := obj.__reduce__()) is str:
+            make, arguments = _refused(f"{name} pickles by its name").__reduce__()
+            return _shared_or(obj.__module__, name, make, *arguments)
         return None
 
     def _tracker(self, obj: Any, name: str) -> str:

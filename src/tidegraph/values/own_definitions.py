@@ -282,7 +282,8 @@ def is_stray(module: Any) -> bool:
     """Whether it is the analyst's, and its name would not find it, as one loaded from a path."""
     named = types.ModuleType.__getattribute__(module, "__dict__")
     name = named.get("__name__")
-    has_pickle = type(module).__reduce__ is not object.__reduce__
+    kind: Any = type(module)
+    has_pickle = kind.__reduce__ is not object.__reduce__
     if name in authors.SCRIPT or sys.modules.get(name) is module or has_pickle:
         return False
     as_ever = running is not None and name not in sys.modules  # or a result would change its bytes

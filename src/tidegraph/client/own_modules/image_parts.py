@@ -25,7 +25,7 @@ from xxhash import xxh3_128_digest
 
 from tidegraph.client.own_modules import set_orders
 from tidegraph.client.own_modules.outlines import Outline
-from tidegraph.values import classes, own_definitions, sets, sharing, unsent
+from tidegraph.values import classes, own_definitions, randomness, sets, sharing, streams, unsent
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging import images
@@ -86,6 +86,9 @@ class Part:
             x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
         }
         self.of_threads = [x for x in opaque if issubclass(type(x), threading.local)]
+        self.generators = {
+            id(x) for x in opaque if randomness.is_generator(x) or streams.is_bare(x)
+        }
         self.has_handles = any(str(type(x).__module__).startswith(_HANDLES) for x in opaque)
         holders = [*self._sized, *pickler.plain]
         holders += (x for x in opaque if issubclass(type(x), _STANDARD))

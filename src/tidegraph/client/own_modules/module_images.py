@@ -38,6 +38,7 @@ from tidegraph.values import (
     classes,
     codec,
     definitions,
+    digests,
     lent_orders,
     nans,
     own_definitions,
@@ -59,6 +60,7 @@ _ATOMS, _DEFINITIONS, _VALUES = _PHASES = range(3)
 _ORDERS: Final = 3  # a fourth part, that few modules have: see ``set_orders``
 _BUNDLE_BYTES: Final = 4 * image_parts.LARGE  # of small pieces, that go together
 _MOST_BLOBS: Final = 4000
+_MOST_SEARCHED: Final = 1 << 16  # bytes of an object, for a random generator
 
 _P = ParamSpec("_P")
 _R = TypeVar("_R")
@@ -509,6 +511,9 @@ def _place_in_image(obj: Any, *, for_its_identity: bool = False) -> Place | None
         return None
     if for_its_identity and not any(id(obj) in x.identities for x in taken.parts):
         return None
+    generators = set[int]().union(*(x.generators for x in taken.parts if not callable(obj)))
+    if generators and not generators.isdisjoint(digests.ids_within(obj, _MOST_SEARCHED)):
+        return None  # a call's pickle tells whether the script has seeded it again
     return Place(part, index, taken.label(obj), for_its_identity)
 
 

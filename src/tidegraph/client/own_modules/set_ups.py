@@ -159,7 +159,9 @@ class _Judge:
             ran = _has_run(guard, self._program, holders) if guard else Ran.UNKNOWN
             blocks += [] if ran is None else [(name, ran, touches)]
         called = [(Ran.UNKNOWN, *x) for x in self._offered if _is_in_the_script(x[0])]
-        called += ((Ran.SURELY, *x) for x in self._hooks if _has_made_a_scripts_class(x[0]))
+        for hook, touches in (x for x in self._hooks if _has_made_a_scripts_class(x[0])):
+            called.append((Ran.SURELY, hook, touches))
+            self._evidence |= {(Ran.SURELY, x): True for x in touches if _is_an_entry(x)}
         blocks += ((x.source.module.__name__, how, touches) for how, x, touches in called)
         cases = [(name, (ran, x)) for name, ran, touches in blocks for x in touches]
         cases = [
@@ -211,13 +213,19 @@ def _is_in_the_script(function: Scope) -> bool:
 
 def _has_made_a_scripts_class(hook: Scope) -> bool:
     """It does not run for that class's copy: see ``values.lineage``."""
-    owner = hook.source.module.__name__, hook.outer and getattr(hook.outer.node, "name", "")
+    owner = hook.source.module.__name__, getattr((hook.outer or hook).node, "name", "")
     kinds = [x for x in list(authors.script_globals().values()) if issubclass(type(x), type)]
     for kind in (x for x in kinds if x.__module__ in authors.SCRIPT):
         above = kind.__mro__[1:] if hook.node.name == "__init_subclass__" else type(kind).__mro__
         if any((x.__module__, x.__name__) == owner for x in above):
             return True
     return False
+
+
+def _is_an_entry(touch: Touch) -> bool:
+    """By its name, as ``add_representer``, wherever the library keeps it."""
+    is_named = _SETS.match(touch.path[-1]) or _ADDS.match(touch.path[-1])
+    return touch.use is Use.EFFECT and bool(is_named) and not _USUAL.match(".".join(touch.path))
 
 
 def _has_run(guard: Guard, program: Program, holders: Callable[[Source], list[Any]]) -> Ran | None:
