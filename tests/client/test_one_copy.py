@@ -7,8 +7,11 @@ import pathlib
 import pickle
 import subprocess
 import sys
+import zipfile
 
 import dask
+import dask.array as da
+import dask.bag
 import numpy as np
 import pytest
 
@@ -41,6 +44,8 @@ UNNAMED = {
     "decorated without wraps": f"@bare\n{BODY}",
     "lambda": "get = lambda _: LOCK and (fill() or TABLE.get('k', 0))",
     "closure": "get = closure()",
+    "partial": "import functools\n"
+    "get = functools.partial(lambda table, _: fill() or table.get('k', 0), TABLE)",
     "closure that the script makes": "def __getattr__(name):\n"
     " if name == 'get': return closure()\n raise AttributeError(name)",
 }
@@ -55,6 +60,22 @@ def test_a_function_that_its_name_does_not_find_has_its_modules_globals(lone, lo
         assert client.get({"x": (helper.get, 1)}, "x") == 7
 
 
+def test_such_a_function_brings_the_chunks_of_its_modules_persisted_array(lone, load):
+    helper = load("import dask\n@dask.delayed\ndef total(): return X.sum().compute()")
+    with Client(lone):
+        helper.X = da.ones(4, chunks=2).persist()
+        assert helper.total().compute() == 4
+
+
+def test_a_package_from_a_zip_has_its_data(lone, load):
+    with zipfile.ZipFile("z.zip", "w") as archive:
+        source = "import pkgutil\ndef get(): return pkgutil.get_data('h', 'data')"
+        archive.writestr("h/__init__.py", source)
+        archive.writestr("h/data", "1")
+    script = "sys.path.insert(0, 'z.zip')\nimport h\nassert client.submit(h.get).result() == b'1'"
+    run_script(lone, script)
+
+
 def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
     pathlib.Path("h.py").write_text(LAZY + "ROWS = [1]\ndef count(): return len(ROWS)")
     script = """
@@ -66,15 +87,116 @@ def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
                 fill()
             return TABLE.get("k"), default is TABLE, given is None or given is TABLE
 
+        BOX = {"tables": [TABLE]}
+
         def add(rows):
             rows.append(2)
             return len(rows), h.count()
 
+        assert client.submit(lambda: BOX["tables"][0] is h.TABLE).result()
         assert client.submit(named).result() == (7, True, True)
         assert client.submit(named, TABLE).result() == (7, True, True)
         assert client.submit(named, given=[]).result() == (7, True, False)
         assert dask.delayed(named)().compute() == (7, True, True)
         assert [client.submit(add, ROWS).result() for _ in "ab"] == [(2, 1)] * 2, "an input's copy"
+    """
+    run_script(lone, script)
+
+
+def test_a_failed_task_that_refers_to_the_image_runs_again_in_the_script(lone, load):
+    pathlib.Path("h.py").write_text("import dask\nT = {}\n@dask.delayed\ndef get(): return T['k']")
+    script = """
+        import contextlib, h
+        from h import T
+
+        failed = [client.submit(h.get()), client.submit(lambda: T["k"])]
+        for each in failed:
+            with contextlib.suppress(KeyError):
+                each.result()
+        h.OTHER, h.other, T["k"] = [[]], lambda: 0, 3
+        assert [client.recreate_error_locally(x) for x in failed] == [3, 3]
+    """
+    run_script(lone, script)
+
+
+IDENTITIES = """
+class Station:
+    def __init__(self, name): self.name = name
+class _Missing:
+    def __repr__(self): return "missing"
+MISSING, ALP, LIST, NAMES = _Missing(), Station("alp"), [Station("sea")], {}
+HEIGHTS = {ALP: 3}
+def register(function): return NAMES.setdefault(function, function)
+"""
+
+
+def test_a_key_or_a_marker_of_a_module_keeps_its_identity(lone, load):
+    pathlib.Path("h.py").write_text(IDENTITIES)
+    script = """
+        import h
+
+        @h.register
+        def mine(): pass
+
+        assert client.submit(lambda x: h.HEIGHTS.get(x), h.ALP).result() == 3
+
+        def rename(station):
+            station.name += "!"
+            return station.name, h.HEIGHTS.get(station)
+
+        assert client.gather(client.map(rename, [h.ALP] * 6)) == [("alp!", 3)] * 6
+        calls = {f"x{i}": (rename, h.ALP) for i in range(6)}
+        assert list(client.get(calls, list(calls))) == [("alp!", 3)] * 6
+        assert client.submit(lambda x: x in h.NAMES, mine).result()
+        assert client.submit(lambda x: x is h.MISSING, h.MISSING).result()
+        assert client.submit(lambda x: x is h.MISSING, client.scatter([h.MISSING])[0]).result()
+        assert client.submit(lambda: h.MISSING).result() is h.MISSING
+    """
+    run_script(lone, script)
+
+
+@open_bug("V554: a task may change its inputs, so most are copies, as are its results")
+def test_any_other_object_of_a_module_keeps_its_identity(lone, load):
+    helper = load(IDENTITIES)
+    with Client(lone) as client:
+        found = client.submit(lambda x: x in helper.LIST, helper.LIST[0]).result()
+    expect(found, "the task took it for another")
+
+
+def test_a_later_graph_does_not_see_what_a_task_left_in_such_a_table(lone, load):
+    pathlib.Path("h.py").write_text(
+        "import dask, numpy\nTOTALS, N = numpy.zeros(1), 0\n"
+        "@dask.delayed\ndef count():\n global N\n N += 1\n return N"
+    )
+    script = """
+        import h
+        from h import TOTALS
+
+        def add():
+            TOTALS[0] += 1
+            return TOTALS[0]
+
+        for _ in range(3):
+            TOTALS[:] = 0
+            assert client.submit(add).result() == 1
+        for _ in range(3):
+            h.N = 0
+            assert h.count().compute() == 1
+    """
+    run_script(lone, script)
+
+
+def test_the_script_may_seed_such_an_objects_generator_again(lone, load):
+    pathlib.Path("h.py").write_text(
+        "import random, types\nS = types.SimpleNamespace(r=random.Random())"
+    )
+    script = """
+        import random
+        from h import S
+
+        for _ in range(3):
+            S.r.seed(1)
+            assert client.submit(lambda: S.r.random()).result() == random.Random(1).random()
     """
     run_script(lone, script)
 
@@ -105,6 +227,7 @@ def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind):
     same = "def is_same(x): return x == make() and type(x) is type(make())"
     helper = load(f"import collections, dataclasses, enum\n{CLASSES[kind]}\n{same}")
     with Client(lone) as client:
+        assert dask.bag.from_sequence([helper.make()]).persist().map(helper.is_same).all().compute()
         assert client.submit(helper.is_same, made := helper.make()).result()
         assert client.submit(helper.is_same, client.scatter([made])[0]).result()
         assert helper.is_same(client.submit(helper.make).result())
@@ -135,14 +258,18 @@ def test_a_later_run_of_the_script_finds_such_a_class_again(lone, load, source):
     expect(pathlib.Path("same").read_text() == "True", "it was of another class")
 
 
-@pytest.mark.parametrize("fit", ["global M; M = [5]", "M.append(5)", "S.x = [5]", "A[:] = 5"])
+FITS = "global M; M = [5]", "M.append(5)", "S.x = [5]", "A[-1] = 5", "D.append(5)", "F.loc[0] = 5"
+
+
+@pytest.mark.parametrize("fit", FITS)
 def test_a_returned_function_keeps_a_global_that_its_task_has_changed(run, load, fit):
     helper = load(f"""
-        import numpy, types
-        M, S, A, GAIN = [], types.SimpleNamespace(x=[]), numpy.zeros(1), 1
+        import collections, numpy, pandas, types
+        D, F = collections.deque(), pandas.Series([0])
+        M, S, A, GAIN = [], types.SimpleNamespace(x=[]), numpy.zeros(200_000), 1
         def fit():
             {fit}
-            return lambda: GAIN * sum([*M, *S.x, *A])
+            return lambda: GAIN * sum([*M, *S.x, A[-1], *D, *F])
     """)
     assert run(helper.fit)() == 5
 
@@ -159,6 +286,29 @@ def test_a_modules_hook_does_not_run_again_for_the_scripts_subclass(lone, load, 
     pathlib.Path("h.py").write_text(f"NAMES = []\n{HOOKS[kind]}")
     script = "import h\nclass Mine(h.Base): pass\n"
     run_script(lone, script + "assert client.submit(lambda _: h.NAMES, Mine()).result() == h.NAMES")
+
+
+TELLING = {
+    "hook": "class Top:\n def __init_subclass__(cls): cls.__doc__ and tell(cls)\n"
+    "class Base(Top): pass",
+    "metaclass": "class Meta(type):\n def __new__(meta, *made):\n"
+    "  cls = super().__new__(meta, *made)\n  cls.__doc__ and tell(cls)\n  return cls\n"
+    "class Base(metaclass=Meta): pass",
+}
+
+
+@pytest.mark.parametrize("kind", TELLING)
+def test_one_that_has_told_a_library_of_it_is_right_or_refused(lone, load, kind):
+    telling = TELLING[kind].replace("tell(cls)", "mimetypes.add_type(cls.__doc__, '.c2')")
+    get = "def get(_): return mimetypes.guess_type('a.c2')[0]"
+    pathlib.Path("h.py").write_text(f"import mimetypes\n{telling}\n{get}")
+    script = """
+        import h
+        class Mine(h.Base): "a/b"
+        future = client.submit(h.get, Mine())
+        assert "__tidegraph_setup__" in str(future.exception()) or future.result() == "a/b"
+    """
+    run_script(lone, script)
 
 
 def test_a_module_that_was_loaded_from_a_path_is_one_with_its_functions(lone, load):
@@ -346,6 +496,7 @@ import dask, dask.bag, dask.dataframe, pandas, utils
 frame = dask.dataframe.from_pandas(pandas.DataFrame({"x": [10, 20]}), npartitions=2)
 client.publish_dataset(
     readers="bob",
+    override=True,
     lone=utils.Reading(10),
     bag=dask.bag.from_sequence([10, 20], npartitions=2).map(utils.Reading),
     column=frame.x.map(utils.Reading, meta=("x", object)),
@@ -391,6 +542,20 @@ def run_as(tmp_path_factory):
 def test_a_datasets_reader_gets_copies_of_the_owners_definitions(run_as):
     run_as("ada", PUBLISH)
     run_as("bob", READ)
+
+
+@pytest.mark.slow
+def test_a_reader_who_has_imported_the_owners_very_file_has_his_own_classes(run_as):
+    home = run_as("ada", PUBLISH + "print(utils.__file__)")
+    script = f"""
+import sys
+sys.path.insert(0, {os.path.dirname(home)!r})
+import utils
+bag = client.get_dataset("bag", owner="ada")
+assert bag.compute() == [utils.Reading(10), utils.Reading(20)]
+assert bag.map(lambda x: isinstance(x, utils.Reading) and x.kelvin()).compute() == [283, 293]
+"""
+    run_as("bob", script)
 
 
 @pytest.mark.slow

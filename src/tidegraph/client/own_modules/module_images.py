@@ -38,6 +38,7 @@ from tidegraph.values import (
     classes,
     codec,
     definitions,
+    digests,
     lent_orders,
     nans,
     own_definitions,
@@ -59,6 +60,7 @@ _ATOMS, _DEFINITIONS, _VALUES = _PHASES = range(3)
 _ORDERS: Final = 3  # a fourth part, that few modules have: see ``set_orders``
 _BUNDLE_BYTES: Final = 4 * image_parts.LARGE  # of small pieces, that go together
 _MOST_BLOBS: Final = 4000
+_MOST_SEARCHED: Final = 1 << 16  # bytes of an object, for a random generator
 
 _P = ParamSpec("_P")
 _R = TypeVar("_R")
@@ -129,6 +131,12 @@ class _Taken(NamedTuple):
     known: dict[int, Reference]
     unfit: set[str]
     parts: list[Part]  # which keep those ids from being used again
+    places: dict[int, str]
+
+    def label(self, obj: Any) -> str:
+        if id(obj) in self.places or not issubclass(type(obj), type | types.FunctionType):
+            return self.places.get(id(obj), type(obj).__name__)
+        return f"{obj.__module__}.{obj.__qualname__}"
 
 
 class _Images:
@@ -157,8 +165,8 @@ class _Images:
     def take(self) -> _Taken:
         with self._lock:
             if (image := self.capture()) is None:
-                return _Taken(None, {}, set(), [])
-            return _Taken(image, self._known, self._unfit, list(self._parts.values()))
+                return _Taken(None, {}, set(), [], {})
+            return _Taken(image, self._known, self._unfit, list(self._parts.values()), self._places)
 
     def capture(self, needs_code: bool = True, settings: bytes = b"") -> Image | None:
         """A graph of only libraries' code gets only the names, unless something may lead there."""
@@ -321,7 +329,8 @@ class _Images:
                     needs[name][target.partition("/")[0]] = None
                 elif kind != loading.ATOM:
                     needs[name][target.decode()] = None
-        modules = {name: self._planned(x, list(needs[name])) for name, x in self._modules.items()}
+        inner = set[str]().union(*(part.inner_names for part in self._parts.values()))
+        modules = {k: self._planned(x, list(needs[k]), inner) for k, x in self._modules.items()}
         shared = image_plan.Module("", None, 0, [], [], list(needs[SHARED_PART]), [], "", False)
         pieces, blobs = _laid_out(self._parts)
         parts = [
@@ -366,7 +375,7 @@ class _Images:
         named = [module.name.rpartition(".")[0], *(module.imported or ())]
         return dict.fromkeys(x for x in named if x in self._modules)
 
-    def _planned(self, module: _Module, needs: list[str]) -> image_plan.Module:
+    def _planned(self, module: _Module, needs: list[str], inner: set[str]) -> image_plan.Module:
         top, named = module.name.partition(".")[0], module.named
         libraries = [x for x in module.imported or () if x.partition(".")[0] not in self._own]
         enrolled = module.name in self._enrolled
@@ -386,6 +395,7 @@ class _Images:
             libraries=libraries,
             refusal=refusal,
             is_plugin=top in imports.plugins() or bool(module.overloads or enrolled),
+            inner_names=tuple(filter(inner.__contains__, module.globals)),
         )
 
     def place_of(self, value: Any) -> str:
@@ -495,9 +505,26 @@ def _take() -> _Taken:
     return taken[0]
 
 
-def _place_in_image(obj: Any) -> Place | None:
+def _place_in_image(obj: Any, *, for_its_identity: bool = False) -> Place | None:
     kind, part, index = (taken := _take()).known.get(id(obj), (None, "", 0))
-    return Place(part, index) if kind == loading.SHARED and part not in taken.unfit else None
+    if kind != loading.SHARED or part in taken.unfit:
+        return None
+    if for_its_identity and not any(id(obj) in x.identities for x in taken.parts):
+        return None
+    generators = set[int]().union(*(x.generators for x in taken.parts if not callable(obj)))
+    if generators and not generators.isdisjoint(digests.ids_within(obj, _MOST_SEARCHED)):
+        return None  # a call's pickle tells whether the script has seeded it again
+    return Place(part, index, taken.label(obj), for_its_identity)
+
+
+def _in_client(name: str, index: int, label: str) -> Any:
+    taken = _images.take()
+    held = ((part.name, *part.memo[x]) for part in taken.parts for x in part.exports)
+    found = {(part, at): x for part, at, x in held if taken.label(x) == label}
+    return found.get((name, index), next(iter(found.values())) if len(found) == 1 else None)
+
+
+own_definitions.in_client = _in_client
 
 
 def capture(needs_code: bool = True, settings: bytes = b"") -> Image | None:
