@@ -47,6 +47,8 @@ _CARRIED: Final = re.compile(  # or else of no concern to a task
     r"(os\.(environb?|register_at_fork)|sys|warnings|logging|atexit|signal|gc|faulthandler|tracemalloc|resource|numba"
     r"|select|selectors|cloudpickle\.[\w.]*register_pickle_by_value"
     r"|loguru\.logger\.(trace|debug|info|success|warning|error|critical|exception|log)"
+    r"|loguru\.logger\.(add|remove|configure|level|enable|disable)|iris\.FUTURE"
+    r"|tqdm\.(\w+\.)?tqdm\w*\.pandas|yaml\.(\w+\.){0,2}add_\w*(constructor|representer|resolver)"
     r"|dotenv|colorama|coloredlogs|decimal\.[gs]etcontext|pandas\.options|dask\.(config|diagnostics)"
     r"|csv\.field_size_limit|socket\.setdefaulttimeout|urllib3\.disable_warnings|tidegraph"
     r"|pint\.set_application_registry|(pandas|xarray)\.[\w.]*register_\w+(accessor|converters))\b"

@@ -9,7 +9,7 @@ import contextlib
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from importlib.machinery import ModuleSpec
 from types import FunctionType, ModuleType
 from typing import Any, Final
@@ -106,7 +106,10 @@ class Images:
         )
         self._entered = 0
 
-    def prepare(self) -> None:
+    def forget_set_ups(self) -> None:
+        self._set_up = None
+
+    def prepare(self, after_set_ups: Callable[[], None]) -> None:
         """Once the graph's settings are in force. A set-up bears on all tasks, as serially."""
         if (kept := self.current) is None:
             return
@@ -116,6 +119,7 @@ class Images:
             hooks = [vars(copy.loaded[name])[SET_UP] for name in names]
             module_generators.set_up(hooks, [x for k, x in copy.loaded.items() if k != SHARED_PART])
             self._set_up = copy
+            after_set_ups()
             kept.as_loaded.clear()
             _note_loaded(kept, copy)
         if kept.copy is not None:
