@@ -56,6 +56,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## Analysts' code in tasks
 
 - [An analyst's modules as an image](modules-as-an-image.md)
+- [Faithful images, and other projects' tests in tasks](faithful-images.md)
 - [One copy of a module](one-copy-of-a-module.md)
 - [Modules as the script has them](modules-as-the-script-has-them.md)
 - [What a module does to a library](set-ups.md)

@@ -3,26 +3,37 @@
 The one behind ``random.random`` is watched from Tidegraph's import on: see ``values.shared_seeds``.
 """
 
+import _random
+import contextlib
 import random
-import sys
+from collections.abc import Callable
 from typing import Any, Final
 
+Listener = Callable[[bool], contextlib.AbstractContextManager[Any]]
+"""Surrounds a seeding, and is told whether that is by a seed and not by a state."""
 
-def _note(self: Any, name: str, value: Any) -> None:
-    """Both set an attribute, even through a method that was bound before its class changed."""
-    if (caller := sys._getframe(1)).f_code.co_name in ("seed", "setstate"):
-        vars(self).update(_is_seeded=True, _is_by_chance=caller.f_locals.get("a", 0) is None)
-    object.__setattr__(self, name, value)
+
+class _Noticing(_random.Random):
+    """Comes between ``random.Random`` and its base, so that a method bound earlier leads here."""
+
+    __slots__ = ()
+    listener: Listener = contextlib.nullcontext
+
+    def seed(self, seed: Any = None, /) -> None:
+        with self.listener(True):  # type: ignore[misc, call-arg]
+            super().seed(seed)
+        vars(self).update(_is_seeded=True, _is_by_chance=seed is None)
+
+    def setstate(self, state: Any, /) -> None:
+        with self.listener(False):  # type: ignore[misc, call-arg]
+            super().setstate(state)
+        vars(self).update(_is_seeded=True, _is_by_chance=False)
 
 
 Watched: Final[Any] = type(
     "Random",
-    (random.Random,),
-    {
-        "__module__": "random",
-        "__setattr__": _note,
-        "__reduce__": lambda self: (random.Random, (), self.getstate()),
-    },
+    (random.Random, _Noticing),
+    {"__module__": "random", "__reduce__": lambda self: (random.Random, (), self.getstate())},
 )
 
 SHARED: Final = vars(random)["_inst"]

@@ -71,6 +71,9 @@ SAME = {
         "def __init__(s, n, m): s.n, s.h = n, None\n"
         " def __hash__(s):\n  if s.h is None: s.h = hash(s.n * 2)\n  return s.h"
     ),
+    "a hash that a dictionary keeps": "class F(dict):\n h = None\n def __hash__(s):\n"
+    "  if s.h is None: s.h = hash(frozenset(s.items()))\n  return s.h\n"
+    "T = {F(a=1): 1}\ndef get(): return T.get(F(a=1))",
     "a large number that is no hash": KEPT.format(
         "def __init__(s, n, m): s.n = m << 60\n def __hash__(s): return s.n"
     ),
@@ -133,6 +136,53 @@ def test_arguments_and_results_that_keep_their_hash_meet_their_equals(lone, load
     with Client(lone) as client:
         assert client.submit(lambda x: helper.T.get(x), helper.K("a", 1)).result() == 1
         assert client.submit(helper.K, "a", 1).result() in helper.T
+
+
+def test_an_argument_or_a_result_may_be_a_key_within_itself(lone, load):
+    helper = load("""
+        class Basin:
+            name = None
+            def __init__(self, name): self.flows, self.name = {}, name
+            def __hash__(self): return hash(self.name)
+            def __eq__(self, other): return self.name == other.name
+        def make():
+            north, south = Basin("north"), Basin("south")
+            north.flows[south], south.flows[north] = 3, 5
+            return north
+        def inflow(north): return [x.flows.get(north) for x in north.flows], list(vars(north))
+    """)
+    with Client(lone) as client:
+        expected = helper.inflow(helper.make())
+        assert client.submit(helper.inflow, helper.make()).result() == expected
+        assert helper.inflow(client.submit(helper.make).result()) == expected
+
+
+def test_a_kept_hash_may_rest_on_that_of_a_parent_which_holds_its_children(lone, load):
+    helper = load("""
+        class Node:
+            def __init__(self, name, parent=None):
+                self.name, self.parent, self.children = name, parent, {}
+                self.kept = hash((name, parent))
+            def __hash__(self): return self.kept
+            def __eq__(self, other): return (self.name, self.parent) == (other.name, other.parent)
+        def make():
+            nodes = [Node("a")]
+            for name in "bcd":
+                nodes.append(Node(name, nodes[-1]))
+                nodes[-2].children[nodes[-1]] = name
+            return nodes[1]
+        TREE = make()
+        def walk(node=TREE):
+            new, found = Node("b", Node("a")), []
+            for name in "cd":
+                found.append(node.children.get(new := Node(name, new)))
+                (node,) = node.children
+            return found
+    """)
+    with Client(lone) as client:
+        assert client.submit(helper.walk).result() == ["c", "d"]
+        assert client.submit(helper.walk, helper.make()).result() == ["c", "d"]
+        assert helper.walk(client.submit(helper.make).result()) == ["c", "d"]
 
 
 def test_a_callback_never_has_a_globals_later_value(run, load):

@@ -55,6 +55,31 @@ def test_tasks_may_seed_for_themselves_or_fail(run, shared):
 
 
 @pytest.mark.parametrize("shared", SHARED.values(), ids=SHARED)
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_draw_counts_beside_a_helper_that_seeds(run, shared, when):
+    def draw():
+        get, put = ("getstate", "setstate") if shared is random else ("get_state", "set_state")
+        first = when == "before" and shared.random()
+        state = getattr(shared, get)()
+        shared.seed(1), shared.random()
+        return first or getattr(shared, put)(state) or shared.random()
+
+    shared.seed(7)
+    assert run(draw) == serial(shared, 7)
+    with refused():
+        run(draw)
+
+
+def test_the_script_may_draw_between_graphs_but_a_long_loop_has_one_setting(run):
+    np.random.seed(7)
+    run(abs, np.random.random())
+    np.random.random()
+    assert run(np.random.random) == np.random.random()
+    sent = [(np.random.random(), shared_seeds.read_numpy(np.random))[1] for _ in range(20)]
+    assert sent[-1] == sent[-2]
+
+
+@pytest.mark.parametrize("shared", SHARED.values(), ids=SHARED)
 def test_a_seed_reaches_no_graph_that_has_none(run, shared):
     shared.seed(7)
     run(abs, -1)

@@ -180,7 +180,7 @@ RIGHT = {
     "def get(): return pandas.Series([-1]).progress_apply(abs).tolist()",
     "loguru's sinks": "import sys\nfrom loguru import logger\nlogger.remove()\nlogger.level('LAB', 33)\n"
     "logger.add(sys.stderr, level='ERROR')\nlogger.add('log', level='LAB', format='{level} {message}', enqueue=True, rotation='1 MB')\n"
-    "def get():\n logger.info('a'), logger.log('LAB', 'b'), logger.complete()\n return set(open('log'))",
+    "L = logger.bind(a=1)\ndef get():\n logger.info('a'), L.log('LAB', 'b'), logger.complete()\n return set(open('log'))",
     "the hook": f"{M}def __tidegraph_setup__(): {ADD}\n__tidegraph_setup__(){GET}",
     "the hook, by another name": f"{CODEC}def a(): numcodecs.register_codec(Flip)\na()\n__tidegraph_setup__ = a",
     "a hook that empties the cache": (

@@ -19,6 +19,7 @@ Values = dict[str, Any]
 
 _ABSENT: Final = object()
 _YAMLS: Final = "constructor", "representer", "resolver"  # the modules that fill its tables
+_USUAL_LEVELS: Final = 7
 _OF_LOGURU: Final = (
     *("levels", "levels_ansi_codes", "levels_lookup", "min_level", "handlers_count"),
     *("extra", "patcher", "activation_list", "activation_none"),
@@ -69,7 +70,8 @@ def read_yaml(yaml: Any) -> Values:
         if (usual := _usual_tables().get((kind.__name__, name))) is None:
             above = (vars(x)[name] for x in kind.__mro__[1:] if name in vars(x))
             usual = _described(next(above, {}))
-        now = _described(table)
+        if (now := _described(table)) == usual:
+            continue
         new = {k: x for k, x in table.items() if now[k] != usual.get(k) and not _is_a_class(x)}
         if new:
             found[f"{kind.__module__} {kind.__name__} {name}"] = new
@@ -77,11 +79,17 @@ def read_yaml(yaml: Any) -> Values:
 
 
 def _tables_of(*modules: Any) -> Iterator[tuple[type, str, dict[Any, Any]]]:
+    for kind, name, own in _places(*modules):
+        if name in own:
+            yield kind, name, own[name]
+
+
+@functools.cache
+def _places(*modules: Any) -> list[tuple[type, str, Any]]:
+    """Each class that has a table or may get its own, with that one's name and its attributes."""
     kinds = {y for m in modules for x in vars(m).values() if type(x) is type for y in x.__mro__}
-    for kind in sorted(kinds, key=repr):
-        for name, table in vars(kind).items():
-            if name.startswith("yaml_") and type(table) is dict:
-                yield kind, name, table
+    pairs = ((x, name) for x in sorted(kinds, key=repr) for name in dir(x) if name[:5] == "yaml_")
+    return [(x, name, vars(x)) for x, name in pairs if type(getattr(x, name)) is dict]
 
 
 @functools.cache
@@ -127,7 +135,7 @@ def read_loguru(loguru: Any) -> Values:
     is_usual = list(core.handlers) == [0] and not (
         core.extra or core.patcher or core.activation_list
     )
-    if is_usual and len(core.levels) == 7:
+    if is_usual and len(core.levels) == _USUAL_LEVELS:
         return {}
     handlers = {f"handler {number}": _Handler(x) for number, x in core.handlers.items()}
     return {name: getattr(core, name) for name in _OF_LOGURU} | handlers

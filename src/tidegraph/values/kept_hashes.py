@@ -1,4 +1,4 @@
-"""Work a hash out again where it arrives, if the analyst's object keeps it in an attribute.
+"""Have a copy of the analyst's object hash rightly, though it keeps its hash or is its own key.
 
 Text hashes otherwise in each script, and a class in each process. A copy that kept the old number
 would miss its equals in every table. A ``Recipe`` is used only if it gives that very number here.
@@ -10,18 +10,20 @@ import types
 from collections.abc import Iterator
 from typing import Any, Final
 
-from tidegraph.values import authors, refilling
+from tidegraph.values import authors, refilling, subclasses
 
 Recipe = tuple[str, str, Any]
 """The attribute, one of the ways below, and what that needs."""
 
 _ONE, _MANY, _BLANK, _ABSENT = "one", "many", "blank", "absent"
+_PLAIN: Final = str, bytes, int, float, bool, type(None)
 _LEAST: Final = 1 << 36  # nearly every hash is larger
 _MOST_IN_ANY_ORDER, _MOST_IN_ORDER = 5, 10  # attributes
 _CLASS, _CLASS_NAME = "__class__", "__class__.__name__"
 _HOOKS: Final = "__reduce_ex__", "__reduce__", "__getstate__", "__setstate__", "__getnewargs__"
 
-_recipes: Final[dict[tuple[int, str], Recipe | None]] = {}  # the last, by class and attribute
+_recipes: Final[dict[tuple[int, str], tuple[Recipe | None, type]]] = {}
+"""The last that was found, by a class's id and its attribute."""
 
 
 def has_own_hash(kind: Any) -> bool:
@@ -37,37 +39,69 @@ def kept_in(obj: Any) -> str:
 
 
 def recipe(obj: Any, name: str) -> Recipe | None:
-    key = id(type(obj)), name
-    if key in _recipes and ((last := _recipes[key]) is None or _holds(obj, last)):
+    key = id(kind := type(obj)), name
+    if key in _recipes and ((last := _recipes[key][0]) is None or _holds(obj, last)):
         return last
-    _recipes[key] = found = next((x for x in _guesses(obj, name) if _holds(obj, x)), None)
-    return found
+    _recipes[key] = next((x for x in _guesses(obj, name) if _holds(obj, x)), None), kind
+    return _recipes[key][0]
 
 
 def reduce(obj: Any) -> Any:
-    """Of one whose class does not say how it is pickled, or ``NotImplemented``."""
-    if not has_own_hash(kind := type(obj)) or not (name := kept_in(obj)):
+    """Of one whose class does not say how it is pickled, or ``NotImplemented``.
+
+    One that may be a key within itself gets its plain attributes as it is made.
+    """
+    if not has_own_hash(kind := type(obj)):
         return NotImplemented
     if any(getattr(kind, x, None) is not getattr(object, x, None) for x in _HOOKS):
         return NotImplemented
-    if (found := recipe(obj, name)) is None:
+    held = _attributes(obj)
+    found = recipe(obj, name) if (name := kept_in(obj)) else None
+    is_open = any(isinstance(x, list | dict | set) for x in held.values())
+    if not (found or is_open):
         return NotImplemented
-    make, arguments, state, *rest = obj.__reduce_ex__(5)
-    return make, arguments, (state, found), *rest, _fill
+    if (reduced := subclasses.reduce_subclass(obj, subclasses.Trial())) is NotImplemented:
+        reduced = obj.__reduce_ex__(5)
+    make, arguments, state, items, pairs, fill = (*reduced, None, None, None, None)[:6]
+    needed = found[2] if found and found[1] in (_ONE, _MANY) else ()
+    early = {k: x for k, x in held.items() if k in needed or (is_open and type(x) in _PLAIN)}
+    rest = fill or refilling.set_attributes, state, found
+    return _new, (make, arguments, early, found), rest, items, pairs, _fill
 
 
-def _fill(obj: Any, how: tuple[Any, Recipe]) -> None:
-    refilling.set_attributes(obj, how[0])
-    follow(obj, how[1])
+def _new(make: Any, arguments: tuple[Any, ...], early: dict[str, Any], found: Any) -> Any:
+    made = make(*arguments)
+    for name, value in early.items():
+        is_slot = type(slot := getattr(type(made), name, None)) is types.MemberDescriptorType
+        slot.__set__(made, value) if slot and is_slot else vars(made).setdefault(name, value)
+    _try_to_follow(made, found)
+    return made
 
 
-def follow(obj: Any, found: Recipe) -> None:
+def _fill(obj: Any, how: tuple[Any, Any, Recipe | None]) -> None:
+    usual, state, found = how
+    usual(obj, state)
+    for name in state if type(state) is dict and usual is refilling.set_attributes else ():
+        vars(obj)[name] = vars(obj).pop(name)  # in their order
+    _try_to_follow(obj, found)
+
+
+def _try_to_follow(obj: Any, found: Recipe | None) -> None:
+    """In a circle, what it is hashed by may be half loaded. It then keeps the sender's number."""
+    with contextlib.suppress(Exception):
+        if found:
+            follow(obj, found)
+
+
+def follow(obj: Any, found: Recipe) -> object:
+    """Gives the hash, if it has worked that out."""
     name, way, detail = found
     if way == _ABSENT:
         with contextlib.suppress(AttributeError):
             object.__delattr__(obj, name)
-    else:
-        object.__setattr__(obj, name, detail if way == _BLANK else _hash_of(obj, way, detail))
+        return None
+    object.__setattr__(obj, name, value := detail if way == _BLANK else _hash_of(obj, way, detail))
+    return value
 
 
 def _hash_of(obj: Any, way: str, names: tuple[str, ...]) -> int:
@@ -81,10 +115,18 @@ def _holds(obj: Any, found: Recipe) -> bool:
         if way in (_ONE, _MANY):
             return bool(_hash_of(obj, way, detail) == _attributes(obj)[name])
         if not hasattr(type(obj), "__del__"):  # which a twin would run
-            refilling.set_attributes(twin := object.__new__(type(obj)), object.__getstate__(obj))
-            follow(twin, found)
+            follow(twin := _twin(obj), found)
             return hash(twin) == hash(obj)
     return False
+
+
+def _twin(obj: Any) -> Any:
+    native: Any = next(x for x in (dict, list, object) if isinstance(obj, x))
+    made = native.__new__(type(obj))
+    if native is not object:
+        native.__init__(made, dict.items(obj) if native is dict else list.copy(obj))
+    refilling.set_attributes(made, object.__getstate__(obj))
+    return made
 
 
 def _guesses(obj: Any, name: str) -> Iterator[Recipe]:

@@ -23,15 +23,16 @@ JITTERING: Final = (
     *("gcsfs.retry", "google.api_core.retry.retry_base", "google.auth._exponential_backoff"),
     *("google.resumable_media._helpers", "google.resumable_media._upload", "urllib3.util.retry"),
     *("azure.storage.blob._shared.policies", "azure.storage.blob._shared.policies_async"),
-    "dask.sizeof",
+    *("dask.sizeof", "email.generator", "email.utils"),
 )
 """Modules that draw from ``random`` for their pauses and the like, and so get their own."""
 
 _WORDS, _SHIFT, _MASK, _TOP = 624, 397, 0xFFFFFFFF, 0x80000000  # of the Mersenne Twister
 _MOST_TWISTS: Final = 64  # that are undone in search of a seed: 20,000 floats
+_MOST_STATES: Final = 16
 
 _seedings: Final = itertools.count(1)
-_latest: Final[dict[str, Values]] = {}  # by library
+_latest: Final[dict[str, tuple[int, list[Any]]]] = {}  # by library: a seeding, and its states
 
 
 def read_python(_: Any) -> Values:
@@ -48,20 +49,20 @@ def read_numpy(numpys: Any) -> Values:
 
 
 def _read(library: str, source: Any, get_state: Any, is_by_chance: bool) -> Values:
-    """Only the first state after a seed travels, or a loop's every call would have new settings."""
+    """Only the first few states travel, or a loop's every call would have new settings."""
     if randomness.claim is not None:  # a task's own client
         return {}
     if streams.was_seeded(source):
         streams.mark(source)
         _latest.pop(library, None)
         if not is_by_chance:
-            seeded = {"library": library, "seeding": next(_seedings), "state": get_state()}
-            _latest[library] = seeded | {"look": streams.state_of(source)}
-    if not (found := _latest.get(library)):
+            _latest[library] = next(_seedings), []
+    if library not in _latest:
         return {}
-    if found["look"] != streams.state_of(source):
-        found["state"] = None
-    return {name: x for name, x in found.items() if name != "look"}
+    number, states = _latest[library]
+    if len(states) <= _MOST_STATES and states[-1:] != [now := streams.state_of(source)]:
+        states.append(now)
+    return {"seeding": number, "state": get_state() if len(states) <= _MOST_STATES else None}
 
 
 def _was_seeded(state: Sequence[int]) -> bool:
@@ -103,26 +104,49 @@ def _mixed(word: int, factor: int) -> int:
 @contextlib.contextmanager
 def applied(module: Any, values: Values) -> Iterator[None]:
     """In an executor. ``module`` is ``random`` or ``numpy.random``."""
-    if module is random:
-        source, get, put = seeding.SHARED, random.getstate, random.setstate
-    else:
-        shared = module.mtrand._rand
-        source, put = shared._bit_generator, shared.set_state
-        get = functools.partial(shared.get_state, legacy=False)
-    before, displaced = get(), streams.unwatch(source)
-    state = values["state"]
-    stream = streams.Scripts(source, functools.partial(put, state or before), values["seeding"])
-    stream.is_serial = state is not None
-    streams.lent.append(stream)
-    stream.reinstate()
-    try:
+    with contextlib.ExitStack() as undo:
+        if module is random:
+            source, before, put = seeding.SHARED, random.getstate(), random.setstate
+            undo.callback(streams.watched.extend, streams.unwatch(source))
+            undo.callback(streams.mark, source)
+            undo.callback(put, before)
+        else:
+            own, before = module.get_bit_generator(), module.get_state(legacy=False)
+            state = values["state"] or module.MT19937().state
+            source = _noticing(getattr(module, state["bit_generator"]))(0)
+            undo.callback(streams.watched.extend, streams.unwatch(own))
+            undo.callback(module.set_state, before)
+            undo.callback(module.set_bit_generator, own)
+            module.set_bit_generator(source)
+            put, before = module.set_state, state
+        put_back = functools.partial(put, values["state"] or before)
+        streams.lent.append(stream := streams.Scripts(source, put_back, values["seeding"]))
+        undo.callback(streams.lent.remove, stream)
+        undo.callback(streams.unwatch, source)
+        undo.callback(vars(source).pop, "listener")
+        source.listener, stream.is_serial = stream.seeding, values["state"] is not None
+        stream.reinstate()
         yield
-    finally:
-        streams.lent.remove(stream)
-        streams.unwatch(source)
-        put(before)
-        streams.mark(source)
-        streams.watched.extend(displaced)
+
+
+@functools.cache
+def _noticing(kind: Any) -> Any:
+    """One of NumPy's kinds of bits, with a ``listener`` as in ``seeding``."""
+
+    def seed(self: Any, *arguments: Any) -> None:
+        with self.listener(True):
+            kind._legacy_seeding(self, *arguments)
+
+    def set_state(self: Any, state: Any) -> None:
+        with self.listener(False):
+            kind.state.__set__(self, state)
+
+    def reduce(self: Any) -> Any:
+        return *kind(0).__reduce__()[:2], self.__getstate__()
+
+    own = {"_legacy_seeding": seed, "state": property(kind.state.__get__, set_state)}
+    rest = {"listener": contextlib.nullcontext, "__module__": kind.__module__, "__reduce__": reduce}
+    return type(kind.__name__, (kind,), own | rest | {randomness.OURS: True})
 
 
 @contextlib.contextmanager

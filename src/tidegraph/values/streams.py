@@ -85,10 +85,10 @@ class Scripts(Stream):
     """A shared one that the script has seeded. Each task finds it as the script left it."""
 
     is_serial = True  # or else the script has drawn since, and this is not its state
-    is_tasks = False  # the running one has seeded it
 
     def __init__(self, source: Any, put_back: Callable[[], None], seeding: int) -> None:
         self._put_back = put_back
+        self._left: tuple[Any, ...] | None = None  # its state when the running task seeded it
         super().__init__(source, SHARED, f"seeding {seeding}", is_modules=True)
 
     def reinstate(self) -> None:
@@ -97,16 +97,23 @@ class Scripts(Stream):
         self.forget()
 
     def forget(self) -> None:
-        self.is_tasks = False
         self._put_back()
+        self._left = None
         self.begin()
 
+    @contextlib.contextmanager
+    def seeding(self, is_by_seed: bool) -> Iterator[None]:
+        """A task may have drawn before it seeds, or put the state back and draw afterwards."""
+        self._left = self._left or state_of(self.source)
+        yield
+        if not is_by_seed and state_of(self.source) == self._left:
+            self._left = None
+
     def settle(self) -> bool:
-        now, is_tasks = state_of(self.source), self.is_tasks or was_seeded(self.source)
-        if now == self.last and not is_tasks:
-            return True
-        self.forget()
-        if is_tasks or randomness.claim is None:
+        now, before = self._left or state_of(self.source), self.last
+        if now != before or self._left:
+            self.forget()
+        if now == before or randomness.claim is None:
             return True
         if now == self.after_unused and share is not None:
             share(self._scope, b"")  # the serial run has moved on, so no task may draw after this
@@ -120,14 +127,6 @@ def unwatch(source: Any) -> list[Stream]:
     found = [x for x in watched if x.source is source]
     watched[:] = [x for x in watched if x.source is not source]
     return found
-
-
-def note_seeding(source: Any) -> None:
-    """By the running task, of a shared one whose mark is about to be renewed."""
-    for stream in unwatch(source):
-        if stream in lent:
-            stream.is_tasks = True
-            watched.append(stream)
 
 
 def note_use(generator: Any) -> None:

@@ -336,13 +336,15 @@ def _registers_own_class(touch: Touch) -> bool:
     """With an abstract class such as ``Mapping``, which the image does again."""
     if touch.path[-1] != "register" or not isinstance(at(touch.path[:-1]), abc.ABCMeta):
         return False
-    if at(touch.path) is not abc.ABCMeta.register:
+    if at(touch.path) is not abc.ABCMeta.register or touch.scope.outer:
         return False
     module = touch.scope.source.module
     match touch.node:
         case ast.Call(args=[ast.Name(name)]):
-            return getattr(vars(module).get(name), "__module__", "") == module.__name__
-    return not isinstance(touch.node, ast.Call)  # so it is a decorator
+            kind: Any = vars(module).get(name)
+            is_class = isinstance(kind, type)
+            return is_class and (kind.__module__, kind.__name__) == (module.__name__, name)
+    return False
 
 
 def _is_carried(path: Path) -> bool:

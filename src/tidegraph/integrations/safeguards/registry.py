@@ -349,7 +349,7 @@ PUBLIC: Final = (
     *(f"xarray.{x}.to_zarr" for x in ("DataArray", "Dataset", "DataTree")),
     *_each("logging.", "FileHandler._open RotatingFileHandler.doRollover"),
     "logging.TimedRotatingFileHandler.doRollover",
-    "scipy.QMCEngine.random",
+    *_each("", "scipy.QMCEngine.random dask.einsum"),
     *_each("", "yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
 )
 

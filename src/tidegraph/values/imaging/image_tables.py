@@ -97,22 +97,34 @@ def new_set(make: Any, base: Any, members: Any, table: Any, in_cycle: Any) -> An
     return made
 
 
-def fill_hashed(obj: Any, how: tuple[Any, kept_hashes.Recipe]) -> None:
+def fill_hashed(obj: Any, how: tuple[Any, Any, kept_hashes.Recipe]) -> None:
     """Of an object that keeps its hash."""
-    state, recipe = how
-    loading.fill_object(obj, state)
+    usual, state, recipe = how
+    usual(obj, state)
     _hashes.append((obj, again := functools.partial(kept_hashes.follow, obj, recipe)))
     with contextlib.suppress(Exception):
         again()
 
 
 def settle() -> None:
-    steps, _hashes[:], _tables[:] = [*_hashes, *_tables], [], []
-    for obj, step in steps:
-        try:
-            step()
-        except Exception as error:
-            loading.spoil(obj, f"a {type(obj).__name__} could not be rebuilt ({error})")
+    """One kept hash may rest on another, so they are worked out until they stay."""
+    hashes, tables, _hashes[:], _tables[:] = _hashes[:], _tables[:], [], []
+    found: list[object] = []
+    for _ in range(len(hashes) + 1):
+        before, found = found, list(map(_finish, hashes[::-1] + hashes))
+        if found == before:
+            break
+    for step in tables:
+        _finish(step)
+
+
+def _finish(step: _Step) -> object:
+    obj, finish = step
+    try:
+        return None if loading.is_refused(obj) else finish()
+    except Exception as error:
+        loading.spoil(obj, f"a {type(obj).__name__} could not be rebuilt ({error})")
+        return None
 
 
 def _check_keys(keys: Iterable[Any]) -> None:

@@ -45,7 +45,7 @@ def watching(load: Callable[[], list[ModuleType]]) -> None:
         _unmoved[:] = [x for x in streams.watched if x.is_modules and not x.has_moved()]
         for source in _shared_sources():
             if streams.was_seeded(source):  # by the task that imports
-                streams.note_seeding(source)
+                streams.watched.extend([x for x in streams.unwatch(source) if x in streams.lent])
             streams.mark(source)
     _importing.append(load)
     try:
