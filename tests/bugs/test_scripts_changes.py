@@ -1,8 +1,9 @@
-"""V418: what the script changes in a library, and its variables as programs read them."""
+"""V418 and N560: what the script changes in a library, and its variables in programs."""
 
 import statistics
 import subprocess
 
+import numpy as np
 import pytest
 
 from tests.bugs.marks import expect, open_bug
@@ -32,3 +33,14 @@ def test_a_program_has_the_scripts_variable_or_its_task_raises(rig, tmp_path):
     except TaskError:
         return
     expect(found == subprocess.check_output(["sh", program]), "it has the worker's")
+
+
+@open_bug("N560: after a draw, NumPy's state does not show that its seed was by chance")
+def test_tasks_may_draw_after_a_seed_of_none(client):
+    np.random.seed(None)
+    np.random.random()
+    try:
+        client.gather([client.submit(np.random.random, pure=False) for _ in range(2)])
+    except TaskError as error:
+        expect("give each task a seed" not in str(error), "they were refused")
+        raise

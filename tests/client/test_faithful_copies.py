@@ -74,8 +74,12 @@ SAME = {
     "a hash that a dictionary keeps": "class F(dict):\n h = None\n def __hash__(s):\n"
     "  if s.h is None: s.h = hash(frozenset(s.items()))\n  return s.h\n"
     "T = {F(a=1): 1}\ndef get(): return T.get(F(a=1))",
+    "a hash of a list": KEPT.format(
+        "def __init__(s, n, m): s.n, s.h = [n, m], hash((n, m))\n def __hash__(s): return s.h"
+    ),
     "a large number that is no hash": KEPT.format(
-        "def __init__(s, n, m): s.n = m << 60\n def __hash__(s): return s.n"
+        "def __init__(s, n, m): s.n = m << 60\n def __hash__(s): return s.n\n"
+        " def __lt__(s, o): return s.n < hash(o)"
     ),
     "a view": "V = memoryview(bytearray(range(8))).cast('h', (2, 2))\n"
     "def get(): return V.tolist(), V.readonly",

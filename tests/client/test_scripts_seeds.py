@@ -95,6 +95,13 @@ def test_the_scripts_seed_is_later_than_its_modules(run, load, where):
     assert run(helper.get) == serial(np.random, 7)
 
 
+def test_a_seed_that_the_script_has_taken_back_is_none(run):
+    state = random.getstate()
+    random.seed(1)
+    random.setstate(state)
+    assert run(random.random) != run(random.random)
+
+
 def test_a_pause_before_a_retry_is_no_draw(run):
     def pause():
         from botocore import retryhandler

@@ -55,7 +55,6 @@ from tidegraph.values.imaging import (
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging.image_attributes import (
     HOOKS,
-    is_from_hash,
     is_plain,
     left_out,
     state_of,
