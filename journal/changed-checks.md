@@ -2183,3 +2183,11 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | Change | Verdict |
 |---|---|
 | `test_splits_go_to_disk_only_as_memory_fills_and_work_goes_on_if_they_cannot` freezes its worker while it puts a file in the spill folder's place. The worker once made the folder again between the two steps, which failed the set-up | The same assertions |
+
+## Upgrades (0.5.0)
+
+| Change | Why |
+|---|---|
+| The tests that open states of 0.3.0 with waiting jobs and own modules switch off the new refusal of those jobs. Their assertions are the same | Those jobs show what datasets are made again with, and the states are never made again. The refusal has its own test, on the same state |
+| V273's expected failure in `test_old_imports.py` became that test | Such a job no longer runs |
+| The scripts of V432 and N431 accept a refusal that names every job. N431's then follows its advice, and demands the same results | They could not stage their case otherwise |

@@ -1,8 +1,10 @@
 """Backups are put back, or tried elsewhere, and what the state refers to is in its mirror."""
 
+import json
 import os
 import shutil
 import subprocess
+import sys
 
 import dask
 import pytest
@@ -127,3 +129,20 @@ def test_a_state_of_its_own_gives_a_restored_list_its_revocations_and_issued_fil
     rig.start_scheduler()
     assert [user.name for user in list_users(rig.cluster_file)] == ["ada"]
     assert named_in(issued_list(rig.cluster_file)) == {str(rig.folder / "ada.json")}
+
+
+def test_a_name_that_is_added_again_has_no_history(rig):
+    def as_guest():
+        add_user(rig.cluster_file, "guest").write(file := rig.folder / "guest.json")
+        return rig.connect(file)
+
+    def history() -> list:
+        command = [sys.executable, "-m", "tidegraph", "jobs", "--json", "--cluster-file=guest.json"]
+        return json.loads(subprocess.check_output(command, cwd=rig.folder))
+
+    rig.start(1)
+    assert as_guest().submit({"x": (abs, -1)}, "x").result(PATIENCE) == 1
+    assert len(history()) == 1
+    revoke_user(rig.cluster_file, "guest")
+    as_guest()
+    assert not history()

@@ -49,6 +49,7 @@ class Cluster:
     state_column = StateColumn
     must_hold_all = False  # beside ``must_sync``: see ``SyncScope.everything``
     bequests_unread_at = -NEVER  # the time of the latest step that had a ``BequestsUnread``
+    restart_assignment = 0  # values up to this may be in packs that workers wrote unasked
     sheltered_bytes = 0  # of all graphs' packs in the refuge
     begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 

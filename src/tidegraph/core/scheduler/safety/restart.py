@@ -60,7 +60,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.settings = msgspec.structs.replace(restarted.settings, lease=s.settings.lease)
     s.last_assignment += _SKIPPED_ASSIGNMENTS
     s.last_ticket += _SKIPPED_TICKETS
-    s.restart_ticket = s.last_ticket
+    s.restart_ticket, s.restart_assignment = s.last_ticket, s.last_assignment
     s.must_sync = True
     s.must_hold_all = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
