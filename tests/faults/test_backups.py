@@ -96,6 +96,10 @@ def test_a_copy_changes_nothing_of_its_original(tmp_path, flags):
     copy(lab, trial := tmp_path / "trial", flags)
     (trial / "messages").unlink()
     before = contents()
+    with Rig(trial) as rig:
+        command = "-m", "tidegraph", "scheduler", f"--checkpoint-dir={lab / 'checkpoints'}"
+        assert rig.run_in_background(sys.executable, *command).process.wait(PATIENCE) == 1
+        assert "this is a copy" in rig.messages()
     for _ in range(2):
         with Rig(trial) as rig:
             rig.start(0, AMPLE, "--checkpoint-dir=checkpoints")
@@ -110,6 +114,36 @@ def test_a_copy_changes_nothing_of_its_original(tmp_path, flags):
         stop_cleanly(rig)
     assert contents() == before
     assert named_in(foreign_list(rig.cluster_file)) == {str(lab / "ada.json"), str(elsewhere)}
+
+
+def test_a_copy_takes_over_once_its_original_is_given_up(tmp_path):
+    (lab := tmp_path / "lab").mkdir()
+    with Rig(lab) as rig:
+        rig.start(0, AMPLE, storage := f"--checkpoint-dir={tmp_path / 'checkpoints'}")
+        write_issued(add_user(rig.cluster_file, "bob"), tmp_path / "bob.json", rig.cluster_file)
+        stop_cleanly(rig)
+    copy(lab, tmp_path / "new")
+    with Rig(tmp_path / "new") as rig:
+        rig.command("give-up", lab / PRIVATE)
+        rig.start(0, AMPLE, storage, "--listen=127.0.0.2:0")
+        eventually(lambda: ClusterFile.read(tmp_path / "bob.json").address.startswith("127.0.0.2"))
+
+
+def test_a_state_that_was_put_back_under_its_scheduler_is_made_whole_again(rig):
+    rig.start(0)
+    job = rig.client.submit({"x": (len, os.urandom(100_000))}, "x", detach=True).id
+    stop_cleanly(rig)  # which files its data
+    rig.start_scheduler()
+    (state,) = rig.folder.glob(f"{PRIVATE}/state/epoch-*")
+    eventually(lambda: len([*state.glob("log-*")]) == 1)
+    for newer in [*state.glob("user-data-*"), *state.glob("log-*")]:  # as `rsync --delete` would
+        newer.unlink()
+    eventually(lambda: "as usual again" in rig.messages())
+    rig.restart()
+    rig.client = rig.connect()
+    rig.add_worker()
+    assert rig.client.job(job).result(PATIENCE) == 100_000
+    rig.client.job(job).cancel()
 
 
 def test_a_state_of_its_own_gives_a_restored_list_its_revocations_and_issued_files(rig):

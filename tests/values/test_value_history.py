@@ -1,15 +1,18 @@
 """A value's encoding, and so its fingerprint, does not show what its process has done before."""
 
+import collections
 import copyreg
 import json
 import pickle
 import traceback
+import types
 
 import pytest
 from tblib import pickling_support
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph.values import decode, encode
-from tidegraph.values.failures import encode_failure
+from tidegraph.values.failures import decode_failure, encode_failure
 
 
 class GapError(ValueError):
@@ -43,6 +46,18 @@ def test_its_traceback_does_not_say_where_a_library_is():
     blob = encode(caught("json.loads('{')"))
     assert json.__path__[0].encode() not in blob
     assert traceback.extract_tb(decode(blob).__traceback__)[-1].filename == "json/decoder.py"
+
+
+def test_a_failure_may_hold_a_traceback_with_nothing_registered(monkeypatch):
+    monkeypatch.delitem(copyreg.dispatch_table, types.TracebackType, raising=False)
+    (error := caught("raise GapError(1990)")).origin = caught("float('n/a')").__traceback__
+    assert type(decode_failure(encode_failure(error), "x").cause.origin) is types.TracebackType
+
+
+@open_bug("J581: a library's code that travels by value has the path of its file")
+def test_nor_does_a_class_that_a_library_has_made():
+    blob = encode(collections.namedtuple("Pair", "a b")(1, 2))
+    expect(collections.__file__.encode() not in blob, "it says where Python is")
 
 
 def test_nor_does_it_matter_whether_a_classs_first_object_was_unpickled():

@@ -84,10 +84,10 @@ def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
     if reduced is NotImplemented and (reduce := reducer_of(type(error))):
         if not is_tblibs(reduce):
             return reduced
-        is_whole = _is_failure.get() or earlier_forms.is_undone(_BY_HISTORY)
-        reduced = _with_fields(error, _traced(error, _without_empty_state(reduce(error)), is_whole))
-        if is_whole:
-            return reduced
+        reduced = _with_fields(error, _without_empty_state(reduce(error)))
+        if _is_whole():
+            return reduced  # with its causes
+        reduced = _without_links(error, reduced)
     elif reduced is NotImplemented:
         reduced = error.__reduce_ex__(5)
         reduced = reduced if _is_analysts(type(error)) else _without_empty_state(reduced)
@@ -108,36 +108,28 @@ def _without_empty_state(reduced: Any) -> Any:
     return reduced[:2] if is_empty and not earlier_forms.is_undone("0.4.0 sent that") else reduced
 
 
-def _traced(error: BaseException, reduced: Any, is_whole: bool) -> Any:
-    """Unless it is to be whole, without its causes."""
+def _is_whole() -> bool:
+    return _is_failure.get() or earlier_forms.is_undone(_BY_HISTORY)
 
-    def amended(part: Any) -> Any:
-        if type(part) is types.TracebackType:
-            return _Traceback(part, is_whole)
-        is_link = part is error.__cause__ or part is error.__context__
-        return None if is_link and not is_whole else part
 
+def _without_links(error: BaseException, reduced: Any) -> Any:
     make, arguments, *rest = reduced
-    return make, tuple(map(amended, arguments)), *rest
+    links = id(error.__cause__), id(error.__context__)
+    return make, tuple(None if id(x) in links else x for x in arguments), *rest
 
 
-class _Traceback:
-    """Pickles as one. A value's says neither where libraries are, nor which hooks were on."""
-
-    def __init__(self, first: types.TracebackType, is_whole: bool) -> None:
-        self._first, self._is_whole = first, is_whole
-
-    def __reduce__(self) -> Any:
+def reduce_traceback(first: types.TracebackType) -> Any:
+    """A value's says neither where libraries are, nor which of Tidegraph's hooks were on."""
+    if _is_whole():
         from tblib import pickling_support
 
-        if self._is_whole:
-            return pickling_support.pickle_traceback(self._first)
-        entries = [
-            (authors.short_path(frame.f_code.co_filename), frame.f_code.co_name, line or 0)
-            for frame, line in traceback.walk_tb(self._first)
-            if not str(frame.f_globals.get("__name__")).startswith("tidegraph.")
-        ]
-        return _traceback, (json.dumps(entries),)
+        return pickling_support.pickle_traceback(first)
+    entries = [
+        (authors.short_path(frame.f_code.co_filename), frame.f_code.co_name, line or 0)
+        for frame, line in traceback.walk_tb(first)
+        if not str(frame.f_globals.get("__name__")).startswith("tidegraph.")
+    ]
+    return _traceback, (json.dumps(entries),)
 
 
 def _traceback(entries: str) -> Any:

@@ -186,6 +186,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         made = issubclass(type(obj), type) and generic_models.subscript_of(obj)
         if made and own_definitions.has_module(made[0].__module__):
             return generic_models.reduce(*made)
+        if type(obj) is types.TracebackType:
+            return causes.reduce_traceback(obj)
         if type(obj) is types.CodeType:
             return with_own_names(*self.dispatch_table[types.CodeType](obj))
         if not self.names_sentinels:  # it is a task's result, and may be made again

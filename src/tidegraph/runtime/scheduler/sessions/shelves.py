@@ -124,6 +124,7 @@ class Shelves:
         self.kept.resume([*map(results_name, own), *packs_with_state(core)])
 
     def close(self) -> None:
+        self.kept.close()
         for task in self._saving.values():
             task.cancel()
 

@@ -24,6 +24,7 @@ class Register(msgspec.Struct):
     is_idle: bool = False  # that scheduler stopped cleanly, with no detached job
     given_up: list[str] = []  # for the next start
     home: Site | None = None  # the private folder: see ``relocation``
+    bucket: str | None = None  # for checkpoints. Releases before 0.5.0 did not note it
     originals: list[str] = []  # the paths of the sites that it had before it was copied
 
     @classmethod
@@ -40,6 +41,14 @@ class Register(msgspec.Struct):
                 return _from_earlier(notes, cluster_file)
         return cls()
 
+    @property
+    def last_home(self) -> Site | None:
+        """Releases before 0.5.0 noted only where the state was, which by default is in there."""
+        state = self.state
+        if self.home or state is None or (folder := Path(state.path).parent).suffix != ".private":
+            return self.home
+        return Site(str(folder), str(folder), state.mount, state.shown)
+
     def write(self, cluster_file: Path) -> None:
         write_private(path := private_folder(cluster_file) / _NAME, self)
         path.with_name(_EARLIER_NAME).unlink(missing_ok=True)
@@ -50,7 +59,8 @@ def give_up(cluster_file: Path, folder: Path) -> None:
     with as_owner(cluster_file):
         register, name = Register.read(cluster_file), os.path.abspath(folder)
         known = {site.given for site in register.sites}
-        if known and name not in {*known, os.path.abspath(cluster_file)}:
+        home = register.last_home
+        if known and name not in {*known, os.path.abspath(cluster_file), home and home.path}:
             raise StateError(f"{name} is not one of this cluster's: {', '.join(sorted(known))}")
         register.given_up.append(name)
         register.write(cluster_file)

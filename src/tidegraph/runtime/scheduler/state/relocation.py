@@ -39,13 +39,14 @@ class Whereabouts:
 
 
 async def locate(cluster_file: Path) -> Whereabouts:
-    """In doubt it is a copy, which costs no more than issuing files again."""
+    """In doubt it is a copy, unless the operator has given the former folder up."""
     here = private_folder(cluster_file).resolve()
     home = Look(here, here, Identity("", 0, here.stat().st_ino)).site()
     register = Register.read(cluster_file)
-    last = register.home or _home_of(register.state)
-    if last is None or (former := Path(last.path)) == here:
+    if (last := register.last_home) is None:
         return Whereabouts(home, here)
+    if (former := Path(last.path)) == here or last.path in register.given_up:
+        return Whereabouts(home, former)
 
     def is_copy() -> bool:
         if any(former.glob("*")):
@@ -58,13 +59,6 @@ async def locate(cluster_file: Path) -> Whereabouts:
         return Whereabouts(home, former, await asyncio.wait_for(answer, _LOOK_SECONDS))
     except OSError:
         return Whereabouts(home, former, is_copy=True)
-
-
-def _home_of(state: Site | None) -> Site | None:
-    """Releases before 0.5.0 noted only where the state was, which by default is in there."""
-    if state is None or (folder := Path(state.path).parent).suffix != ".private":
-        return None
-    return Site(str(folder), str(folder), state.mount, state.shown)
 
 
 def settle(cluster_file: Path, found: Whereabouts) -> None:

@@ -43,7 +43,7 @@ class RollCall:
     def __init__(
         self, config: SchedulerConfig, cluster: ClusterFile, found: Whereabouts, has_run: bool
     ) -> None:
-        self._config, self._cluster, self._home = config, cluster, found.home
+        self._config, self._cluster, self._found = config, cluster, found
         self._last = last = Register.read(config.cluster_file)
         self.originals = {*last.originals, *(site.path for site in last.sites if found.is_copy)}
         self._private = os.path.realpath(private_folder(config.cluster_file))
@@ -84,6 +84,8 @@ class RollCall:
 
     def before_reading(self) -> None:
         last, state, mirror = self._last, self._state, self._mirror
+        if self._found.is_copy:
+            self._require_own_folders()
         if state and (site := self._unmounted(state)):
             other = "give a --state-dir on another disk to catch up from the mirror"
             raise self._missing(site, state, other if last.mirror else "")
@@ -149,6 +151,19 @@ class RollCall:
 
     def is_storage_given_up(self) -> bool:
         return self._storage is not None and str(self._storage.given) in self._last.given_up
+
+    def _require_own_folders(self) -> None:
+        """A copy would take over whatever it shared with its original."""
+        looks = filter(None, (self._state, self._mirror, self._storage))
+        shared = {str(look.given) for look in looks if str(look.path) in self.originals}
+        if (bucket := self._config.checkpoint_bucket) and self._last.bucket in (None, bucket):
+            shared.add(bucket)
+        if shared:
+            raise StateError(
+                f"this is a copy of the cluster in {self._found.former}, which may still need "
+                f"{' and '.join(sorted(shared))}. Give this one copies of its own. If it is to "
+                f"replace that cluster, run `tidegraph give-up {self._found.former}`"
+            )
 
     def _require_found(self, site: Site) -> None:
         if (look := self._left_out.get(site.path)) is None:
@@ -228,8 +243,8 @@ class RollCall:
         sites += [x for x in last.sites if names.isdisjoint((x.given, x.path))]
         is_default = self._config.state_mirror is None
         self.originals -= names
-        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES], home=self._home)
-        now.originals = sorted(self.originals)
+        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES], home=self._found.home)
+        now.originals, now.bucket = sorted(self.originals), self._config.checkpoint_bucket
         with contextlib.suppress(OSError):  # the mirror may be standing in for this very disk
             if now != last:
                 now.write(self._config.cluster_file)
