@@ -13,7 +13,12 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.upgrade import modeller, registrar, surveyor
 from tests.upgrade.make_states import CASES, HERE
 from tests.upgrade.test_earlier_datasets import connect
-from tests.upgrade.test_earlier_states import for_this_python, restart_with_todays_libraries, unpack, upgrade_in
+from tests.upgrade.test_earlier_states import (
+    for_this_python,
+    restart_with_todays_libraries,
+    unpack,
+    upgrade_in,
+)
 
 
 def script(name: str, *arguments: object):

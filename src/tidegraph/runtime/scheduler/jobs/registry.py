@@ -330,7 +330,9 @@ class Jobs:
         user = None if principal.role is Role.ADMIN else principal.name
         most = max(0, min(most_jobs, 2 * KEPT_JOBS))
         self._save([])
-        own = [r for r in self._records.values() if _may_see(principal, r.data.user, r.data.owner.id)]
+        own = [
+            r for r in self._records.values() if _may_see(principal, r.data.user, r.data.owner.id)
+        ]
         recent = [record.summary() for record in own[::-1][:most]]
         saved = await self._archive.jobs(None if user is None else principal, most)
         jobs = {job.job: _mark_if_lost(job) for job in saved}

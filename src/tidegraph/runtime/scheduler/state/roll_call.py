@@ -243,7 +243,9 @@ class RollCall:
         sites += [x for x in last.sites if names.isdisjoint((x.given, x.path))]
         is_default = self._config.state_mirror is None
         self.originals -= names
-        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES], home=self._found.home)
+        now = Register(
+            state, self._mirror_site, is_default, sites[:_MOST_SITES], home=self._found.home
+        )
         now.originals, now.bucket = sorted(self.originals), self._config.checkpoint_bucket
         with contextlib.suppress(OSError):  # the mirror may be standing in for this very disk
             if now != last:
