@@ -2190,4 +2190,5 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 |---|---|
 | The tests that open states of 0.3.0 with waiting jobs and own modules switch off the new refusal of those jobs. Their assertions are the same | Those jobs show what datasets are made again with, and the states are never made again. The refusal has its own test, on the same state |
 | V273's expected failure in `test_old_imports.py` became that test | Such a job no longer runs |
+| `test_nobody_sees_anothers_keys_or_logs_while_it_runs_or_afterwards` demands that a new Ada is refused the old one's report, where it demanded an empty log | Stricter, for I403 |
 | The scripts of V432 and N431 accept a refusal that names every job. N431's then follows its advice, and demands the same results | They could not stage their case otherwise |
