@@ -86,7 +86,7 @@ def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
         if not is_tblibs(reduce):
             return reduced
         reduced = _with_fields(error, _without_empty_state(reduce(error)))
-        if _is_whole():
+        if earlier_forms.is_undone(_BY_HISTORY):
             return reduced  # with its causes
         reduced = _without_links(error, reduced)
     elif reduced is NotImplemented:
