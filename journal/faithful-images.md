@@ -34,7 +34,12 @@ Mending only the image would have broken right programs: an argument kept the sc
 `tests/support/foreign_suites.py` has a script collect a project's tests, which makes the project and its tests own modules. Each file then runs in a task, and the outcomes are compared with a serial run's.
 We took 30 pure-Python projects' source releases, and ran them with no network. Four ship no tests. Those of `portion` and `jmespath` do not run uninstalled, and `intervaltree`'s take over 200 s. This counts the other 23's tests that pass serially:
 
-TABLE
+| | Serial result | Refused | Different |
+|---|---|---|---|
+| 0.4.0 | 8,741 | 1,951 | 166 |
+| Now | 9,042 | 1,816 | 0 |
+
+Of those refused now, 1,382 are all of transitions', and 266 all of natsort's. So 21 projects were really tried.
 
 The differences were of six kinds that no tester had found:
 
@@ -61,7 +66,7 @@ A module that called `tqdm.pandas()`, loguru's `add` or `yaml.add_constructor`, 
 | Run a known statement again in executors | Its arguments may have been rebound, the script may have undone it, and nothing would undo it for the next user |
 | Read the result from the library, with the other settings | Chosen. It is exact, it is undone, and it serves the script's own calls too |
 
-It takes a reader for each library. PyYAML's tables are compared with those of new copies of its modules. loguru's handlers travel with new sinks, and a file's lines go through `logging`, so that they are never undone.
+It takes a reader for each library, and a capture of the settings takes 1.3 ms for 1.1, in one run on a busy machine. PyYAML's tables are compared with those of new copies of its modules. loguru's handlers travel with new sinks, and a file's lines go through `logging`, so that they are never undone.
 
 ## What remains
 

@@ -176,6 +176,8 @@ RIGHT = {
     "yaml.SafeLoader.add_implicit_resolver('!lab', re.compile('lab'), ['l'])\n"
     "R.add_representer(P, lambda d, x: d.represent_int(K))\nyaml.add_multi_representer(range, R.represent_list)\n"
     "def get(): return yaml.safe_load('[!lab a, lab]'), yaml.safe_dump(P()), yaml.dump(range(2))",
+    "YAML's default dumper": "import yaml\nclass P: pass\nyaml.add_representer(P, lambda d, x: d.represent_int(1))\n"
+    "def get(): return yaml.dump(P())",
     "progress bars": "import pandas\nfrom tqdm.auto import tqdm\ntqdm.pandas(disable=True)\n"
     "def get(): return pandas.Series([-1]).progress_apply(abs).tolist()",
     "loguru's sinks": "import sys\nfrom loguru import logger\nlogger.remove()\nlogger.level('LAB', 33)\n"
