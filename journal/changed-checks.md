@@ -2154,9 +2154,9 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 
 | Check | The change | Verdict |
 |---|---|---|
-| `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | To be checked |
-| `tests/support/seeds.py` unseeds `random` and `numpy.random` before each test, in Dask's suites too | A seed is now the script's, so one test's would have another's tasks refused. A seed within a test still counts. Of Dask's suites that CI runs, only tests' bodies seed, and the 34 such cases of `test_stats` and `test_shuffle` pass | To be checked |
-| `a thread's own switch` and `a constructor for YAML`, in `test_set_ups.py` | `iris.FUTURE` and YAML's constructors now travel, and `RIGHT` demands their serial answers. The refusals are demanded for Iris' `LOAD_POLICY` and YAML's `bool_values` | To be checked |
+| `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | As strict, by reading |
+| `tests/support/seeds.py` unseeds `random` and `numpy.random` before each test, in Dask's suites too | A seed is now the script's, so one test's would have another's tasks refused. A seed within a test still counts. Of Dask's suites that CI runs, only tests' bodies seed, and the 34 such cases of `test_stats` and `test_shuffle` pass | As strict, by reading |
+| `a thread's own switch` and `a constructor for YAML`, in `test_set_ups.py` | `iris.FUTURE` and YAML's constructors now travel, and `RIGHT` demands their serial answers. The refusals are demanded for Iris' `LOAD_POLICY` and YAML's `bool_values` | As strict, by reading |
 
 ## For the rule on running a writer again
 

@@ -111,6 +111,7 @@ class _Module:
         """Importing a submodule binds it in its package."""
         if (
             self.imported is None
+            or type(value) is not types.ModuleType  # whose globals are all that it has
             or sys.modules.get(name := f"{self.name}.{key}", self) is not value
         ):
             return False

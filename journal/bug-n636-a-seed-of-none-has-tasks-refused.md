@@ -1,4 +1,4 @@
-# N560: a seed of None has tasks refused
+# N636: a seed of None has tasks refused
 
 **Found by:** An independent tester, in the fix for [V418](bug-v418-the-scripts-seed-misses-tasks.md).
 
