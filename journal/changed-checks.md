@@ -2154,7 +2154,9 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 
 | Check | The change | Verdict |
 |---|---|---|
-| `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | To be checked |
+| `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | As strict, by reading |
+| `tests/support/seeds.py` unseeds `random` and `numpy.random` before each test, in Dask's suites too | A seed is now the script's, so one test's would have another's tasks refused. A seed within a test still counts. Of Dask's suites that CI runs, only tests' bodies seed, and the 34 such cases of `test_stats` and `test_shuffle` pass | As strict, by reading |
+| `a thread's own switch` and `a constructor for YAML`, in `test_set_ups.py` | `iris.FUTURE` and YAML's constructors now travel, and `RIGHT` demands their serial answers. The refusals are demanded for Iris' `LOAD_POLICY` and YAML's `bool_values` | As strict, by reading |
 
 ## For the rule on running a writer again
 
@@ -2191,3 +2193,12 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | The simulator's audit lets one backup stay on a draining worker, if its holder is draining too and the value wants a backup | It demanded J405. An independent tester found the first form too wide, and named this one |
 | Only `test_drains.py` lets storage fail without the refuge | As strict. An independent tester found that an earlier form had spared the refuge in every run |
 | The simulator's witness allows an empty stop to a worker that owes an answer for a replaced run of that graph | J591's fix sends it. Narrow and acceptable, by an independent tester |
+
+## Upgrades (0.5.0)
+
+| Change | Why |
+|---|---|
+| The tests that open states of 0.3.0 with waiting jobs and own modules switch off the new refusal of those jobs. Their assertions are the same | Those jobs show what datasets are made again with, and the states are never made again. The refusal has its own test, on the same state |
+| V273's expected failure in `test_old_imports.py` became that test | Such a job no longer runs |
+| `test_nobody_sees_anothers_keys_or_logs_while_it_runs_or_afterwards` demands that a new Ada is refused the old one's report, where it demanded an empty log | Stricter, for I403 |
+| The scripts of V432 and N431 accept a refusal that names every job. N431's then follows its advice, and demands the same results | They could not stage their case otherwise |
