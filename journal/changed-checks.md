@@ -2166,6 +2166,8 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | A result that does not come again, and a rerun that hears nothing, must now raise and keep the file | They demanded T406 |
 | A status or a log with times that was read must now raise. Unread, they must pass as before | They demanded V190 |
 | A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
+| The marker of `test_a_worker_on_a_slow_link_is_named_and_done_without_until_it_is_quick` is not recorded | The same assertions. A graph whose tasks write files no longer gives values up |
+| V89's script gives its writers `retries=1` | As strict. Without that they are refused, and it could stage nothing |
 | V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
 | V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
 | `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` and `test_a_store_is_not_repeated_over_a_later_tasks_change` give `retries=1` | The same assertions. Without that, their finished writers are refused |
@@ -2175,6 +2177,7 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 
 | Change | Why |
 | `test_consolidating_a_store_waits_for_another_call_that_is` has a second case | A save to the top group now waits before it writes anything, since its attributes are in that file. The old demand is kept for a subgroup, and the top group must have written nothing |
+| In `test_ended_writes.py`, Ctrl-C is sent again until Python has raised it, and the held requests are let go a second after that | The staging was wrong. Once, under load, the signal did not wake Zarr's untimed wait, so the write ran to its end and was then undone: nothing outlived the call. Every assertion is unchanged |
 | `test_blind_steps.py` compares every allowed program to the last bit, with its groups in order | It allowed rounding and any order after a sort. Fourteen programs that needed that are now in `REFUSED`, and most have an exact form in `ALLOWED` |
 | In `test_unknown_ends.py`, five groupings that must give the serial answer have `sort=True`, and `test_every_row_can_be_written` joins its partitions first | Without that they must now raise after a sort, which `test_a_doubt_shows_in_no_file_sum_or_order_of_groups` demands of sorts as it did of cuts |
 
