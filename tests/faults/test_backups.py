@@ -23,6 +23,11 @@ def copy(source, target, flags="-a"):
     subprocess.run(["cp", flags, "-T", source, target], check=True)
 
 
+def assert_is_refused(rig, option: str) -> None:
+    scheduler = rig.run_in_background(sys.executable, "-m", "tidegraph", "scheduler", option)
+    assert scheduler.process.wait(PATIENCE) == 1 and "which may still need" in rig.messages()
+
+
 def detach(client) -> tuple[str, bytes]:
     job = client.submit({"x": (os.urandom, 100_000)}, "x", detach=True)
     job.wait(PATIENCE)
@@ -97,9 +102,7 @@ def test_a_copy_changes_nothing_of_its_original(tmp_path, flags):
     (trial / "messages").unlink()
     before = contents()
     with Rig(trial) as rig:
-        command = "-m", "tidegraph", "scheduler", f"--checkpoint-dir={lab / 'checkpoints'}"
-        assert rig.run_in_background(sys.executable, *command).process.wait(PATIENCE) == 1
-        assert "this is a copy" in rig.messages()
+        assert_is_refused(rig, f"--checkpoint-dir={lab / 'checkpoints'}")
     for _ in range(2):
         with Rig(trial) as rig:
             rig.start(0, AMPLE, "--checkpoint-dir=checkpoints")
@@ -114,6 +117,20 @@ def test_a_copy_changes_nothing_of_its_original(tmp_path, flags):
         stop_cleanly(rig)
     assert contents() == before
     assert named_in(foreign_list(rig.cluster_file)) == {str(lab / "ada.json"), str(elsewhere)}
+
+
+def test_a_copy_whose_original_is_out_of_sight_is_refused_its_folders_at_each_start(tmp_path):
+    (lab := tmp_path / "lab").mkdir()
+    with Rig(lab) as rig:
+        rig.start(0, AMPLE, storage := f"--checkpoint-dir={tmp_path / 'checkpoints'}")
+        stop_cleanly(rig)
+    copy(lab, trial := tmp_path / "trial")
+    copy(tmp_path / "checkpoints", trial / "checkpoints")
+    shutil.rmtree(lab)  # as on another machine
+    with Rig(trial) as rig:
+        rig.start(0, AMPLE, "--checkpoint-dir=checkpoints")
+        stop_cleanly(rig)
+        assert_is_refused(rig, storage)
 
 
 def test_a_copy_takes_over_once_its_original_is_given_up(tmp_path):

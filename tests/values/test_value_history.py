@@ -12,12 +12,17 @@ from tblib import pickling_support
 
 from tests.bugs.marks import expect, open_bug
 from tidegraph.values import decode, encode
+from tidegraph.values.earlier_forms import any_matches
 from tidegraph.values.failures import decode_failure, encode_failure
 
 
 class GapError(ValueError):
     def __init__(self, year):
         super().__init__(f"no data for {year}")
+
+
+class BadRow(Exception):
+    pass
 
 
 def caught(source: str) -> Exception:
@@ -80,3 +85,26 @@ def test_nor_does_it_matter_whether_a_classs_first_object_was_unpickled():
         return encode([made, {"kind_of": 2}])
 
     assert blob(True) == blob(False)
+
+
+class Options:
+    def __setstate__(self, shared):
+        self.__dict__ = shared
+
+
+def test_objects_that_share_their_attributes_still_do():
+    shared, pair = json.loads('{"name": 1}'), [Options(), Options()]
+    for each in pair:
+        each.__setstate__(shared)
+    first, second = decode(encode(pair))
+    assert vars(first) is vars(second)
+
+
+def test_an_earlier_form_is_found_though_another_has_left_its_traces(monkeypatch):
+    def value() -> list:
+        return [ValueError(1), KeyError(2), BadRow(3)]
+
+    for error in value():  # as in an executor that had never met tblib
+        monkeypatch.delitem(copyreg.dispatch_table, type(error), raising=False)
+    plain, result = pickle.dumps(value(), 5), value()
+    assert any_matches(lambda: encode(result) == plain)

@@ -106,15 +106,22 @@ class KeptFiles:
         may_serve = mirror.stands_in or (mirror.may_stand_in and not mirror.problem)
         return [x for x in (self._state, mirror.path if may_serve else None) if x]
 
-    async def written(self, folder: Path, names: Sequence[str]) -> None:
-        """Returns once the mirror has them too, unless that is failing."""
-        if folder == self._state:
-            await self._pool.run(partial(self._mirror.keep, [folder / name for name in names]))
-        else:
+    async def written(self, folder: Path, names: Sequence[str], is_hurried: bool = False) -> None:
+        """Returns once the mirror has them too, unless that is failing.
+
+        A drain is hurried. It does not wait for a mirror on the storage that was too slow for it.
+        """
+        is_put_off = is_hurried and bool(self._mirror.path) and not self._mirror.may_stand_in
+        if folder != self._state:
             self._lone |= await self._pool.run(partial(self._leave_to_mirror, folder, names))
+        elif not is_put_off:
+            await self._pool.run(partial(self._mirror.keep, [folder / name for name in names]))
         self._unwritten.difference_update(names)
-        for name in set(names) - self._wanted:  # it was removed meanwhile
-            self.remove(name)
+        for name in names:
+            if name not in self._wanted:  # it was removed meanwhile
+                self.remove(name)
+            elif is_put_off:
+                self._check_soon(name)
 
     def _leave_to_mirror(self, folder: Path, names: Sequence[str]) -> dict[str, int]:
         for own in filter(Path.exists, map(self._own, names)):

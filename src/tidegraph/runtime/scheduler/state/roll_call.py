@@ -45,7 +45,9 @@ class RollCall:
     ) -> None:
         self._config, self._cluster, self._found = config, cluster, found
         self._last = last = Register.read(config.cluster_file)
-        self.originals = {*last.originals, *(site.path for site in last.sites if found.is_copy)}
+        self.originals = {*last.originals} if found.original else set()
+        if found.is_copy:
+            self.originals |= {site.path for site in last.sites} | {last.bucket or ""} - {""}
         self._private = os.path.realpath(private_folder(config.cluster_file))
         is_blank = self._last == Register() and not workers_file(config.cluster_file).exists()
         self._is_register_lost = has_run and is_blank
@@ -84,8 +86,7 @@ class RollCall:
 
     def before_reading(self) -> None:
         last, state, mirror = self._last, self._state, self._mirror
-        if self._found.is_copy:
-            self._require_own_folders()
+        self._require_own_folders()
         if state and (site := self._unmounted(state)):
             other = "give a --state-dir on another disk to catch up from the mirror"
             raise self._missing(site, state, other if last.mirror else "")
@@ -156,13 +157,15 @@ class RollCall:
         """A copy would take over whatever it shared with its original."""
         looks = filter(None, (self._state, self._mirror, self._storage))
         shared = {str(look.given) for look in looks if str(look.path) in self.originals}
-        if (bucket := self._config.checkpoint_bucket) and self._last.bucket in (None, bucket):
+        bucket, original = self._config.checkpoint_bucket, self._found.original
+        is_unknown = self._found.is_copy and self._last.bucket is None
+        if bucket and (is_unknown or bucket.rstrip("/") in self.originals):
             shared.add(bucket)
         if shared:
             raise StateError(
-                f"this is a copy of the cluster in {self._found.former}, which may still need "
+                f"this is a copy of the cluster in {original}, which may still need "
                 f"{' and '.join(sorted(shared))}. Give this one copies of its own. If it is to "
-                f"replace that cluster, run `tidegraph give-up {self._found.former}`"
+                f"replace that cluster, run `tidegraph give-up {original}`"
             )
 
     def _require_found(self, site: Site) -> None:
@@ -242,11 +245,10 @@ class RollCall:
         names = {name for site in sites for name in (site.given, site.path)}
         sites += [x for x in last.sites if names.isdisjoint((x.given, x.path))]
         is_default = self._config.state_mirror is None
-        self.originals -= names
-        now = Register(
-            state, self._mirror_site, is_default, sites[:_MOST_SITES], home=self._found.home
-        )
-        now.originals, now.bucket = sorted(self.originals), self._config.checkpoint_bucket
+        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES])
+        now.home, now.birth = str(self._found.home), self._found.birth
+        now.original, now.originals = self._found.original, sorted(self.originals)
+        now.bucket = self._config.checkpoint_bucket.rstrip("/")
         with contextlib.suppress(OSError):  # the mirror may be standing in for this very disk
             if now != last:
                 now.write(self._config.cluster_file)
