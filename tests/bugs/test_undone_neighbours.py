@@ -16,15 +16,15 @@ import pytest
 import zarr
 
 from tests.bugs.marks import expect, open_bug
-from tests.faults import half_writers
+from tests.faults import conftest, half_writers
 from tests.faults.rig import PATIENCE
 from tests.faults.test_compared_mounts import mounting
 from tests.support.tasks import Gate
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 
-pytestmark = pytest.mark.slow
-crash, in_place = half_writers.crash, half_writers.in_place
+pytestmark, rerun = pytest.mark.slow, conftest.rerun
+crash, not_undone = half_writers.crash, half_writers.not_undone
 
 
 @pytest.fixture
@@ -37,6 +37,13 @@ def kill_at(gate):
     os.kill(executor := gate.executor(), signal.SIGKILL)
     eventually(lambda: not os.path.exists(f"/proc/{executor}"), PATIENCE)
     gate.open()
+
+
+def rerun_with_mounts(request):
+    namespace = "unshare", "--map-root-user", "--mount"
+    if subprocess.run([*namespace, "true"], capture_output=True).returncode:
+        pytest.skip("this machine gives no mount namespaces")
+    return request.getfixturevalue("rerun")(*namespace)
 
 
 def query(path, text):
@@ -134,7 +141,7 @@ def test_the_scripts_edit_of_a_closed_file_stays(client, tmp_path, gate):
     expect(out.read_text() == "700", "the edit has gone")
 
 
-def test_no_input_is_lost_when_its_archive_is_written_over(client, tmp_path, crash, in_place):
+def test_no_input_is_lost_when_its_archive_is_written_over(client, tmp_path, crash, not_undone):
     def pack():
         with tarfile.open(archive, "w") as file:
             for path in (paths := sorted(inputs.iterdir())):
@@ -147,13 +154,13 @@ def test_no_input_is_lost_when_its_archive_is_written_over(client, tmp_path, cra
     inputs.mkdir()
     for name in "ab":
         (inputs / name).write_text(name)
-    error = client.submit(in_place, pack).exception(PATIENCE)
-    expect(f"did without {inputs}/a, so" in str(error), "no error names the input")
+    error = client.submit(not_undone, pack).exception(PATIENCE)
+    expect(f"UnrepeatableRun: {inputs}/a" in str(error), "no error names the input")
     (aside,) = (x for x in client.list_aside() if x.paths == [f"{inputs}/a"])
     client.recover_aside(aside.id, back := tmp_path / "back")
     with tarfile.open(archive) as file:
         found = file.getnames(), Path(f"{back}{inputs}/a").read_text()
-    expect(found == (["b"], "a"), "an input is nowhere")
+    expect(found == (["a", "b"], "a"), "an input is nowhere")
 
 
 def test_a_job_that_has_skipped_a_finished_file_can_count_on_it(client, tmp_path, gate):
@@ -308,19 +315,29 @@ def test_a_line_that_is_added_in_an_outage_is_not_added_twice(rig):
     expect(future.exception(PATIENCE) or manifest.read_text() == "ab", "a line is there twice")
 
 
-@open_bug("V190: nothing tells this read from none, or a draw from a time stamp")
-@pytest.mark.parametrize("how", ["with no access time", "written anyway"])
-def test_nor_is_any_other_file_that_was_read_drawn_again_unsaid(client, tmp_path, gate, how):
+@pytest.mark.parametrize(
+    "how",
+    [
+        "with no access time",
+        "written anyway",
+        pytest.param("unnoticed", marks=open_bug("V190: nothing tells this read from none")),
+    ],
+)
+def test_nor_is_any_other_file_that_was_read_drawn_again_unsaid(request, tmp_path, gate, how):
     def draw():
         if how == "written anyway" or not split.exists():
             split.write_bytes(os.urandom(8))
         gate()
 
-    split, flags = tmp_path / "split", os.O_NOATIME * (how == "with no access time")
+    if how == "with no access time":
+        if rerun_with_mounts(request):
+            return
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "noatime", "tmpfs", tmp_path], check=True)
+    split, client = tmp_path / "split", request.getfixturevalue("client")
     future = client.submit(draw)
     gate.executor()
     time.sleep(0.05)  # for the file system's clock
-    with open(os.open(split, os.O_RDONLY | flags), "rb") as file:
+    with open(os.open(split, os.O_RDONLY | os.O_NOATIME * (how == "unnoticed")), "rb") as file:
         read = file.read()
     kill_at(gate)
     expect(future.exception(PATIENCE) or split.read_bytes() == read, "another has been drawn")

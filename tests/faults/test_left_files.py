@@ -10,6 +10,7 @@ import runpy
 import subprocess
 import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -29,7 +30,7 @@ from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, TaskError, keep_files
 
-crash, in_place = half_writers.crash, half_writers.in_place
+crash, not_undone = half_writers.crash, half_writers.not_undone
 
 
 def fails(client, path, *task):
@@ -93,8 +94,8 @@ def test_what_was_written_out_of_pythons_sight_is_not_skipped(client, tmp_path, 
 
 
 @pytest.mark.parametrize("write", [by_appends, header_first, header_and_rows])
-def test_skipping_what_cannot_be_undone_is_an_error(client, tmp_path, crash, in_place, write):
-    fails(client, path := tmp_path / "day", in_place, unless_there, write, path, crash)
+def test_skipping_what_cannot_be_undone_is_an_error(client, tmp_path, crash, not_undone, write):
+    fails(client, path := tmp_path / "day", not_undone, unless_there, write, path, crash)
     assert values(text, path) == [1]
 
 
@@ -199,9 +200,9 @@ def test_a_half_filled_folder_is_not_skipped(client, tmp_path, crash, task):
 
 
 @pytest.mark.parametrize("task", SKIPPERS)
-def test_or_else_it_is_named(client, tmp_path, crash, in_place, task):
+def test_or_else_it_is_named(client, tmp_path, crash, not_undone, task):
     assert is_named(
-        "/out", client.submit(in_place, task, tmp_path / "out", crash).exception(PATIENCE)
+        "/out", client.submit(not_undone, task, tmp_path / "out", crash).exception(PATIENCE)
     )
 
 
@@ -278,18 +279,26 @@ def test_a_task_that_does_not_meet_it_succeeds(client, emptied):
     client.submit(unless_there, text, emptied.parent / "other", bool).result(PATIENCE)
 
 
-@pytest.mark.parametrize("by", ["removing", "restoring", "touching", "task", "program"])
+@pytest.mark.parametrize("by", ["removing", "restoring", "vouching", "task", "program"])
 def test_a_left_file_can_be_mended(client, emptied, by):
     fails(client, emptied, values, text, emptied)
     {
         "removing": emptied.unlink,
-        "restoring": lambda: text(emptied, bool),
-        "touching": emptied.touch,
+        "restoring": lambda: (text(own := emptied.with_name("own"), bool), own.rename(emptied)),
+        "vouching": emptied.with_name(".day.csv.whole").touch,
         "task": lambda: client.submit(text, emptied, bool).result(PATIENCE),
         "program": lambda: client.submit(by_program, emptied, bool).result(PATIENCE),
     }[by]()
     client.submit(unless_there, text, emptied, bool).result(PATIENCE)
-    assert client.submit(values, text, emptied).result(PATIENCE) == [1] + [1] * (by != "touching")
+    assert client.submit(values, text, emptied).result(PATIENCE) == [1] + [1] * (by != "vouching")
+
+
+@pytest.mark.parametrize("change", [Path.touch, add_one])
+def test_but_not_by_a_change_that_could_be_its_runs_last_write(client, emptied, change):
+    fails(client, emptied, values, text, emptied)
+    time.sleep(0.05)  # for the file system's clock
+    change(emptied)
+    fails(client, emptied, values, text, emptied)
 
 
 def in_one_line(path, midway):
@@ -372,13 +381,15 @@ def test_nor_what_a_failed_program_left(client, tmp_path):
         client.get({"a": (unless_there, convert, tmp_path / "day", 0)}, "a", retries=1)
 
 
-def test_a_file_that_a_caught_exception_closed_is_kept_and_named(client, tmp_path, crash, in_place):
+def test_a_file_that_a_caught_exception_closed_is_kept_and_named(
+    client, tmp_path, crash, not_undone
+):
     def try_it():
         with contextlib.suppress(ZeroDivisionError):
             unless_there(text, path, lambda: 1 / 0)
         crash()
 
-    fails(client, path := tmp_path / "day", in_place, try_it)
+    fails(client, path := tmp_path / "day", not_undone, try_it)
     assert values(text, path) == [1]
 
 
@@ -404,7 +415,7 @@ def test_a_lost_runs_draft_is_taken_out_of_sight(client, tmp_path, crash, kind):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("then", ["patches", "resumes", "rewrites"])
-def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, in_place, then):
+def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, not_undone, then):
     def write():
         import zarr
 
@@ -415,14 +426,14 @@ def test_one_chunk_does_not_finish_an_array(client, tmp_path, crash, in_place, t
         array[{"patches": 2, "resumes": 1, "rewrites": 0}[then] :] = 1
 
     path = tmp_path / "day"
-    error = client.submit(in_place, write).exception(PATIENCE)
+    error = client.submit(not_undone, write, retries=1).exception(PATIENCE)
     assert is_named("/day", error) if then == "patches" else error is None
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("size", [3, 5])
 @pytest.mark.parametrize("rest", [slice(0, 5), slice(1, 5), slice(2, 5), slice(3, 5)], ids=str)
-def test_nor_does_part_of_a_shard(client, tmp_path, crash, in_place, size, rest):
+def test_nor_does_part_of_a_shard(client, tmp_path, crash, not_undone, size, rest):
     def write():
         import zarr
 
@@ -432,7 +443,7 @@ def test_nor_does_part_of_a_shard(client, tmp_path, crash, in_place, size, rest)
         zarr.open_array(path)[rest] = [1, 1, 0, 1, 1][:size][rest]
 
     path = tmp_path / "day"
-    error = client.submit(in_place, write).exception(PATIENCE)
+    error = client.submit(not_undone, write, retries=1).exception(PATIENCE)
     assert is_named("/day", error) if rest.start > 1 else error is None
 
 

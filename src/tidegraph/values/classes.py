@@ -19,7 +19,16 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import authors, earlier_runs, lineage, makers, sentinels, subclass_lists
+from tidegraph.values import (
+    authors,
+    earlier_runs,
+    lineage,
+    makers,
+    own_definitions,
+    sentinels,
+    subclass_lists,
+)
+from tidegraph.values.earlier_forms import is_undone
 from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
@@ -27,10 +36,13 @@ _PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
 _TIMES: Final = (datetime.date, datetime.datetime, datetime.time, datetime.timedelta)
 _EVERY_MEMBERS: Final = ("_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_")
 _MADE_WITH_THE_CLASS: Final = ("__module__", "__doc__", "__slots__", "__slotnames__", "__dict__")
+_FIRST_LINE: Final = "__firstlineno__"
 _ATOMS: Final = (int, float, bool, str, bytes, type(None))
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
+_first_names: Final = weakref.WeakKeyDictionary[type, tuple[str, ...]]()  # as it first arrived
+_of_own: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # see ``tracker_of_own``
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 
 
@@ -131,7 +143,9 @@ def _as_written(kind: type, sent: dict[str, Any]) -> dict[str, Any]:
     own = vars(kind).copy()
     kept = {name: value for name, value in own.items() if name in sent or _is_needed(kind, name)}
     # Python 3.13 drops this one whenever ``__module__`` is set, so a second arrival would move it.
-    names = sorted(kept := kept | sent, key="__firstlineno__".__eq__)
+    names = sorted(kept := kept | sent, key=_FIRST_LINE.__eq__)
+    if _FIRST_LINE in kept and is_undone("0.3.0 left that where it first was"):
+        names = [name for name in (*_first_names.get(kind, ()), *kept) if name in kept]
     return {"".join(name): kept[name] for name in names}
 
 
@@ -285,6 +299,22 @@ def name_by_maker(kind: type) -> None:
         by_class[kind], cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[tracker] = tracker, kind
 
 
+def tracker_of_own(kind: type, path_to: Callable[[type], list[str]]) -> str:
+    """In a client, for a class of an own module that its name does not find."""
+    _defined.add(kind)
+    trackers = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
+    if kind not in _of_own and kind not in lineage.copies:
+        _of_own.add(kind)
+        trackers[kind] = own_definitions.new_tracker(kind, path_to(kind))
+        cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[trackers[kind]] = kind
+    return str(cloudpickle._get_or_create_tracker_id(kind))
+
+
+def note_of_image(kind: type, tracker: str) -> None:
+    """In an executor, for its copy."""
+    cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS[kind] = tracker
+
+
 class OfScript:
     """Gives others the names of this script's classes and sentinels: see ``earlier_runs``."""
 
@@ -315,9 +345,11 @@ def _find_or_make(
     tracker: str, make: Callable[..., type], arguments: Any, names: list[str] | None = None
 ) -> Any:
     """Cloudpickle makes a class even if it has one, which its bases might register instead."""
+    if own_definitions.running and (held := own_definitions.running.class_with(tracker)):
+        return held
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
-    if isinstance(found := earlier_runs.find(tracker), type):
+    if isinstance(found := earlier_runs.find(tracker) or own_definitions.namesake(tracker), type):
         _defined.add(found)
         return found
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)
@@ -331,6 +363,8 @@ def _find_or_make(
 
 
 def _define(kind: type, definition: tuple[Any, ...]) -> None:
+    if subclass_lists.is_of_image(kind):
+        return
     set_state, state, redefine, *newer = definition
     subclasses, registers = newer or ((), [])  # a saved recipe may be from before those
     redefine &= makers.running is not None  # a client's classes are newer than any recipe's
@@ -338,6 +372,7 @@ def _define(kind: type, definition: tuple[Any, ...]) -> None:
         _current.add(kind)
     if redefine or kind not in _defined or _may_be_stale(kind):
         set_state(kind, state)
+        _first_names.setdefault(kind, tuple(vars(kind)))
         _defined.add(kind)
         if kind in lineage.copies:
             subclass_lists.of_copies[kind] = subclasses

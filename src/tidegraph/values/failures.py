@@ -9,6 +9,7 @@ from typing import Any, Final
 import msgspec
 
 from tidegraph.errors import TaskError, _attributes, _blank, task_error
+from tidegraph.values import causes
 from tidegraph.values.codec import decode, encode
 
 _MAX_TEXT: Final = 1 << 15
@@ -24,6 +25,7 @@ class Stage(enum.IntEnum):
     LOADING_RECIPE = 1
     DECODING_INPUT = 2
     ENCODING_RESULT = 3
+    STARTING = 4  # finding out whether it may run
 
 
 class _Failure(msgspec.Struct, array_like=True):
@@ -56,10 +58,7 @@ def encode_failure(
     text, pickled = summary, b""
     with contextlib.suppress(Exception):
         text = "".join(traceback.format_exception(error))
-    with contextlib.suppress(Exception):
-        from tblib import pickling_support
-
-        pickling_support.install(error)
+    with contextlib.suppress(Exception), causes.of_a_failure():
         pickled = bytes(encode(error))
     if len(pickled) > _MAX_PICKLE:
         pickled = b""
@@ -110,6 +109,8 @@ def decode_failure(
 
     if failure.stage is Stage.RUNNING:
         what = "raised"
+    elif failure.stage is Stage.STARTING:
+        what = "was refused:"
     elif failure.stage is Stage.LOADING_RECIPE:
         what = "could not be unpickled on its worker:"
     elif failure.stage is Stage.ENCODING_RESULT:
