@@ -7,8 +7,10 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import dask
 import dask.array as da
 import dask.dataframe as dd
+import fsspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -16,11 +18,15 @@ import xarray as xr
 import zarr
 from xarray.backends import ZarrStore
 
+from tests.bugs.marks import expect, open_bug
 from tests.support.s3 import Bucket, Front
 from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.client.holding import holding
-from tidegraph.integrations.writers.zarr import append_records
+from tidegraph.integrations.writers.remote.conditions import Sender
+from tidegraph.integrations.writers.remote.s3_objects import S3Object
+from tidegraph.integrations.writers.zarr import append_records, zarr_appends
+from tidegraph.protocol.turns import Caution
 from tidegraph.writes import claims
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
@@ -159,6 +165,69 @@ def test_a_write_that_is_cancelled_is_waited_for_too(client):
     with zarr.config.set({"async.timeout": 0.1}), pytest.raises(TimeoutError):
         zarr.core.sync.sync(asyncio.wait_for(z._async_array.setitem(0, 1), 0.1))
     assert landed == ["c/0"]
+
+
+def test_a_completion_whose_answer_was_lost_is_made_again(front, bucket):
+    """The library repeats that request, and S3 then knows no such upload."""
+
+    def rule(request):
+        if request["changes"] and request["REQUEST_METHOD"] == "POST" and not lost:
+            lost.append(request)
+            return 404, "NoSuchUpload"
+        return None
+
+    lost, front.rule, files = [], rule, bucket.files()
+    sender = Sender(Caution(is_wary=True), lambda _: None)
+    fsspec.asyn.sync(files.loop, S3Object(files, f"{bucket.name}/a").change, b"new", sender)
+    assert lost and bucket.contents() == {"a": b"new"}
+
+
+def test_an_append_whose_undoing_was_cut_short_can_be_made_again(client, tmp_path, monkeypatch):
+    def die(*_):
+        raise OSError("it dies")
+
+    days(0, 3, 1).to_zarr(tmp_path, encoding={"v": {"chunks": 2}, "time": {"chunks": 2}})
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="it dies"):
+        patch.setattr(zarr_appends, "_shorten", die)
+        patch.setattr("xarray.backends.common.ArrayWriter.sync", lambda *_, **__: die())
+        days(3, 9, 666).to_zarr(tmp_path, append_dim="time")
+    days(3, 9, 2).to_zarr(tmp_path, append_dim="time")
+    assert xr.open_zarr(tmp_path).equals(xr.concat([days(0, 3, 1), days(3, 9, 2)], "time"))
+
+
+# A function that reads its graph's target.
+
+
+def added_to(place, options, dies):
+    """One chunk, whose first run dies just after it is stored."""
+
+    def add():
+        values = zarr.open_array(place, mode="r", **options)[0:2]
+        if dies and not values.any():
+            original = zarr.Array.__setitem__
+            zarr.Array.__setitem__ = lambda *args: (original(*args), os._exit(1))
+        return values + 1
+
+    z = zarr.create_array(place, shape=2, dtype="f8", config={"write_empty_chunks": True}, **options)
+    z[:] = 0
+    return da.store(da.from_delayed(dask.delayed(add)(), (2,), float), z, lock=False, compute=False), z
+
+
+@pytest.mark.parametrize(
+    "where",
+    ["disk", pytest.param("s3", marks=open_bug("V570: a bucket has no fence to note a read in"))],
+)
+def test_a_store_is_not_repeated_from_its_own_output(bucket, client, tmp_path, where):
+    place, options = (str(tmp_path), {}) if where == "disk" else (bucket.url, bucket.options)
+    write, z = added_to(f"{place}/calm", options, dies=False)
+    write.compute()
+    assert z[:].tolist() == [1, 1]
+    write, z = added_to(f"{place}/lost", options, dies=True)
+    try:
+        write.compute(side_effects=False)
+    except TaskError as error:
+        assert "would apply it twice" in str(error)
+    expect(z[:].tolist() == [1, 1], f"it holds {z[:]}")
 
 
 # Turns.

@@ -4,8 +4,8 @@
     OLD/bin/python tests/outside/savers.py      # the same load on another release
 
 Each round has a new store, on disk or on a slow mock of S3. Every user appends to it, mends steps
-of their own, or saves its fixed fields again, from memory or lazily. Then all read it, and so does
-a process with no client. It exits 1 if a confirmed write is not whole. Ctrl-C reaches only a main
+of their own, or saves its fixed fields again, from memory or lazily. Then one who has read it
+before reads it, and so does a process with no client. It exits 1 if a confirmed write is not whole. Ctrl-C reaches only a main
 thread, so the users are processes of their own, and not workloads of ``tests.outside``.
 """
 
@@ -17,6 +17,7 @@ import itertools
 import json
 import os
 import random
+import select
 import signal
 import socket
 import subprocess
@@ -29,8 +30,15 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-FIRST, PLACES = 3, 40  # steps that a store begins with, and places of its fixed fields
+FIRST, PLACES = 6, 40  # steps that a store begins with, and places of its fixed fields
 PATIENCE = 180.0
+# What each writer does in a round, and whether the first is disturbed. The last user only reads.
+ROUNDS = [
+    ([["fields"], ["fields"], ["fields"]], False),
+    ([["fields"], ["mend"], ["append"]], False),
+    ([["long"], ["long"], ["mend"]], True),
+    ([["any"] * 3] * 3, True),
+]
 
 
 # What a user does. Each call writes its own number.
@@ -132,7 +140,7 @@ def breaches_in(calls, is_calm):
 
 
 class Front(http.server.BaseHTTPRequestHandler):
-    """It makes each change slow, and refuses the next one once it is ``armed``."""
+    """It delays chunks, most of all one user's, and refuses the next once it is ``armed``."""
 
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
     inner, armed, busy = 0, [], set()
@@ -145,7 +153,8 @@ class Front(http.server.BaseHTTPRequestHandler):
             if is_chunk and self.armed and self.armed.pop():
                 status, headers, data = 400, [], b"<Error><Code>IncompleteBody</Code></Error>"
             else:
-                time.sleep(random.uniform(0.05, 0.8) * is_chunk)
+                is_slow = "Credential=slow" in self.headers.get("Authorization", "")
+                time.sleep(random.uniform(0.5, 1.5) * is_chunk * (2 if is_slow else 0.05))
                 sent = {x: text for x, text in self.headers.items() if x.lower() != "expect"}
                 inner.request(self.command, self.path, body, sent)
                 answer = inner.getresponse()
@@ -168,7 +177,7 @@ _HOP_HEADERS = "connection", "transfer-encoding", "server", "date"
 
 
 class Lab(contextlib.ExitStack):
-    def start(self, folder, users):
+    def start(self, folder):
         self.folder, self.numbers, file = folder, itertools.count(1), folder / "private/lab.json"
         (folder / "data").mkdir()
         file.parent.mkdir()
@@ -180,7 +189,7 @@ class Lab(contextlib.ExitStack):
             self.launch("-m", "tidegraph", "worker", *own, "--slots", 2, "--memory-limit", "2GB")
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         self.users = []
-        for name in map("user{}".format, range(users)):
+        for name in map("user{}".format, range(4)):
             command = "-m", "tidegraph", "user", "add", name, *own, "-o", file.with_stem(name)
             assert self.launch(*command).wait() == 0
             self.users.append(self.launch(__file__, "--serve", file.with_stem(name), **pipes))
@@ -198,8 +207,9 @@ class Lab(contextlib.ExitStack):
         server.handle_error = lambda *_: None
         threading.Thread(target=server.serve_forever, daemon=True).start()
         address = f"http://127.0.0.1:{server.server_port}"
-        self.options = {"key": "any", "secret": "any", "endpoint_url": address}
-        s3fs.S3FileSystem(**self.options).mkdir("bucket")
+        self.fast = {"key": "fast", "secret": "any", "endpoint_url": address}
+        self.slow = self.fast | {"key": "slow"}
+        s3fs.S3FileSystem(**self.fast).mkdir("bucket")
 
     def launch(self, *words, **how):
         how = {"stdout": self.log, "stderr": self.log, "start_new_session": True} | how
@@ -216,51 +226,54 @@ class Lab(contextlib.ExitStack):
             call["labels"] = [1000 * call["number"] + n for n in range(call.pop("count"))]
         call["began"] = time.time()
         print(json.dumps(call), file=user.stdin, flush=True)
-        (timer := threading.Timer(PATIENCE, user.kill)).start()
-        answer = user.stdout.readline()
-        timer.cancel()
+        answer = select.select([user.stdout], [], [], PATIENCE)[0] and user.stdout.readline()
         assert answer, f"a user has died, or took over {PATIENCE} s for {call}"
         return call | json.loads(answer) | {"ended": time.time()}
 
     def play(self, number, chance):
         """One round. Gives its calls, and whether it had no fault."""
-        is_remote, is_calm = number % 2 == 1, number % 6 < 2
-        store = {"store": f"{'s3://bucket/' * is_remote}{number}.zarr"}
-        store["options"] = self.options if is_remote else None
-        form = chance.choice([2, 3])
-        calls = [self.call(self.users[0], kind="make", count=FIRST, format=form, **store)]
-        assert "error" not in calls[0], calls[0]
+        is_remote, (plans, has_faults) = number % 2 == 1, ROUNDS[number // 2 % len(ROUNDS)]
+        path = f"{'s3://bucket/' * is_remote}{number}.zarr"
 
-        def work(user, chance):
-            self.call(user, kind="read", **store)  # as one does before adding to it
-            own = calls[0]["labels"]
-            for _ in range(3):
-                kind = chance.choice(["append", "append", "mend", "fields"])
-                more = {"count": chance.choice([2, 3, 90])} if kind == "append" else {}
-                more |= {"labels": own[-2:]} if kind == "mend" else {}
-                lazy = chance.choice(["", "", "vp", "wq", "vwpq"])
-                if not is_calm and chance.random() < 0.35:
-                    faults.append(
-                        threading.Timer(chance.uniform(0, 2), self.disturb, [user, is_remote])
-                    )
+        def ask(user, **call):
+            link = self.slow if user is self.users[0] else self.fast
+            calls.append(self.call(user, store=path, options=link if is_remote else None, **call))
+            return calls[-1]
+
+        def work(user, kinds, chance):
+            own = made["labels"]
+            time.sleep(0.3 * self.users.index(user) * (is_remote or chance.random() < 0.5) / 2)
+            for kind in kinds:
+                is_disturbed = user is self.users[0] if kind == "long" else chance.random() < 0.3
+                if has_faults and is_disturbed:
+                    faults.append(threading.Thread(target=self.disturb, args=(user, is_remote)))
                     faults[-1].start()
-                calls.append(call := self.call(user, kind=kind, lazy=lazy, **more, **store))
-                own = call["labels"] if kind == "append" and "error" not in call else own
+                kind = chance.choice(["append", "mend", "fields"]) if kind == "any" else kind
+                call = {"kind": kind, "lazy": chance.choice(["", "", "vp", "wq", "vwpq"])}
+                if kind in ("append", "long"):
+                    call |= {"kind": "append", "count": 200 if kind == "long" else 3}
+                call = ask(user, **call, labels=own[-2:] * (kind == "mend"))
+                own = call["labels"] if call["kind"] == "append" and "error" not in call else own
 
-        faults, chances = [], [random.Random(chance.random()) for _ in self.users]
-        with ThreadPoolExecutor(len(self.users)) as threads:
-            list(threads.map(work, self.users, chances))
+        calls, faults, chances = [], [], [random.Random(chance.random()) for _ in plans]
+        made = ask(self.users[1], kind="make", count=FIRST, format=chance.choice([2, 3]))
+        self.call(self.users[-1], kind="read", store=path, options=self.fast if is_remote else None)
+        with ThreadPoolExecutor(len(plans)) as threads:
+            list(threads.map(work, self.users, plans, chances))
         for fault in faults:
-            fault.cancel()
             fault.join()
         Front.armed.clear()
         until(lambda: not (Front.busy or time.sleep(1) or Front.busy))
-        calls += [self.call(user, kind="read", **store) for user in self.users]
+        ask(self.users[-1], kind="read")
         with contextlib.chdir(self.folder / "data"):
-            calls.append({"kind": "read", "got": perform({"kind": "read"} | store)})
-        return calls, is_calm
+            calls.append({"kind": "read", "got": perform(calls[-1])})
+        return calls, not has_faults
 
     def disturb(self, user, is_remote):
+        if is_remote:  # once it is writing, unless it has nothing slow to write
+            deadline = time.monotonic() + 15
+            until(lambda: len(Front.busy) > 5 or time.monotonic() > deadline)
+        time.sleep(random.uniform(0.05, 0.5))
         if is_remote and random.random() < 0.5:
             Front.armed.append(True)
         else:
@@ -280,7 +293,6 @@ def main():
     )
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--rounds", type=int, default=24)
-    parser.add_argument("--users", type=int, default=3)
     parser.add_argument("--folder", type=Path, help="a new one, for the record, data and logs")
     parser.add_argument("--serve", help=argparse.SUPPRESS)
     options = parser.parse_args()
@@ -293,7 +305,7 @@ def main():
     print(f"The record and the logs are in {folder}", flush=True)
     chance, counts = random.Random(options.seed), Counter()
     with Lab() as lab, (folder / "record").open("w") as record:
-        lab.start(folder, options.users)
+        lab.start(folder)
         for number in range(options.rounds):
             calls, is_calm = lab.play(number, chance)
             print(json.dumps({"calls": calls, "is_calm": is_calm}), file=record, flush=True)

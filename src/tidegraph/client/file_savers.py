@@ -24,6 +24,7 @@ from fsspec.core import url_to_fs
 from fsspec.utils import stringify_path
 
 from tidegraph.client import retrying
+from tidegraph.client.connection import Connection
 from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.client.overwriting import Remote
 from tidegraph.errors import GraphError
@@ -469,6 +470,16 @@ def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
     return original(*args, **kwargs)
 
 
+def _reading_into(original: Any, own: Any, *args: Any, **kwargs: Any) -> Any:
+    return _reading(partial(original, own), *args, **kwargs)
+
+
+def _computing_here(original: Any, submit: Any, workers: Any, dsk: Any, *args: Any, **kwargs: Any) -> Any:
+    """A graph of one of Dask's local schedulers waits as one of the cluster's does."""
+    reads.await_earlier_writers(dsk, None, opaque=(Connection,))
+    return original(submit, workers, dsk, *args, **kwargs)
+
+
 def _reading_table(original: Any, *args: Any, **kwargs: Any) -> Any:
     connection: Any = args[1] if len(args) > 1 else kwargs.get("con")
     if isinstance(connection, str) or hasattr(connection, "engine"):
@@ -596,7 +607,9 @@ _hooks: Final = Hooks(
         "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
         | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {
-            "CachingFileManager._acquire_with_cache_info": sources.acquire
+            "CachingFileManager._acquire_with_cache_info": sources.acquire,
+            "CachingFileManager.__setstate__": sources.arrive,
+            "CachingFileManager.close": sources.close,
         },
         "fsspec.implementations.cached": {
             "LocalTempFile.commit": caches.commit,
@@ -618,11 +631,19 @@ _hooks: Final = Hooks(
             "read_sql_query": _reading_table,
         },
         "pandas": {
-            **{f"read_{kind}": _reading for kind in _TABULAR},
+            **{f"read_{kind}": _reading for kind in (*_TABULAR, "excel", "feather", "pickle", "xml")},
             **dict.fromkeys(("read_sql", "read_sql_table", "read_sql_query"), _reading_table),
         },
-        "numpy": dict.fromkeys(("load", "loadtxt", "genfromtxt"), _reading),
-        "pyarrow.parquet": {"read_table": _reading, "ParquetFile.__init__": _opening_handle},
+        "numpy": {
+            **dict.fromkeys(("load", "loadtxt", "genfromtxt", "fromregex"), _reading),
+            "memmap.__new__": _reading_into,
+        },
+        "pyarrow.parquet": {
+            **dict.fromkeys(("read_table", "read_metadata", "read_schema"), _reading),
+            "ParquetFile.__init__": _opening_handle,
+            "ParquetDataset.__init__": _reading_into,
+        },
+        "dask.local": {"get_async": _computing_here},
         "pyarrow.dataset": {"dataset": _reading},
         "tables.file": {"open_file": _reading},
         "h5py": {"File.__init__": _opening_handle},

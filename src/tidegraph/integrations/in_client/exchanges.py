@@ -16,7 +16,7 @@ import inspect
 from contextvars import ContextVar
 from typing import Any, Final
 
-from tidegraph.integrations.dask import bag_ends, previews, shuffle_methods
+from tidegraph.integrations.dask import bag_ends, previews, shuffle_methods, whole_marks
 from tidegraph.integrations.dask.collections import is_frame
 from tidegraph.integrations.dask.frames.unknowns import unjudged
 from tidegraph.integrations.dask.releases import installed_is_known
@@ -32,8 +32,8 @@ _adds_axes: Final = ContextVar("adds_axes", default=False)
 
 def use_exchanges(wanted: bool) -> None:
     _hooks.activate(wanted)
-    for hooks in shuffle_methods.hooks, partition_ends.hooks, bag_ends.hooks, previews.hooks:
-        hooks.activate(wanted)
+    for module in shuffle_methods, partition_ends, bag_ends, previews, whole_marks:
+        module.hooks.activate(wanted)
 
 
 def _rechunk(original: Any, *arguments: Any, **keywords: Any) -> Any:
