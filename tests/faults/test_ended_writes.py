@@ -13,6 +13,7 @@ import dask.dataframe as dd
 import fsspec
 import numpy as np
 import pandas as pd
+import pyarrow.parquet as pq
 import pytest
 import xarray as xr
 import zarr
@@ -347,3 +348,27 @@ def test_only_a_refusal_excuses_the_look_for_an_unfinished_append(front, bucket,
     front.rule = lambda request: "unfinished" in request["QUERY_STRING"] and answer
     with contextlib.nullcontext() if answer[0] == 403 else pytest.raises(OSError):
         assert z[:2].tolist() == [1, 1]
+
+
+READERS = {
+    "read_metadata": lambda path, _: pq.read_metadata(path).num_rows == 3,
+    "read_schema": lambda path, _: "w" in pq.read_schema(path).names,
+    "ParquetDataset": lambda path, _: "w" in pq.ParquetDataset(path).schema.names,
+    "memmap": lambda path, _: b"new_column" in np.memmap(path, mode="r").tobytes(),
+    "threads": lambda _, frame: frame.v.sum().compute(scheduler="threads") == 15,
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_these_readers_wait_for_the_scripts_write(client, tmp_path, reader):
+    def gated(part):
+        eventually((tmp_path / "go").exists, PATIENCE)
+        return part
+
+    dd.from_pandas(pd.DataFrame({"v": [1]})).to_parquet(folder := tmp_path / "table")
+    earlier = dd.read_parquet(folder)
+    new = dd.from_pandas(pd.DataFrame({"v": [5, 5, 5], "w": 0, "new_column": 0}))
+    job = client.submit(new.map_partitions(gated, meta=new).to_parquet(folder, compute=False))
+    threading.Timer(0.5, (tmp_path / "go").touch).start()
+    assert READERS[reader](folder / "part.0.parquet", earlier)
+    job.result(PATIENCE)

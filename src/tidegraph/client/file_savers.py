@@ -339,8 +339,12 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it may empty the store, and it writes whatever is in memory."""
     given = _bind(original, *args, **kwargs).arguments
     data, store = next(iter(given.values())), _expanded(given["store"])
-    if store is None or isinstance(store, dict):  # in memory
-        return original(*args, **kwargs)
+    watching = zarr_appends.watching(
+        partial(retrying.note_saver, partial(_same_call, original, args, kwargs))
+    )
+    if store is None or isinstance(store, dict):  # in memory, so it needs no turn
+        with contextlib.nullcontext() if older_zarr.is_installed() else watching:
+            return original(*args, **kwargs)
     is_lazy = is_dask_collection(data) or _has_lazy_nodes(data)
     scheduler = (given.get("chunkmanager_store_kwargs") or {}).get("scheduler")
     if is_lazy and is_scheduler(scheduler):
@@ -386,8 +390,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         is_refilled=is_refilled,
         remote=Remote(store, kwargs.get("storage_options")),
     )
-    again = partial(_same_call, original, args, kwargs)
-    with turn as held, zarr_appends.watching(partial(retrying.note_saver, again)):
+    with turn as held, watching:
         has_summary = not {top, f"{top}/zarr.json"}.isdisjoint(trees)
         _saving_zarr.set(_ZarrSave(top, has_summary, None if is_whole else held))
         result = original(*args, **kwargs)
