@@ -329,3 +329,16 @@ def test_a_bag_is_cut_as_in_a_serial_run_or_its_ends_are_refused(client, make, s
         for bag in ours, ours.map(abs).persist():
             with pytest.raises(GraphError, match=r"than in a serial run.*npartitions=\d"):
                 use(bag)
+
+
+@pytest.mark.parametrize("make", [table, with_text])
+def test_a_task_sorts_a_persisted_frame_as_the_script_would(client, make):
+    def ends(frame):
+        return frame.set_index("t").divisions
+
+    def kept():
+        frame = dd.from_pandas(make(), 4).assign(u=1).persist()
+        return frame[frame.k > 2]
+
+    serial = serially(lambda: ends(kept()))
+    assert client.submit(ends, kept()).result() == serial

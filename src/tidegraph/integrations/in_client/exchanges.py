@@ -96,13 +96,6 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
     return shuffle_layer(shuffle) if is_ours else original(shuffle)
 
 
-def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
-    from tidegraph.integrations.dask.frames.serial_names import as_named_serially
-
-    with unjudged(), previews.previewing("choose divisions"):
-        return original(frame, as_named_serially(column), *others, **named)
-
-
 def _from_dask_array(
     original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
 ) -> Any:
@@ -173,10 +166,7 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.base": {"optimize": _optimize},
     "dask.dataframe.dask_expr._collection": {"from_graph": _from_graph},
     "dask.dataframe.io.io": {"from_dask_array": _from_dask_array},
-    "dask.dataframe.dask_expr._shuffle": {
-        "TaskShuffle._layer": _shuffle_layer,
-        "_calculate_divisions": _calculate_divisions,
-    },
+    "dask.dataframe.dask_expr._shuffle": {"TaskShuffle._layer": _shuffle_layer},
     "dask.bag.core": {
         "Bag.to_dataframe": _to_dataframe,
         "groupby_tasks": _group_by_tasks,
