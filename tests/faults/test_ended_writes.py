@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -130,11 +131,14 @@ def test_after_a_second_ctrl_c_its_turn_lasts_until_they_have(front, bucket, cli
         interrupt()
         threading.Event().wait(0.3)
         interrupt()
+        has_raised.wait(PATIENCE)
 
     days(0, STEPS, 1).to_zarr(url := f"{bucket.url}/z", encoding=ONE_EACH, **bucket.options)
-    rule = Holding(front, twice)
+    has_raised, rule = threading.Event(), Holding(front, twice)
     with pytest.raises(KeyboardInterrupt):
         days(0, STEPS, 666).to_zarr(url, mode="r+", **bucket.options)
+    assert not rule.going.is_set()
+    has_raised.set()
     with holding(trees=[url]):
         assert rule.has_all_ended()
 

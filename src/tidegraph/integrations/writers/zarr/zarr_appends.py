@@ -64,7 +64,8 @@ def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
     try:
         yield
     except BaseException as error:
-        errands.settle()
+        if not errands.settle():  # its record stays, since nothing can be undone for certain
+            raise
         # Regions may have been written in the stretch that a repeat covers.
         if append.record is not None and not append.repeats and _undo(append, append.record):
             error.add_note(f"The append along {append.record.dimension!r} has been undone.")
