@@ -233,9 +233,13 @@ def added_to(place, options, dies):
             zarr.Array.__setitem__ = lambda *args: (original(*args), os._exit(1))
         return values + 1
 
-    z = zarr.create_array(place, shape=2, dtype="f8", config={"write_empty_chunks": True}, **options)
+    z = zarr.create_array(
+        place, shape=2, dtype="f8", config={"write_empty_chunks": True}, **options
+    )
     z[:] = 0
-    return da.store(da.from_delayed(dask.delayed(add)(), (2,), float), z, lock=False, compute=False), z
+    return da.store(
+        da.from_delayed(dask.delayed(add)(), (2,), float), z, lock=False, compute=False
+    ), z
 
 
 @pytest.mark.parametrize(

@@ -5,8 +5,9 @@
 
 Each round has a new store, on disk or on a slow mock of S3. Every user appends to it, mends steps
 of their own, or saves its fixed fields again, from memory or lazily. Then one who has read it
-before reads it, and so does a process with no client. It exits 1 if a confirmed write is not whole. Ctrl-C reaches only a main
-thread, so the users are processes of their own, and not workloads of ``tests.outside``.
+before reads it, and so does a process with no client. It exits 1 if a confirmed write is not
+whole. Ctrl-C reaches only a main thread, so the users are processes of their own, and not
+workloads of ``tests.outside``.
 """
 
 import argparse

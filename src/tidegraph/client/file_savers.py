@@ -477,7 +477,9 @@ def _reading_into(original: Any, own: Any, *args: Any, **kwargs: Any) -> Any:
     return _reading(partial(original, own), *args, **kwargs)
 
 
-def _computing_here(original: Any, submit: Any, workers: Any, dsk: Any, *args: Any, **kwargs: Any) -> Any:
+def _computing_here(
+    original: Any, submit: Any, workers: Any, dsk: Any, *args: Any, **kwargs: Any
+) -> Any:
     """A graph of one of Dask's local schedulers waits as one of the cluster's does."""
     reads.await_earlier_writers(dsk, None, opaque=(Connection,))
     return original(submit, workers, dsk, *args, **kwargs)
@@ -634,7 +636,10 @@ _hooks: Final = Hooks(
             "read_sql_query": _reading_table,
         },
         "pandas": {
-            **{f"read_{kind}": _reading for kind in (*_TABULAR, "excel", "feather", "pickle", "xml")},
+            **{
+                f"read_{kind}": _reading
+                for kind in (*_TABULAR, "excel", "feather", "pickle", "xml")
+            },
             **dict.fromkeys(("read_sql", "read_sql_table", "read_sql_query"), _reading_table),
         },
         "numpy": {

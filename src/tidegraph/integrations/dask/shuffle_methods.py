@@ -76,7 +76,10 @@ hooks: Final = Hooks(
         "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
         "dask.dataframe.dask_expr._collection": {"FrameBase.shuffle": _shuffle_frame},
         "dask.dataframe.dask_expr._merge": {"Merge._lower": _lower_merge},
-        "dask.dataframe.dask_expr._shuffle": {"Shuffle._lower": _lower_shuffle, "_calculate_divisions": _calculate_divisions,},
+        "dask.dataframe.dask_expr._shuffle": {
+            "Shuffle._lower": _lower_shuffle,
+            "_calculate_divisions": _calculate_divisions,
+        },
         "dask.bag.core": {"Bag.groupby": _group_bag, "groupby_disk": _group_on_disk},
     }
 )

@@ -130,7 +130,14 @@ SAFEGUARDS: Final = (
         "computing",
         wrapped=_each("dask.", "optimize_blockwise fuse_roots fuse_linear_task_spec get_async"),
     ),
-    Safeguard("using Dask's dataframes", ("dask",), _CLIENT, _FRAMES, "shuffles", ("dask.BlockwiseIO._simplify_up",)),
+    Safeguard(
+        "using Dask's dataframes",
+        ("dask",),
+        _CLIENT,
+        _FRAMES,
+        "shuffles",
+        ("dask.BlockwiseIO._simplify_up",),
+    ),
     Safeguard("sorting a dataframe", ("dask",), _CLIENT, _SORTS, "draws"),
     Safeguard(
         "repartitioning by size",

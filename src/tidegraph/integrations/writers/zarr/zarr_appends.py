@@ -276,7 +276,10 @@ def _drop_cells(array: Any, stretch: Stretch) -> None:
     along = [range(-(-size // width)) for size, width in zip(array.shape, widths, strict=True)]
     along[stretch.axis] = along[stretch.axis][-(-stretch.start // widths[stretch.axis]) :]
     keys = map(array.metadata.encode_chunk_key, itertools.product(*along))
-    places, limit = [(array.store_path / key,) for key in keys], zarr.config.get("async.concurrency")
+    places, limit = (
+        [(array.store_path / key,) for key in keys],
+        zarr.config.get("async.concurrency"),
+    )
     sync(concurrent_map(places, lambda place: place.delete(), limit))
 
 
