@@ -6,7 +6,7 @@
 
 **Cause.** Not J415, which is two computations. `shared_marks` misses copies in blockwise layers, bags and projected loads.
 
-**Fix.** While a client is open, Dask's optimisers are told to keep each marked layer and task, so it has one key for all its readers. A marked `from_map` loads all its columns. To refuse a graph with two copies is not possible, since one marked function may rightly be two steps.
+**Fix.** While a client is open, Dask's optimisers are told to keep each marked layer and task, so it has one key for all its readers. Where Dask gives `delayed` a renamed copy of a collection's graph, a marked task's copy is an alias of it. A marked `from_map` loads all its columns. To refuse a graph with two copies is not possible, since one marked function may rightly be two steps.
 
 Not covered: graphs that were optimised before a client was open, beyond what `shared_marks` recognises.
 

@@ -28,7 +28,7 @@ from tidegraph.integrations.writers.remote.conditions import Sender
 from tidegraph.integrations.writers.remote.s3_objects import S3Object
 from tidegraph.integrations.writers.zarr import append_records, zarr_appends
 from tidegraph.protocol.turns import Caution
-from tidegraph.writes import claims
+from tidegraph.writes import addresses, claims
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -139,7 +139,7 @@ def test_after_a_second_ctrl_c_its_turn_lasts_until_they_have(front, bucket, cli
         days(0, STEPS, 666).to_zarr(url, mode="r+", **bucket.options)
     assert not rule.going.is_set()
     has_raised.set()
-    with holding(trees=[url]):
+    with holding(trees=[addresses.of(url)]):
         assert rule.has_all_ended()
 
 

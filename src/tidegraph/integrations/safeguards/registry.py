@@ -128,7 +128,10 @@ SAFEGUARDS: Final = (
         _CLIENT,
         _each("dask:", "compute persist"),
         "computing",
-        wrapped=_each("dask.", "optimize_blockwise fuse_roots fuse_linear_task_spec get_async"),
+        wrapped=(
+            *_each("dask.", "optimize_blockwise fuse_roots fuse_linear_task_spec get_async"),
+            *_each("dask.ProhibitReuse.", "__dask_graph__ _layer"),
+        ),
     ),
     Safeguard(
         "using Dask's dataframes",
