@@ -31,8 +31,11 @@ def _fuse_roots(original: Any, graph: Any, keys: Any) -> Any:
 
 
 def _fuse_chains(original: Any, dsk: Any, keys: Any) -> Any:
-    if not (marked := once.in_use() and set(_marked(dsk)).difference(keys)):
+    if not once.in_use():
         return original(dsk, keys)
+    from tidegraph.integrations.dask.shared_marks import keeps_keys  # which imports more of Dask
+
+    marked = {key for key in _marked(dsk) if not keeps_keys(dsk[key])}.difference(keys)
     draw_out(dsk := dict(dsk), marked)
     return original(dsk, [*keys, *marked])
 

@@ -3,7 +3,7 @@
 xarray and rioxarray pickle a file as its path. A serial run goes on reading through its handle. So
 one that has been moved is sent by its new name, and one that has none is copied to where it was.
 A file that a task has opened is held open here too, as it would be serially. What is sent says
-which file it means: see ``in_executor.replaced_files``.
+which file it means: see ``replaced_files``.
 """
 
 import contextlib
@@ -20,7 +20,7 @@ from typing import Any, Final
 
 from tidegraph import kernel
 from tidegraph.filesystem import access
-from tidegraph.integrations.in_executor import replaced_files
+from tidegraph.integrations import replaced_files
 from tidegraph.values import process_ids
 from tidegraph.writes import claims, skeletons, staging
 
