@@ -10,6 +10,6 @@
 
 What the client sends also names the inode of its open file, and of that file's folder. A task that finds the same folder and another file raises. That covers `scatter`, and a file that is replaced while the graph runs. To compare the size and time, or the inode alone, would refuse copies on other machines, and mounts that number files anew.
 
-**Cost.** Up to 128 descriptors in the client. A task that opens a file opens its folder too.
+**Cost.** Up to 128 descriptors in the client. A task that opens a file looks at it and its folder too. `job.retry()` raises if such an input has been replaced.
 
 **Test.** `tests/bugs/found_in_0_4/clients/files_opened_in_parallel_are_read_as_replaced.py`.

@@ -253,7 +253,7 @@ def test_a_store_is_not_repeated_from_its_own_output(bucket, client, tmp_path, w
     assert z[:].tolist() == [1, 1]
     write, z = added_to(f"{place}/lost", options, dies=True)
     try:
-        write.compute(side_effects=False)
+        write.compute(**{"side_effects": False} if where == "s3" else {})
     except TaskError as error:
         assert "would apply it twice" in str(error)
     expect(z[:].tolist() == [1, 1], f"it holds {z[:]}")

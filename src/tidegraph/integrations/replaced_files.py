@@ -4,6 +4,7 @@ xarray would decode the new file's numbers by the old one's scale, offset and la
 number files differently, so a file's number is compared only where its folder's is the same.
 """
 
+import contextlib
 import os
 import re
 from typing import Any, Final
@@ -22,24 +23,25 @@ def naming(path: str, state: tuple[Any, ...]) -> tuple[Any, ...]:
 
 
 def _numbers_of(path: str) -> tuple[int, int]:
-    """Its folder's and its own. To open that folder makes NFS ask whether it has changed."""
-    folder = os.open(os.path.dirname(path) or os.curdir, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        return os.fstat(folder).st_ino, os.stat(path).st_ino
-    finally:
-        os.close(folder)
+    return os.stat(os.path.dirname(path) or os.curdir).st_ino, os.stat(path).st_ino
+
+
+def _is_other(manager: Any) -> bool:
+    if meant := _NAMED.search(str(manager._manager_id)):
+        with contextlib.suppress(OSError):  # such as a part of a file, as GDAL names it
+            folder, file = _numbers_of(os.fsdecode(manager._args[0]))
+            return folder == int(meant[1]) and file != int(meant[2])
+    return False
 
 
 def _acquire(original: Any, manager: Any, *args: Any, **named: Any) -> Any:
-    if manager._key not in manager._cache and (meant := _NAMED.search(str(manager._manager_id))):
-        try:
-            folder, file = _numbers_of(path := os.fsdecode(manager._args[0]))
-        except OSError:  # the library will say what is wrong
-            pass
-        else:
-            if folder == int(meant[1]) and file != int(meant[2]):
-                raise GraphError(f"{path} was replaced after it was opened: open it again")
-    return original(manager, *args, **named)
+    """It looks once the file is open, since only that makes NFS ask what the name leads to."""
+    file, was_open = found = original(manager, *args, **named)
+    if not was_open and _is_other(manager):
+        manager._cache.pop(manager._key, None)
+        file.close()
+        raise GraphError(f"{manager._args[0]} was replaced after it was opened: open it again")
+    return found
 
 
 hooks: Final = Hooks(
