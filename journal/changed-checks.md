@@ -2179,6 +2179,7 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | --- | --- |
 | `test_consolidating_a_store_waits_for_another_call_that_is` has a second case | A save to the top group now waits before it writes anything, since its attributes are in that file. The old demand is kept for a subgroup, and the top group must have written nothing |
 | In `test_ended_writes.py`, Ctrl-C is sent again until Python has raised it, and the held requests are let go a second after that | The staging was wrong. Once, under load, the signal did not wake Zarr's untimed wait, so the write ran to its end and was then undone: nothing outlived the call. Every assertion is unchanged |
+| `test_after_a_second_ctrl_c_its_turn_lasts_until_they_have` claims the store's real address, and demands that the call has raised while its requests are still held | Stricter, by an independent reading. Its claim had met no turn, and the call had in fact waited |
 | `test_blind_steps.py` compares every allowed program to the last bit, with its groups in order | It allowed rounding and any order after a sort. Fourteen lines that needed that have gone. Their steps are now in `REFUSED`, and most have an exact form in `ALLOWED` |
 | In `test_unknown_ends.py`, five groupings that must give the serial answer have `sort=True`, and `test_every_row_can_be_written` joins its partitions first | Without that they must now raise after a sort, which `test_a_doubt_shows_in_no_file_sum_or_order_of_groups` demands of sorts as it did of cuts |
 
