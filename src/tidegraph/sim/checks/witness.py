@@ -450,9 +450,9 @@ class Witness:
                 check(is_spared, "a stray run that may have effects is killed:", order)
                 return
             replacing = map(self._replacing.get, self._scheduler.ledgers[worker].tickets)
-            if order.manner == control.Manner.STOP and not order.assignments:
-                if order.graph in replacing:
-                    return  # so that later graphs wait for runs that were replaced
+            is_query = order.manner == control.Manner.STOP and not order.assignments
+            if is_query and order.graph in replacing:
+                return  # so that later graphs wait for runs that were replaced
             is_silent = (
                 self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
             )
