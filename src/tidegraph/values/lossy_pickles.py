@@ -28,10 +28,8 @@ def _view(view: memoryview) -> Any:
     try:
         cast(data, view.format, view.shape)
     except (TypeError, ValueError):
-        raise TypeError(
-            f"a memoryview of format {view.format!r} and shape {view.shape} cannot be copied: "
-            "use an array"
-        ) from None
+        array = importlib.import_module("numpy").array(view, order="C")  # it knows more formats
+        return view_of, (array, view.readonly)
     return cast, (data, view.format, view.shape)
 
 
@@ -40,14 +38,23 @@ def cast(data: bytes | bytearray, format: Any, shape: Any) -> Any:
     return view.cast(format) if len(shape) == 1 else view.cast(format, shape)
 
 
+def view_of(array: Any, is_read_only: bool) -> Any:
+    return memoryview(array).toreadonly() if is_read_only else memoryview(array)
+
+
 def _geometry(geometry: Any) -> Any:
     """GEOS snaps each overlay to the grid of its operands, for which WKB has no room."""
     grid = float(sys.modules["shapely"].get_precision(geometry))
-    return (on_grid, (grid, *geometry.__reduce__())) if grid else NotImplemented
+    is_lost = grid and not geometry.is_empty  # GEOS would make an empty polygon a ring
+    return (on_grid, (grid, *geometry.__reduce__())) if is_lost else NotImplemented
 
 
 def on_grid(grid: float, make: Any, arguments: tuple[Any, ...]) -> Any:
-    return sys.modules["shapely"].set_precision(make(*arguments), grid, mode="pointwise")
+    bare = make(*arguments)
+    made = sys.modules["shapely"].set_precision(bare, grid, mode="pointwise")
+    if made.wkb != bare.wkb:
+        raise ValueError(f"a {bare.geom_type} cannot be put on its precision grid as it was")
+    return made
 
 
 def _geometries(array: Any) -> Any:
