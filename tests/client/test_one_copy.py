@@ -201,6 +201,18 @@ def test_the_script_may_seed_such_an_objects_generator_again(lone, load):
     run_script(lone, script)
 
 
+@open_bug("K632: nothing shows that the task cannot reach the module's own table")
+def test_a_table_that_only_the_script_uses_does_not_bring_its_module(lone, load):
+    pathlib.Path("h.py").write_text("T = [1]")
+    script = """
+        from h import T
+        is_loaded = client.submit(lambda: T and "h" in sys.modules).result()
+        open("loaded", "w").write(str(is_loaded))
+    """
+    run_script(lone, script)
+    expect(pathlib.Path("loaded").read_text() == "False", "the executor loaded the module")
+
+
 def test_a_module_that_is_refused_still_lends_its_table(lone, load):
     pathlib.Path("h.py").write_text("import mimetypes\nmimetypes.add_type('a/b', '.c')\nT = [1]")
     run_script(lone, "from h import T\nassert client.submit(lambda: T[0]).result() == 1")

@@ -22,6 +22,8 @@ from tidegraph.values import (
     definitions,
     lineage,
     own_definitions,
+    stray_modules,
+    own_class_ids,
     sentinels,
     unsent,
 )
@@ -85,7 +87,7 @@ class Copying(codec.ValuePickler):
         return None
 
     def _tracker(self, obj: Any, name: str) -> str:
-        return own_definitions.owners_tracker(self._notes.publication, obj.__module__, name)
+        return own_class_ids.owners_tracker(self._notes.publication, obj.__module__, name)
 
     def _class(self, kind: type) -> Any:
         trackers, name = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS, kind.__qualname__
@@ -119,12 +121,12 @@ class Copying(codec.ValuePickler):
         named = {k: x for k, x in vars(module).items() if not k.startswith("__")}
         sent = _sendable({k: x for k, x in named.items() if k in self._notes.names})
         sent["__getattr__"] = functools.partial(_unsent, module.__name__, sorted(named))
-        return own_definitions.reduce_module(module, sent)
+        return stray_modules.reduce_module(module, sent)
 
 
 def _shared_or(module: str, name: str, make: Any, *arguments: Any) -> Any:
-    place = module, own_definitions.file_of(module), name
-    return own_definitions.shared_or, (*place, Call(make, *arguments))
+    place = module, own_class_ids.file_of(module), name
+    return own_class_ids.shared_or, (*place, Call(make, *arguments))
 
 
 def _is_own(name: object) -> bool:

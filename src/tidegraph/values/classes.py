@@ -25,6 +25,7 @@ from tidegraph.values import (
     lineage,
     makers,
     own_definitions,
+    own_class_ids,
     sentinels,
     subclass_lists,
 )
@@ -303,7 +304,7 @@ def tracker_of_own(kind: type, path_to: Callable[[type], list[str]]) -> str:
     trackers = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
     if kind not in _defined:  # or else it has been sent under its id
         _defined.add(kind)
-        trackers[kind] = own_definitions.new_tracker(kind, path_to(kind))
+        trackers[kind] = own_class_ids.new_tracker(kind, path_to(kind))
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[trackers[kind]] = kind
     return str(cloudpickle._get_or_create_tracker_id(kind))
 
@@ -347,7 +348,7 @@ def _find_or_make(
         return held
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
-    if isinstance(found := earlier_runs.find(tracker) or own_definitions.namesake(tracker), type):
+    if isinstance(found := earlier_runs.find(tracker) or own_class_ids.namesake(tracker), type):
         _defined.add(found)
         return found
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)

@@ -50,6 +50,7 @@ from tidegraph.values import (
     nans,
     origins,
     own_definitions,
+    stray_modules,
     randomness,
     scripts,
     sentinels,
@@ -148,9 +149,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return place.__reduce__()
         if not self.redefines_classes and own_definitions.is_marker(obj):
             return own_definitions.reduce_marker(obj)
-        if issubclass(type(obj), types.ModuleType) and own_definitions.is_stray(obj):
+        if issubclass(type(obj), types.ModuleType) and stray_modules.is_stray(obj):
             self._strays[id(vars(obj))] = obj
-            return own_definitions.reduce_stray(obj)
+            return stray_modules.reduce_stray(obj)
         if type(obj) is object:
             self._globals = self._globals or sentinels.Globals()
             return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)

@@ -3,16 +3,13 @@
 A call refers to the functions and classes that its image holds, whatever their names, and to what a
 script's function has from a module. A value outlives its image, so it has such a definition by
 value. But a function gets the globals of its module where it arrives, and a class is known again by
-its id. Saved jobs and results name the functions here.
+its id: see ``own_class_ids``. Saved jobs and results name the functions here.
 """
 
-import builtins
 import contextlib
 import functools
 import gc
 import importlib
-import itertools
-import json
 import sys
 import types
 from collections.abc import Callable, Iterable
@@ -24,10 +21,8 @@ import cloudpickle
 from tidegraph.errors import GraphError
 from tidegraph.values import authors, compiled, digests, randomness, roll_calls, streams, unsent
 
-_OWN, _OWNERS = "own:", "owner's:"  # begin a class's id
 _MOST_SEARCHED: Final = 1000  # items of a function's own containers
 _ACTIVE: Final = frozenset({"__init__", "__call__", "__setitem__", "__enter__", "__next__"})
-_serial: Final = itertools.count()
 
 
 class Place(NamedTuple):
@@ -73,12 +68,12 @@ place_in_image: Final = ContextVar[Finder | None]("place", default=None)
 """Set by a client while it pickles calls, which must then run with that very image."""
 
 
-def _module(name: str) -> Any:
+def imported(name: str) -> Any:
     return sys.modules.get(name) or importlib.import_module(name)
 
 
 def held(part: str, index: int, label: str = "class", is_input: bool = False) -> Any:
-    _module(name := part.partition("/")[0])
+    imported(name := part.partition("/")[0])
     found = roll_calls.in_image(part, index) if running else in_client(part, index, label)
     if found is None:
         raise GraphError(f"{name} no longer has the {label}, or is still being loaded")
@@ -118,7 +113,8 @@ def place_of(obj: Any) -> Place | None:
     if (kind := type(obj)) is types.FunctionType:
         if obj.__globals__ is authors.script_globals():
             return find(obj, for_its_identity=True)
-        return find(obj) if authors.are_analysts(obj.__globals__) and not _carried(obj) else None
+        place = find(obj) if authors.are_analysts(obj.__globals__) else None
+        return None if place and _carried(obj) else place
     if issubclass(kind, type):
         return find(obj) if _is_of_a_module(obj) else None
     if kind is functools.partial:
@@ -158,7 +154,7 @@ def reduce_marker(marker: Any) -> Any:
 
 
 def _global(module: str, name: str) -> Any:
-    return getattr(_module(module), name)
+    return getattr(imported(module), name)
 
 
 def _carried(function: Any) -> dict[str, Any]:
@@ -225,93 +221,5 @@ def attach(function: Any, module: Any, reduced: tuple[Any, ...]) -> tuple[Any, .
 
 
 def _attached(module: Any, is_apart: bool, make: Any, code: types.CodeType, *rest: Any) -> Any:
-    named = vars(_module(module) if type(module) is str else module)
+    named = vars(imported(module) if type(module) is str else module)
     return make(code, named.copy() if is_apart else named, *rest)
-
-
-def new_tracker(kind: type, path: list[str]) -> str:
-    """An id for a class. The ``path`` is a module, a global, and perhaps a key or an attribute."""
-    return _OWN + json.dumps([roll_calls.SCRIPT, next(_serial), kind.__name__, *path])
-
-
-def namesake(tracker: str) -> type | None:
-    """What is now where a class of an earlier run of the script was, as for one with a name."""
-    if tracker.startswith(_OWNERS):
-        _, module, file, name = json.loads(tracker.removeprefix(_OWNERS))
-        if not file or file != file_of(module):
-            return None
-        found = namesake(name) if name.startswith(_OWN) else _at(module, name.split("."))
-        return found if issubclass(type(found), type) else None
-    if not tracker.startswith(_OWN):
-        return None
-    script, _, name, *path = json.loads(tracker.removeprefix(_OWN))
-    present = roll_calls.of_script if running else roll_calls.SCRIPT.encode()
-    if not path or present.startswith(script.encode()):
-        return None
-    found = _at(path[0], path[1:])
-    return found if issubclass(type(found), type) and found.__name__ == name else None
-
-
-def _at(module: str, path: list[str]) -> Any:
-    try:
-        found = _module(module)
-    except ImportError:
-        return None
-    for step in path:
-        found = entries_of(found).get(step)
-    return found
-
-
-def file_of(module: str) -> str:
-    """As the script has it, if it has imported it."""
-    if running:
-        return running.file_of(module)
-    return str(getattr(sys.modules[module], "__file__", "") or "") if is_own(module) else ""
-
-
-def owners_tracker(publication: str, module: str, name: str) -> str:
-    """An id for a dataset's copy of a class. A reader with that very file keeps his own."""
-    return _OWNERS + json.dumps([publication, module, file_of(module), name])
-
-
-def shared_or(module: str, file: str, name: str, copy: Any) -> Any:
-    """Likewise for a sentinel or a marker."""
-    found = _at(module, name.split(".")) if file and file == file_of(module) else None
-    return copy if found is None else found
-
-
-def entries_of(holder: Any) -> Any:
-    if issubclass(type(holder), type | types.ModuleType):
-        return vars(holder)
-    return holder if type(holder) is dict else {}
-
-
-def is_stray(module: Any) -> bool:
-    """Whether it is the analyst's, and its name would not find it, as one loaded from a path."""
-    named = types.ModuleType.__getattribute__(module, "__dict__")
-    name = named.get("__name__")
-    kind: Any = type(module)
-    has_pickle = kind.__reduce__ is not object.__reduce__
-    if name in authors.SCRIPT or sys.modules.get(name) is module or has_pickle:
-        return False
-    as_ever = running is not None and name not in sys.modules  # or a result would change its bytes
-    return not as_ever and authors.are_analysts(named)
-
-
-def reduce_stray(module: Any) -> tuple[Any, ...]:
-    named = types.ModuleType.__getattribute__(module, "__dict__")
-    return reduce_module(module, {k: x for k, x in named.copy().items() if k != "__builtins__"})
-
-
-def reduce_module(module: Any, state: dict[str, Any]) -> tuple[Any, ...]:
-    return _new_module, (type(module), module.__name__), state, None, None, _fill_module
-
-
-def _new_module(kind: Any, name: str) -> Any:
-    module = types.ModuleType.__new__(kind)
-    vars(module).update(__name__=name, __builtins__=vars(builtins))
-    return module
-
-
-def _fill_module(module: Any, state: dict[str, Any]) -> None:
-    vars(module).update(state)

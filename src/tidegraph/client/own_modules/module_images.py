@@ -42,6 +42,7 @@ from tidegraph.values import (
     lent_orders,
     nans,
     own_definitions,
+    own_class_ids,
     roll_calls,
     scripts,
     streams,
@@ -366,7 +367,7 @@ class _Images:
         home = self._modules.get(str(kind.__module__))
         for name, holder in home.globals.items() if home else ():
             if not issubclass(type(holder), types.ModuleType):
-                for key, x in list(own_definitions.entries_of(holder).items()):
+                for key, x in list(own_class_ids.entries_of(holder).items()):
                     if x is kind and type(key) is str:
                         return [kind.__module__, name, key]
         return []
