@@ -2,7 +2,7 @@
 
 **Found by** an independent tester.
 
-**How it showed.** Each round set `TOTALS[:] = 0`, and one task added to it. The second round went on from the first. 0.4.0 was right. N630 was its like: a sampler that the script seeded again was refused.
+**How it showed.** Each round set `TOTALS[:] = 0`, and one task added to it. The second round went on from the first. 0.4.0 was right. V630 was its like: a sampler that the script seeded again was refused.
 
 **Cause.** The fix for V401 made such a global the image's, where each graph had got a copy. A reset to what the script's own still holds is no change to the image.
 

@@ -213,6 +213,76 @@ def test_a_table_that_only_the_script_uses_does_not_bring_its_module(lone, load)
     expect(pathlib.Path("loaded").read_text() == "False", "the executor loaded the module")
 
 
+def test_each_row_of_a_generator_has_such_a_table_as_it_then_is(lone, load):
+    pathlib.Path("h.py").write_text("T = [0]")
+    script = """
+        from h import T
+
+        def cases():
+            for T[0] in (1, 2):
+                yield lambda: T[0]
+
+        assert client.gather(client.map(lambda case: case(), cases())) == [1, 2]
+    """
+    run_script(lone, script)
+
+
+def test_objects_that_share_their_attributes_still_do(run, load):
+    helper = load("""
+        import json
+        class Options:
+            def __setstate__(self, shared): self.__dict__ = shared
+        def pair():
+            first, second = Options(), Options()
+            first.__dict__ = second.__dict__ = json.loads('{"name": 1}')
+            return first, second
+    """)
+    first, second = run(helper.pair)
+    assert vars(first) is vars(second)
+
+
+def test_a_search_of_a_package_passes_over_its_refused_module(lone, load):
+    pathlib.Path("lab").mkdir()
+    pathlib.Path("lab/__init__.py").touch()
+    pathlib.Path("lab/kinds.py").write_text("import mimetypes\nmimetypes.add_type('a/b', '.c')")
+    search = "lambda: any(hasattr(x, 'VERSION') for x in list(vars(lab).values()))"
+    run_script(lone, f"import lab.kinds\nassert not client.submit({search}).result()")
+
+
+@open_bug("V556: what a task's class statement did to a module goes with that copy of it")
+def test_a_class_that_a_task_defines_stays_in_its_bases_register(lone, load):
+    helper = load("""
+        NAMES = []
+        class Base:
+            def __init_subclass__(cls): NAMES.append(cls.__name__)
+        def define():
+            class Made(Base): pass
+    """)
+    with Client(lone) as client:
+        client.submit(helper.define).result()
+        helper.CHANGE = 1
+        expect(client.submit(lambda: helper.NAMES).result() == ["Made"], "it was not there")
+
+
+@open_bug("V557: a view is made again over its base's memory, and not over that array")
+def test_a_modules_view_has_its_base(run, load):
+    helper = load(
+        "import numpy\nBASE = numpy.arange(9)\nVIEW = BASE[2:]\ndef get(): return VIEW.base is BASE"
+    )
+    expect(run(helper.get), "its base was another object")
+
+
+@open_bug("N558: only an image knows how to copy one of wrapt's functions")
+def test_a_function_of_wrapts_can_be_submitted_itself(lone, load):
+    pytest.importorskip("wrapt")
+    helper = load("import wrapt\n@wrapt.decorator\ndef same(f, _, a, k): return f()\n@same\ndef one(): return 1")
+    with Client(lone) as client:
+        try:
+            assert client.submit(helper.one).result() == 1
+        except GraphError as error:
+            expect(False, str(error))
+
+
 def test_a_module_that_is_refused_still_lends_its_table(lone, load):
     pathlib.Path("h.py").write_text("import mimetypes\nmimetypes.add_type('a/b', '.c')\nT = [1]")
     run_script(lone, "from h import T\nassert client.submit(lambda: T[0]).result() == 1")

@@ -482,6 +482,8 @@ scripts.code_for_tasks = _images.code_for_tasks
 own_definitions.is_own = imports.is_imaged
 
 _taken: Final = ContextVar[list[_Taken] | None]("taken", default=None)  # one at most
+may_change: Final = ContextVar("may_change", default=False)
+"""Whether the analyst's code runs in the course of this submission, as a generator of rows does."""
 
 
 def with_one_image(submit: Callable[_P, _R]) -> Callable[_P, _R]:
@@ -490,9 +492,11 @@ def with_one_image(submit: Callable[_P, _R]) -> Callable[_P, _R]:
     @functools.wraps(submit)
     def submitting(*arguments: _P.args, **keywords: _P.kwargs) -> _R:
         taken, place = _taken.set([]), own_definitions.place_in_image.set(_place_in_image)
+        changing = may_change.set(False)
         try:
             return submit(*arguments, **keywords)
         finally:
+            may_change.reset(changing)
             own_definitions.place_in_image.reset(place)
             _taken.reset(taken)
 
@@ -515,6 +519,8 @@ def _place_in_image(obj: Any, *, for_its_identity: bool = False) -> Place | None
     generators = set[int]().union(*(x.generators for x in taken.parts if not callable(obj)))
     if generators and not generators.isdisjoint(digests.ids_within(obj, _MOST_SEARCHED)):
         return None  # a call's pickle tells whether the script has seeded it again
+    if may_change.get() and not callable(obj) and _images.capture() is not taken.image:
+        return None  # so that each row has it as it is now
     return Place(part, index, taken.label(obj), for_its_identity)
 
 
