@@ -21,6 +21,7 @@ from tests.faults.rig import PATIENCE, Rig
 from tidegraph import Client, GraphError
 from tidegraph.client.own_modules import module_images
 from tidegraph.net.auth.users import add_user
+from tidegraph.values import own_class_ids
 
 LAZY = """
 import threading, numpy, tidegraph
@@ -305,11 +306,14 @@ CLASSES = {
 
 
 @pytest.mark.parametrize("kind", CLASSES)
-def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind):
+@pytest.mark.parametrize("is_bag_first", [False, True])
+def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind, is_bag_first):
     same = "def is_same(x): return x == make() and type(x) is type(make())"
     helper = load(f"import collections, dataclasses, enum\n{CLASSES[kind]}\n{same}")
     with Client(lone) as client:
-        assert dask.bag.from_sequence([helper.make()]).persist().map(helper.is_same).all().compute()
+        if is_bag_first:
+            bag = dask.bag.from_sequence([helper.make()]).persist()
+            assert bag.map(helper.is_same).all().compute()
         assert client.submit(helper.is_same, made := helper.make()).result()
         assert client.submit(helper.is_same, client.scatter([made])[0]).result()
         assert helper.is_same(client.submit(helper.make).result())
@@ -638,6 +642,15 @@ assert bag.compute() == [utils.Reading(10), utils.Reading(20)]
 assert bag.map(lambda x: isinstance(x, utils.Reading) and x.kelvin()).compute() == [283, 293]
 """
     run_as("bob", script)
+
+
+def test_another_file_with_that_path_is_not_taken_for_it(load):
+    owners = load("class Reading: pass")
+    tracker = own_class_ids.owners_tracker("", "helper", "Reading")
+    assert own_class_ids.namesake(tracker) is owners.Reading
+    del sys.modules["helper"]
+    assert load("class Reading: kelvin = 1").__file__ == owners.__file__
+    assert own_class_ids.namesake(tracker) is None
 
 
 @pytest.mark.slow

@@ -3,11 +3,15 @@
 That is a later run of the script, or a dataset's reader. Saved results hold these ids.
 """
 
+import functools
 import itertools
 import json
 import sys
 import types
+from pathlib import Path
 from typing import Any, Final
+
+from xxhash import xxh3_64_hexdigest
 
 from tidegraph.values import own_definitions, roll_calls
 
@@ -49,11 +53,19 @@ def _at(module: str, path: list[str]) -> Any:
 
 
 def file_of(module: str) -> str:
-    """As the script has it, if it has imported it."""
+    """Its path and a digest, since homes in containers have one path. If the script has it."""
     if own_definitions.running:
         return own_definitions.running.file_of(module)
     file = own_definitions.is_own(module) and getattr(sys.modules[module], "__file__", "")
-    return str(file or "")
+    return _described(str(file), id(sys.modules[module].__spec__)) if file else ""
+
+
+@functools.cache
+def _described(file: str, _import: int) -> str:
+    try:
+        return f"{file} {xxh3_64_hexdigest(Path(file).read_bytes())}"
+    except OSError:
+        return ""
 
 
 def owners_tracker(publication: str, module: str, name: str) -> str:

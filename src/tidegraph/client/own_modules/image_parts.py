@@ -119,9 +119,9 @@ class Part:
 
     @functools.cached_property
     def inner_names(self) -> set[str]:
-        """What the lambdas and inner functions of its functions use."""
+        """What its lambdas and inner functions use."""
         outer = (x.__code__ for x in self.definitions if type(x) is types.FunctionType)
-        inner = (x for code in outer for x in unsent.codes_in(code)[1:])
+        inner = (x for code in outer for x in unsent.codes_in(code) if "<" in x.co_qualname)
         functions = (x for x in inner if x.co_name == "<lambda>" or x.co_name[0] != "<")
         return {name for x in functions for code in unsent.codes_in(x) for name in code.co_names}
 

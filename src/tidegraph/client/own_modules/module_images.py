@@ -397,6 +397,7 @@ class _Images:
             refusal=refusal,
             is_plugin=top in imports.plugins() or bool(module.overloads or enrolled),
             inner_names=tuple(filter(inner.__contains__, module.globals)),
+            version=own_class_ids.file_of(module.name),
         )
 
     def place_of(self, value: Any) -> str:

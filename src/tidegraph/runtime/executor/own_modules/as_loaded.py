@@ -6,15 +6,19 @@ It looks only so far into each, and digests those that a lambda or an inner func
 import itertools
 import logging
 import operator
+import sys
 from collections.abc import Iterable
 from typing import Any, Final
+
+from xxhash import xxh3_64_intdigest
 
 from tidegraph.values import digests, roll_calls
 from tidegraph.values.imaging.image_attributes import state_of
 
 _MOST_ITEMS: Final = 1000
+_MOST_BYTES: Final = 1 << 20  # of an array
 
-_Look = tuple[list[Any], list[int]]  # the objects, and the sizes of some
+_Look = tuple[list[Any], list[int]]  # the objects, and the sizes or digests of some
 
 
 class AsLoaded:
@@ -46,6 +50,7 @@ def _digest(value: Any) -> bytes | None:
 
 
 def _look(value: Any) -> _Look:
+    ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)
     found, sizes = [value], []
     for item in found:  # which grows
         kind, inner = type(item), list[Any]()
@@ -55,6 +60,8 @@ def _look(value: Any) -> _Look:
         elif kind in (list, tuple, set):
             sizes.append(len(item))
             inner.append(item)
+        elif kind is ndarray and item.nbytes <= _MOST_BYTES:
+            sizes.append(xxh3_64_intdigest(item.tobytes()))
         is_skipped = roll_calls.is_definition(kind) or issubclass(kind, logging.Logger)
         if kind.__dictoffset__ and not is_skipped:
             inner.append([state_of(item)[0]])

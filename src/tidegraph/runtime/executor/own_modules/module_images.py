@@ -277,7 +277,7 @@ class Images:
 
     def file_of(self, module: str) -> str:
         plan = self._plan()
-        return plan.modules[module].file if plan and module in plan.modules else ""
+        return plan.modules[module].version if plan and module in plan.modules else ""
 
     def class_with(self, tracker: str) -> type | None:
         if (plan := self._plan()) is None or (place := (plan.classes or {}).get(tracker)) is None:
