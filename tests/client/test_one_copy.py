@@ -276,7 +276,9 @@ def test_a_modules_view_has_its_base(run, load):
 @open_bug("N558: only an image knows how to copy one of wrapt's functions")
 def test_a_function_of_wrapts_can_be_submitted_itself(lone, load):
     pytest.importorskip("wrapt")
-    helper = load("import wrapt\n@wrapt.decorator\ndef same(f, _, a, k): return f()\n@same\ndef one(): return 1")
+    helper = load(
+        "import wrapt\n@wrapt.decorator\ndef same(f, _, a, k): return f()\n@same\ndef one(): return 1"
+    )
     with Client(lone) as client:
         try:
             assert client.submit(helper.one).result() == 1

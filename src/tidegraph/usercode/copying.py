@@ -21,10 +21,10 @@ from tidegraph.values import (
     codec,
     definitions,
     lineage,
-    own_definitions,
-    stray_modules,
     own_class_ids,
+    own_definitions,
     sentinels,
+    stray_modules,
     unsent,
 )
 from tidegraph.values.imaging.images import Call

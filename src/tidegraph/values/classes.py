@@ -24,8 +24,8 @@ from tidegraph.values import (
     earlier_runs,
     lineage,
     makers,
-    own_definitions,
     own_class_ids,
+    own_definitions,
     sentinels,
     subclass_lists,
 )

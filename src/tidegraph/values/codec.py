@@ -50,12 +50,12 @@ from tidegraph.values import (
     nans,
     origins,
     own_definitions,
-    stray_modules,
     randomness,
     scripts,
     sentinels,
     sets,
     sharing,
+    stray_modules,
     streams,
     subclasses,
 )
