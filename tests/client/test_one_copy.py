@@ -277,7 +277,8 @@ def test_a_modules_view_has_its_base(run, load):
 def test_a_function_of_wrapts_can_be_submitted_itself(lone, load):
     pytest.importorskip("wrapt")
     helper = load(
-        "import wrapt\n@wrapt.decorator\ndef same(f, _, a, k): return f()\n@same\ndef one(): return 1"
+        "import wrapt\n@wrapt.decorator\ndef same(f, _, a, k): return f()\n"
+        "@same\ndef one(): return 1"
     )
     with Client(lone) as client:
         try:
