@@ -56,7 +56,7 @@ def file_of(module: str) -> str:
     """Its path and a digest, since homes in containers have one path. If the script has it."""
     if own_definitions.running:
         return own_definitions.running.file_of(module)
-    file = own_definitions.is_own(module) and getattr(sys.modules[module], "__file__", "")
+    file = getattr(sys.modules[module], "__file__", "") if own_definitions.is_own(module) else ""
     return _described(str(file), id(sys.modules[module].__spec__)) if file else ""
 
 
