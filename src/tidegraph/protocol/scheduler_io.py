@@ -60,6 +60,19 @@ class BequestsUnread(Record):
     """Storage cannot be searched, so a worker that goes in this step may have left values there."""
 
 
+class Backlog(Record):
+    """It comes first, if more is waiting than this step has. Both count all that has ever come."""
+
+    taken: int
+    arrived: int
+
+
+class Unread(Record):
+    """The driver is not reading these workers' links for now, so their silence says nothing."""
+
+    workers: list[int]
+
+
 class ClientJoined(Record):
     client: int
     user: str
@@ -107,6 +120,8 @@ class FilesChanged(Record):
     graph: int
     task: int
     is_final: bool  # so it could not be undone and run again
+    is_replay: bool = False  # its files are an earlier run's, so its result must be that one's too
+    has_destroyed: bool = False  # an old file, which a task that runs again may need
 
 
 class Bequeathed(Record):
@@ -192,6 +207,8 @@ SchedulerStimulus = (
     | FilesChanged
     | Bequeathed
     | BequestsUnread
+    | Backlog
+    | Unread
     | Durable
     | Shelved
     | ShelfDamaged

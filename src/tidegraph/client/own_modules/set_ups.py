@@ -47,6 +47,8 @@ _CARRIED: Final = re.compile(  # or else of no concern to a task
     r"(os\.(environb?|register_at_fork)|sys|warnings|logging|atexit|signal|gc|faulthandler|tracemalloc|resource|numba"
     r"|select|selectors|cloudpickle\.[\w.]*register_pickle_by_value"
     r"|loguru\.logger\.(trace|debug|info|success|warning|error|critical|exception|log)"
+    r"|loguru\.logger\.(add|remove|configure|level|enable|disable)|iris\.FUTURE"
+    r"|tqdm\.(\w+\.)?tqdm\w*\.pandas|yaml\.(\w+\.){0,2}add_\w*(constructor|representer|resolver)"
     r"|dotenv|colorama|coloredlogs|decimal\.[gs]etcontext|pandas\.options|dask\.(config|diagnostics)"
     r"|csv\.field_size_limit|socket\.setdefaulttimeout|urllib3\.disable_warnings|tidegraph"
     r"|pint\.set_application_registry|(pandas|xarray)\.[\w.]*register_\w+(accessor|converters))\b"
@@ -359,13 +361,15 @@ def _registers_own_class(touch: Touch) -> bool:
     """With an abstract class such as ``Mapping``, which the image does again."""
     if touch.path[-1] != "register" or not isinstance(at(touch.path[:-1]), abc.ABCMeta):
         return False
-    if at(touch.path) is not abc.ABCMeta.register:
+    if at(touch.path) is not abc.ABCMeta.register or touch.scope.outer:
         return False
     module = touch.scope.source.module
     match touch.node:
         case ast.Call(args=[ast.Name(name)]):
-            return getattr(vars(module).get(name), "__module__", "") == module.__name__
-    return not isinstance(touch.node, ast.Call)  # so it is a decorator
+            kind: Any = vars(module).get(name)
+            is_class = isinstance(kind, type)
+            return is_class and (kind.__module__, kind.__name__) == (module.__name__, name)
+    return False
 
 
 def _is_carried(path: Path) -> bool:
