@@ -11,7 +11,6 @@ from typing import Any, Final
 from tidegraph.values.earlier_forms import is_undone
 
 _MANAGED_DICT: Final = 1 << 4  # any other may be made by a look at it, which its pickle would show
-_ONLY_ITS_OBJECT: Final = 3  # references, with a variable and the argument of ``getrefcount``
 _DEPTH: Final = 3  # of a state within a reduction
 
 
@@ -31,8 +30,6 @@ def steadied(obj: Any, reduced: Any, reducers: Mapping[type, Any]) -> Any:
     if not strays or own == id(obj) or is_undone("0.4.0 sent attributes' names as they were"):
         return reduced
     if reduced is NotImplemented:
-        if sys.getrefcount(names) > _ONLY_ITS_OBJECT:  # a copy would part it from the others
-            return reduced
         reduced = reducers[kind](obj) if kind in reducers else obj.__reduce_ex__(5)
     return _with_interned(reduced, strays, own, _DEPTH) if type(reduced) is tuple else reduced
 
