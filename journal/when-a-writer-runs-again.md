@@ -35,12 +35,25 @@ Each was right on 0.4.0. Their tests are in `tests/faults/test_repeating.py`.
 | The same, appending to one log | Every result was pinned twice, with no fault | Its appends are superseded too. The rerun must have the same inputs and result |
 | Importing matplotlib (N601) | Its temporary folder was owed | A private name in the temporary folder is not |
 | `to_parquet` with `partition_cols` | Its parts' UUIDs were owed | The same bytes under another UUID pay |
-| Overwriting a large netCDF file | HDF5 first opens it for updating | That open fails, and is excused if the file is emptied next |
+| Overwriting a large netCDF file | HDF5 first opens it for updating | That open fails, and is excused if the file is emptied next. A lone open for reading, as GDAL's, is not, since a task that starts afresh when it cannot read would then be wrong (N607) |
 | A report that only a failed try writes | It was owed, with no fault | It stays, unless the retry has made a name of the same shape |
-| A task stages files, a second loads them, and a third removes them | The loaded value was lost and made again from no files, with no error | It must come out the same, or the graph fails. 0.4.0 staged them again |
+| A task stages files, a second loads them, and a third removes them | The loaded value was lost and made again from no files, with no error | It must come out the same, or the graph fails, from the moment that a run asks to remove any old file (V606). 0.4.0 staged them again, so that failure is the open N605 |
+| A ledger that is its own lock, a lock that is removed while held, and `mkdir` in a listed folder (H608) | They stalled as in H401, as on 0.4.0 | Each counts as a lock |
 | A pid file that the script had read | Other bytes raised | They may differ in the process and the host |
 
 An update that kept its date, or went through a map on tmpfs, passed for no change. It no longer does.
+
+## Generated programs
+
+`python -m tests.file_programs.cases FIRST LAST` runs one to three tasks in one folder, and kills an executor or a worker at a random moment. Some kills come after the task has ended. These are 422 seeds from 1000 and 2000, on a local disk with access times. Shared storage was not measured, and there each finished output of `cdo` or `gzip` fails a rerun.
+
+| Programs | Right | Refused | Wrong, stalled or failed |
+|---|---|---|---|
+| With no fault | 88 | 0 | 0 |
+| Ordinary ones, with a kill | 173 | 6 | 0 |
+| With updates, shared logs and the like, and a kill | 138 | 17 | 0 |
+
+Four of those six had `ncatted` update a file whose history then differed, in a rerun that was taken to have heard from outside. In two, a neighbour's `tar` or `gzip` only opened a folder, which counted as listing it.
 
 ## Wrong guesses
 

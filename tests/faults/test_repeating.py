@@ -8,17 +8,17 @@ import os
 import shutil
 import sqlite3
 import subprocess
-import sys
 import tempfile
 import time
 import uuid
-from contextlib import chdir, closing, nullcontext
+from contextlib import chdir, closing, contextmanager, nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults import half_writers, test_undoing
 from tests.faults.half_writers import for_ever, is_named, text, tree, unless_there
 from tests.faults.rig import PATIENCE
@@ -135,13 +135,13 @@ def test_a_reader_of_a_database_with_a_log_runs_again(client, tmp_path, crash):
 
 def test_a_file_that_a_rerun_skips_by_its_memory_stays(client, tmp_path):
     def prepare():
-        if not hasattr(sys, "lab_weights"):  # as ``functools.cache`` would keep it
-            sys.lab_weights = path.write_text("1")
+        if not memory.exists():
+            path.write_text("1")
+            os.mkfifo(memory)  # which is no more recorded than ``functools.cache`` is
             raise ValueError
-        del sys.lab_weights
 
-    path = tmp_path / "weights"
-    client.submit(prepare, retries=1).exception(PATIENCE)
+    path, memory = tmp_path / "weights", tmp_path / "memory"
+    assert client.submit(prepare, retries=1).exception(PATIENCE) is None
     assert path.read_text() == "1"
 
 
@@ -321,30 +321,77 @@ def test_but_it_never_writes_over_what_has_come_since(rig, diary):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("reads", [False, True])
+def test_it_still_finds_the_log_that_it_had_added_to_but_may_not_read_it(rig, diary, reads):
+    def write():
+        is_there = log.exists() and log.name in os.listdir(out)
+        (out / "seen").write_text(log.read_text() if is_there and reads else str(is_there))
+        add(log, "row")
+
+    (out := rig.folder / "out").mkdir()
+    (log := out / "log").write_text("old ")
+    with pytest.raises(TaskError, match=str(log)) if reads else nullcontext():
+        recomputed(rig, diary, write)
+    assert tree(out) == {"log": b"old row\n", "seen": b"old " if reads else b"True"}
+
+
+@pytest.mark.slow
 def test_nor_does_it_leave_two_of_a_random_name_unsaid(rig, diary):
     (out := rig.folder / "out").mkdir()
     with pytest.raises(TaskError, match=f"{out}/part-.* may be missing"):
         recomputed(rig, diary, lambda: (out / f"part-{os.urandom(4).hex()}").write_text("1"))
 
 
-@pytest.mark.slow
-def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary):
+def load_and_clear_away(rig, diary, is_last, clear=Path.unlink):
     def stage():
         (out / "day").write_text("1")
         return out
 
+    def clean(loaded):
+        (out / "day").exists() and clear(out / "day")
+        return diary.wait("open", len(loaded)) if is_last else None
+
     (out := rig.folder / "out").mkdir()
-    graph = {"stage": (stage,), "load": (lambda x: bytes(len(os.listdir(x)) << 20), "stage")}
-    graph["clean"] = lambda _: (out / "day").unlink(), "load"
-    graph["b"] = lambda x, _: diary.wait("open", len(x)), "load", "clean"
+    graph = {
+        "stage": (stage,),
+        "load": (lambda x: bytes(sum(map(len, tree(x).values())) << 20), "stage"),
+    }
+    graph |= {
+        "clean": (clean, "load"),
+        "b": (lambda x, _: diary.wait("open", len(x)), "load", "clean"),
+    }
     rig.start(1)
     job = rig.client.submit(graph, "b")
-    eventually(lambda: diary.runs("b"), PATIENCE)
+    eventually(diary.runs, PATIENCE)
     rig.workers[0].kill()
     rig.add_worker()
     diary.open("open")
-    with pytest.raises(TidegraphError, match="gave a different value"):
-        job.result(PATIENCE)
+    try:
+        return job.result(PATIENCE)
+    except TidegraphError as error:
+        return str(error)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("is_last", "clear"),
+    [(False, Path.unlink), (True, Path.unlink), (False, lambda x: x.write_text(""))],
+)
+def test_a_reader_whose_files_have_been_cleared_away_may_not_do_without(rig, diary, is_last, clear):
+    assert "gave a different value" in load_and_clear_away(rig, diary, is_last, clear)
+
+
+@pytest.mark.slow
+@open_bug("N605: nothing stages the files again, or keeps what was read from them")
+def test_nor_need_it_fail(rig, diary):
+    expect((found := load_and_clear_away(rig, diary, False)) == 1 << 20, found)
+
+
+@open_bug("N607: an open that only identifies a file cannot be told from a read")
+def test_a_program_may_look_at_a_large_output_that_it_replaces(client, tmp_path, crash):
+    (path := tmp_path / "map").write_bytes(bytes(5 << 20))
+    future = client.submit(lambda: (os.system(f"true < {path}; echo 1 > {path}"), crash()))
+    expect(not (error := future.exception(PATIENCE)), str(error))
 
 
 def test_what_a_library_leaves_among_the_temporary_files_is_not_owed(client, crash):
@@ -396,18 +443,45 @@ def test_a_half_file_is_known_on_the_machine_that_its_disk_has_moved_to(tmp_path
 # Turns.
 
 
-@pytest.mark.parametrize("locked", [by_flock, by_mkdir])
-def test_tasks_that_write_a_new_file_under_one_lock_do_not_wait(client, tmp_path, pause, locked):
+@contextmanager
+def by_locking_it(folder):
+    with open(folder / "ledger", "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+@pytest.mark.parametrize("others", [0, 40])
+@pytest.mark.parametrize("locked", [by_flock, by_mkdir, by_locking_it])
+def test_tasks_that_write_a_new_file_under_one_lock_do_not_wait(
+    client, tmp_path, pause, locked, others
+):
     def note(entry, then):
-        with locked(tmp_path):
+        out.mkdir(exist_ok=True)
+        for number in range(others):
+            text(out / f"{entry}{number}", bool)
+        with locked(out):
             path.write_text((path.read_text() if path.exists() else "") + entry)
         then(False)
 
-    path = tmp_path / "ledger"
+    path = (out := tmp_path / "out") / "ledger"
     future = client.submit(note, "a", pause)
     with pause.meanwhile():
         client.submit(note, "b", bool).result(PATIENCE)
     assert future.exception(PATIENCE) is None and path.read_text() == "ab"
+
+
+def test_a_lock_may_be_removed_while_another_task_awaits_it(client, tmp_path, pause):
+    def hold(then):
+        with by_flock(tmp_path):
+            then(False)
+            (tmp_path / "guard").unlink(missing_ok=True)
+
+    (tmp_path / "guard").touch()
+    first = client.submit(hold, pause)
+    with pause.meanwhile():
+        second = client.submit(hold, bool)
+        time.sleep(2)  # for it to ask. A slower machine only tries less
+    assert first.exception(PATIENCE) is second.exception(PATIENCE) is None
 
 
 def test_locks_of_their_own_spare_them_no_turn(client, tmp_path):
