@@ -60,6 +60,19 @@ class BequestsUnread(Record):
     """Storage cannot be searched, so a worker that goes in this step may have left values there."""
 
 
+class Backlog(Record):
+    """It comes first, if more is waiting than this step has. Both count all that has ever come."""
+
+    taken: int
+    arrived: int
+
+
+class Unread(Record):
+    """The driver is not reading these workers' links for now, so their silence says nothing."""
+
+    workers: list[int]
+
+
 class ClientJoined(Record):
     client: int
     user: str
@@ -200,6 +213,8 @@ SchedulerStimulus = (
     | FileDestroyed
     | Bequeathed
     | BequestsUnread
+    | Backlog
+    | Unread
     | Durable
     | Shelved
     | ShelfDamaged
