@@ -41,7 +41,7 @@ class Kind(enum.Enum):
     RENAME = enum.auto()
     NEW_ROOT = enum.auto()  # after which its paths are not ours
     LOOK = enum.auto()
-    TOUCH = enum.auto()  # any other use of a path. Only ``stop_at_all`` stops these three
+    TOUCH = enum.auto()  # any other use of a path. Only ``stop_at_kinds`` stops these three
     LIST = enum.auto()
     WHERE = enum.auto()  # is the working folder
     SOCKET = enum.auto()
@@ -195,12 +195,16 @@ def stop_at_unjudged_looks() -> None:
     privileges.install(lines, _ALL_THREADS)
 
 
-@functools.cache
 def stop_at_all() -> None:
     """The uses of paths that neither of those filters stops, and listings."""
+    stop_at_kinds(Kind.TOUCH, Kind.LIST, Kind.WHERE, Kind.OPEN)
+
+
+@functools.cache
+def stop_at_kinds(*kinds: Kind) -> None:
     lines: list[tuple[int, ...]] = [(_LOAD, _CALL_AT)]
     for number, shape in shapes(machine()).items():
-        if shape.kind in (Kind.TOUCH, Kind.LIST, Kind.WHERE, Kind.OPEN):
+        if shape.kind in kinds:
             lines += [(_IF_EQUAL, number, len(lines) + 1, len(lines) + 2), (_RETURN, _TRACE)]
     privileges.install([*lines, (_RETURN, _ALLOW)], _ALL_THREADS)
 

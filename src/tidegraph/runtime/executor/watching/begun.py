@@ -39,7 +39,7 @@ from tidegraph.runtime.executor.files.recording import (
     Watch,
 )
 from tidegraph.runtime.executor.files.shards import Cell
-from tidegraph.runtime.executor.files.system_calls import stop_at, stop_at_all
+from tidegraph.runtime.executor.files.system_calls import Kind, stop_at, stop_at_all, stop_at_kinds
 from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.watching import blind_writes, file_uses, store_uses
 
@@ -225,8 +225,10 @@ class BegunFiles:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
         self._told = *_, filling = self._to_tell()
         veils, minds_local = self._inheritance.veils, any(x[:1] == "/" for x in self.left.watched)
-        if veils or (minds_local and not self._is_known):
+        if veils:
             stop_at_all()
+        elif minds_local and not self._is_known:
+            stop_at_kinds(Kind.LIST)
         if debts or veils or filling.folders or minds_local:
             stop_at(looks=False)
             stop_at(looks=True)
