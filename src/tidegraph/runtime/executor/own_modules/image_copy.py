@@ -167,10 +167,6 @@ class ImageCopy:
     def _waiting(self) -> type:
         def use(method: str, module: ModuleType, attribute: str, *value: Any) -> Any:
             name = ModuleType.__getattribute__(module, "__spec__").name
-            held = {*self.plan.modules[name].names, *self.plan.modules[name].children}
-            may_have = attribute[:2] == "__" or not held.isdisjoint([attribute, "__getattr__"])
-            if not may_have and self.refusal(name):  # a search of its package need not fail
-                raise AttributeError(f"module {name!r} has no attribute {attribute!r}")
             with self._lock:
                 is_filling = name in self._filling
             if not is_filling:
