@@ -14,6 +14,7 @@ Each known bug has a file of its own, `bug-ID-words.md`: who found it, how it sh
 The open ones are the [known issues](../docs/known-issues.md), and [tests/bugs/](../tests/bugs) shows them on the real programs.
 An id's letter is its group: J for lost jobs, T for users' files, V for wrong answers, C for crashes, I for isolation, H for hangs,
 N for needless failures, and K for what had been written down as a limit.
+[Leads for 0.5.0](leads-for-0.5.md) has what is suspected and not yet shown.
 
 ## The design
 
@@ -56,6 +57,7 @@ N for needless failures, and K for what had been written down as a limit.
 ## Analysts' code in tasks
 
 - [An analyst's modules as an image](modules-as-an-image.md)
+- [Faithful images, and other projects' tests in tasks](faithful-images.md)
 - [One copy of a module](one-copy-of-a-module.md)
 - [Modules as the script has them](modules-as-the-script-has-them.md)
 - [What a module does to a library](set-ups.md)

@@ -35,3 +35,14 @@ The first turn has the arrays that the call writes itself. In those that it only
 There is no deadlock. The graph's turn is nested, so it queues behind nobody, and it can wait only for other graphs, whose calls want nothing more.
 
 The cost: a region that waits for an overlapping one keeps its variables in memory claimed meanwhile, so a third call that shares those waits too.
+
+## The check from outside
+
+`tests/outside/savers.py` has three users save to one store in each round, and a fourth who only reads. Its first form chose calls and faults at random, and found nothing on 0.4.0 in nine rounds: the races are narrow, and a failed call's leftovers were over before the next call wrote. So rounds now have themes, and one user has a slow link.
+
+| Release, with seed 1 and six rounds | Rounds with a confirmed append that was not whole |
+|---|---|
+| 0.4.0 | 4: the two with a region beside an append, and the two with a disturbed append |
+| This one | 0 |
+
+Those six rounds did not show T422 or T425 on 0.4.0.

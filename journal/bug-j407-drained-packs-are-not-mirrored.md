@@ -6,7 +6,7 @@
 
 **Cause.** Results and packs are the same kind of file, but only `Shelves` knew of the mirror, and the mirror knew only the name `results-*`.
 
-**Fix.** `state/kept_files.py` writes, reads, mends and removes both. The mirror, the catch-up and the roll call ask `files.is_kept`. A pack is confirmed once the mirror has it too, unless that is failing.
+**Fix.** `state/kept_files.py` writes, reads, mends and removes both. The mirror, the catch-up and the roll call ask `files.is_kept`. A pack is confirmed once the mirror has it too, unless that is failing. The default mirror gets it in the background, since it is on the storage that did not take it.
 
 **Test.** `tests/faults/test_backups.py`, with the state lost and with the packs damaged. J532 has its script.
 

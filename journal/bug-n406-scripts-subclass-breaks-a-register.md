@@ -8,6 +8,6 @@
 
 **Fix.** No hook or metaclass of an image's class runs for a copy of a script's class, since the image has what it did (`values/lineage.py`).
 
-**Cost.** None.
+**Cost.** A hook that sets a library up for the script's class is now refused, as it is for a module's. To run it later was weighed, but its keywords are gone, and many raise for a name that they have already.
 
 **Test.** The script of N406, and `test_a_modules_hook_does_not_run_again_for_the_scripts_subclass`.

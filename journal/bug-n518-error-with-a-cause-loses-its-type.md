@@ -6,6 +6,8 @@
 
 **Cause.** `failures.encode_failure` sends the whole chain as one pickle.
 
-**Open.**
+**Fix.** A failure's causes go apart, as a value's do. One that cannot be pickled or loaded arrives as an `UnsentCause`, which can be printed.
 
-**Script.** `tests/bugs/found_in_0_4/clients/error_with_a_cause_is_not_caught_by_its_type.py`, run by hand.
+**Cost.** None.
+
+**Script.** `tests/bugs/found_in_0_4/clients/error_with_a_cause_is_not_caught_by_its_type.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** Both tasks use one draft, and take no turns.
 
-**Open.**
+**Fix.** Several writes of one path are staged and committed together, as they already were if the file existed.
 
-**Script.** `tests/bugs/found_in_0_4/clients/two_partitions_with_one_name_fail_at_random.py`, run by hand.
+**Cost.** Such a file is committed at most once.
+
+**Test.** `tests/bugs/found_in_0_4/clients/two_partitions_with_one_name_fail_at_random.py`.

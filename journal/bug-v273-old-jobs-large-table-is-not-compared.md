@@ -10,6 +10,4 @@
 
 **What it takes.** A job that was unfinished or failed at the upgrade, and an import that gives another value, as from an unseeded draw or an edited file. 0.3.0 would have raised. A dataset or a finished job is safe, since a value that is made again must have its old fingerprint.
 
-**Not fixed.** It needs 0.3.0's digests of pandas' and xarray's objects. Refusing all such values would lose every dataset whose module reads a large table.
-
-**Test.** `test_a_large_table_that_is_imported_otherwise_is_refused` in `tests/upgrade/test_old_imports.py`, an expected failure.
+**Fix.** Working those digests out needs 0.3.0's code for pandas and xarray, and refusing all such values would lose datasets. So [the upgrade is refused](bug-v432-upgraded-job-runs-edited-code.md) while such a job is unfinished.

@@ -6,7 +6,7 @@
 
 **Cause.** Cloudpickle sends a module by name if that name is in `sys.modules`, whatever is there.
 
-**Fix.** An analyst's module that its name does not find goes by value, and its functions get the copy's globals (`values/own_definitions.py`).
+**Fix.** An analyst's module that its name does not find goes by value, and its functions get the copy's globals (`values/stray_modules.py`).
 
 **Cost.** Such a module is sent whole with each call, and cannot be if it holds a lock.
 

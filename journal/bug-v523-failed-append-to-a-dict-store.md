@@ -6,6 +6,8 @@
 
 **Cause.** `file_savers._to_zarr` returns early for a dict.
 
-**Open.**
+**Fix.** That append is watched too, though it needs no turn.
 
-**Script.** `tests/bugs/found_in_0_4/clients/failed_append_to_a_dict_store_is_not_undone.py`, run by hand.
+**Cost.** None.
+
+**Test.** `tests/bugs/found_in_0_4/clients/failed_append_to_a_dict_store_is_not_undone.py`.

@@ -2154,7 +2154,9 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 
 | Check | The change | Verdict |
 |---|---|---|
-| `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | To be checked |
+| `test_a_set_up_that_tasks_would_lack_raises_in_them[an abstract class]` | An own class's registration now travels, and `test_faithful_copies.py` demands the serial answer for it. The refusal is demanded for a library's class | As strict, by reading |
+| `tests/support/seeds.py` unseeds `random` and `numpy.random` before each test, in Dask's suites too | A seed is now the script's, so one test's would have another's tasks refused. A seed within a test still counts. Of Dask's suites that CI runs, only tests' bodies seed, and the 34 such cases of `test_stats` and `test_shuffle` pass | As strict, by reading |
+| `a thread's own switch` and `a constructor for YAML`, in `test_set_ups.py` | `iris.FUTURE` and YAML's constructors now travel, and `RIGHT` demands their serial answers. The refusals are demanded for Iris' `LOAD_POLICY` and YAML's `bool_values` | As strict, by reading |
 
 ## For the rule on running a writer again
 
@@ -2163,26 +2165,47 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | The fixture `in_place` is now `not_undone`, and shares a new file in place of updating an old one | As strict. An update is now refused before the rerun starts, which `test_an_update_is_not_made_twice` demands |
 | The tests of a database's journal and log, and four of resuming a Zarr array that was not undone, give `retries=1` | The same assertions, for the only tasks that may still do that |
 | Tests that matched "did without" match `UnrepeatableRun`, and the archive must now be untouched | Stricter |
-| A result that does not come again, and a rerun that hears nothing, must now raise and keep the file | They demanded T406 |
+| A lost run's result that does not come again must now raise and stay. A failed try's report must stay, where it had to go | They demanded T406 |
 | A status or a log with times that was read must now raise. Unread, they must pass as before | They demanded V190 |
 | A left file is mended by `.NAME.whole` or a new file, and `touch` must not mend it. Untraced, a program's file is removed first | They demanded V266 |
 | The marker of `test_a_worker_on_a_slow_link_is_named_and_done_without_until_it_is_quick` is not recorded | The same assertions. A graph whose tasks write files no longer gives values up |
-| V89's script gives its writers `retries=1` | As strict. Without that they are refused, and it could stage nothing |
+| V89's script gives its writers `retries=1`, and a new case does not | As strict. With `retries` they are repeated as before |
+| `tests/bugs/kit/forks.py` keeps its folder's name as bytes | No check changes. As text it passed for a drawn name, for which untraced workers refuse a graph |
+| The worker that `worker_without_namespaces` starts inside a task has `--allow-untraced` | As strict. It was untraced before too |
+| `test_a_finished_writer_outlasts_one_death_and_is_refused_after_two` updates an old file, where it made a new one. `test_a_file_that_a_rerun_skips_by_its_memory_stays` must succeed, where it had to raise | A run that only made a file is now undone, which `test_nor_does_it_leave_two_of_a_random_name_unsaid` checks. The file must stay as before |
+| In `tests/outside`, `FinishedRun` is excused if every copy of that result went | A new error, with the evidence that a lost dataset needs |
 | V190's `O_NOATIME` case is still an expected failure, beside a new one on a `noatime` disk | Stricter |
 | V220's expected failure became `test_where_tracing_is_refused_own_code_needs_a_waiver`. Other untraced tests have the waiver | As strict |
 | `test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped` and `test_a_store_is_not_repeated_over_a_later_tasks_change` give `retries=1` | The same assertions. Without that, their finished writers are refused |
+| In `tests/outside`, tasks that share a log have every chore, the log is read, and a new workload has writers return receipts. Only a fault on its own machine excuses a cancelled writer that was heard. A full disk excuses a program only by its message, and only during an unfinished run, and a slow one excuses nothing | Stricter. The closing set has not been run with these. A chore that is not heard still has any worker's fault for an excuse, and any full disk of its operation |
 | `test_it_is_undone_whole_or_not_at_all_and_no_byte_is_lost` counts every destroyed original as set aside | As strict, with the same seeds |
 
 ## Saves' turns, and sorts in doubt (0.5.0)
 
 | Change | Why |
+| --- | --- |
 | `test_consolidating_a_store_waits_for_another_call_that_is` has a second case | A save to the top group now waits before it writes anything, since its attributes are in that file. The old demand is kept for a subgroup, and the top group must have written nothing |
 | In `test_ended_writes.py`, Ctrl-C is sent again until Python has raised it, and the held requests are let go a second after that | The staging was wrong. Once, under load, the signal did not wake Zarr's untimed wait, so the write ran to its end and was then undone: nothing outlived the call. Every assertion is unchanged |
-| `test_blind_steps.py` compares every allowed program to the last bit, with its groups in order | It allowed rounding and any order after a sort. Fourteen programs that needed that are now in `REFUSED`, and most have an exact form in `ALLOWED` |
+| `test_after_a_second_ctrl_c_its_turn_lasts_until_they_have` claims the store's real address, and demands that the call has raised while its requests are still held | Stricter, by an independent reading. Its claim had met no turn, and the call had in fact waited |
+| `test_blind_steps.py` compares every allowed program to the last bit, with its groups in order | It allowed rounding and any order after a sort. Fourteen lines that needed that have gone. Their steps are now in `REFUSED`, and most have an exact form in `ALLOWED` |
 | In `test_unknown_ends.py`, five groupings that must give the serial answer have `sort=True`, and `test_every_row_can_be_written` joins its partitions first | Without that they must now raise after a sort, which `test_a_doubt_shows_in_no_file_sum_or_order_of_groups` demands of sorts as it did of cuts |
 
 ## Drains, and races in tests (0.5.0)
 
 | Change | Verdict |
 |---|---|
-| `test_splits_go_to_disk_only_as_memory_fills_and_work_goes_on_if_they_cannot` freezes its worker while it puts a file in the spill folder's place. The worker once made the folder again between the two steps, which failed the set-up | The same assertions |
+| `test_splits_go_to_disk_only_as_memory_fills_and_work_goes_on_if_they_cannot` freezes its worker while it puts a file in the spill folder's place. The worker once made the folder again between the two steps, which failed the set-up | As strict, by an independent tester |
+| `test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand` demands the verdict after two readings only where other links are known to be quick. Where none is, a new test demands it after four, and not after two | It demanded K412: a verdict against an assumed rate. As strict, by an independent tester |
+| In the scenario `unknown_code_is_not_preempted`, the first user's queued run is no longer handed back | It demanded H413. Its expectations are the same, which an independent tester found fair |
+| The simulator's audit lets one backup stay on a draining worker, if its holder is draining too and the value wants a backup | It demanded J405. An independent tester found the first form too wide, and named this one |
+| Only `test_drains.py` lets storage fail without the refuge | As strict. An independent tester found that an earlier form had spared the refuge in every run |
+| The simulator's witness allows an empty stop to a worker that owes an answer for a replaced run of that graph | J591's fix sends it. Narrow and acceptable, by an independent tester |
+
+## Upgrades (0.5.0)
+
+| Change | Why |
+|---|---|
+| The tests that open states of 0.3.0 with waiting jobs and own modules switch off the new refusal of those jobs. Their assertions are the same | Those jobs show what datasets are made again with, and the states are never made again. The refusal has its own test, on the same state |
+| V273's expected failure in `test_old_imports.py` became that test | Such a job no longer runs |
+| `test_nobody_sees_anothers_keys_or_logs_while_it_runs_or_afterwards` demands that a new Ada is refused the old one's report, where it demanded an empty log | Stricter, for I403 |
+| The scripts of V432 and N431 accept a refusal that names every job. N431's then follows its advice, and demands the same results | They could not stage their case otherwise |

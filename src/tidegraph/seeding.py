@@ -20,6 +20,8 @@ class _Noticing(_random.Random):
     listener: Listener = contextlib.nullcontext
 
     def seed(self, seed: Any = None, /) -> None:
+        if (was_by_chance := vars(self).get("_is_by_chance")) is not False:
+            vars(self)["_unseeded"] = {_random.Random.getstate(self): was_by_chance}
         with self.listener(True):
             super().seed(seed)
         vars(self).update(_is_seeded=True, _is_by_chance=seed is None)
@@ -27,7 +29,8 @@ class _Noticing(_random.Random):
     def setstate(self, state: Any, /) -> None:
         with self.listener(False):
             super().setstate(state)
-        vars(self).update(_is_seeded=True, _is_by_chance=False)
+        is_by_chance = vars(self).get("_unseeded", {}).get(state, False)  # if it is put back
+        vars(self).update(_is_seeded=True, _is_by_chance=is_by_chance)
 
 
 Watched: Final[Any] = type(

@@ -111,6 +111,18 @@ def test_a_task_that_works_out_its_path_is_refused(client, diary, tmp_path, kind
     assert client.submit(careless).result(PATIENCE) == 1
 
 
+@pytest.mark.parametrize("is_there", [False, True])
+def test_so_is_a_program_that_finds_it_by_a_pattern(client, diary, tmp_path, is_there):
+    def run(command):
+        return client.submit(lambda: subprocess.getoutput(command[::-1])).exception(PATIENCE)
+
+    for name in ["in.txt", "out.csv"][: 1 + is_there]:
+        (tmp_path / name).write_text("0")
+    start_writing(client, diary, "csv", path := str(tmp_path / "out.csv"))
+    assert f"still writing {path}" in str(run(f"cat {tmp_path}/*.csv"[::-1]))
+    assert run(f"cat {tmp_path}/*.txt; ls {tmp_path}"[::-1]) is None
+
+
 def test_a_path_in_a_long_array_is_refused(client, diary, tmp_path):
     start_writing(client, diary, "zarr", path := str(tmp_path / "out"))
     paths = da.from_array(np.array([path] * 10_001), chunks=-1)

@@ -71,8 +71,15 @@ SAME = {
         "def __init__(s, n, m): s.n, s.h = n, None\n"
         " def __hash__(s):\n  if s.h is None: s.h = hash(s.n * 2)\n  return s.h"
     ),
+    "a hash that a dictionary keeps": "class F(dict):\n h = None\n def __hash__(s):\n"
+    "  if s.h is None: s.h = hash(frozenset(s.items()))\n  return s.h\n"
+    "T = {F(a=1): 1}\ndef get(): return T.get(F(a=1))",
+    "a hash of a list": KEPT.format(
+        "def __init__(s, n, m): s.n, s.h = [n, m], hash((n, m))\n def __hash__(s): return s.h"
+    ),
     "a large number that is no hash": KEPT.format(
-        "def __init__(s, n, m): s.n = m << 60\n def __hash__(s): return s.n"
+        "def __init__(s, n, m): s.n = m << 60\n def __hash__(s): return s.n\n"
+        " def __lt__(s, o): return s.n < hash(o)"
     ),
     "a view": "V = memoryview(bytearray(range(8))).cast('h', (2, 2))\n"
     "def get(): return V.tolist(), V.readonly",
@@ -196,14 +203,17 @@ def test_a_package_lists_a_submodule_without_loading_it(run, load, tmp_path, mon
     (tmp_path / "steps").mkdir()
     (tmp_path / "steps/__init__.py").write_text(
         "def names(): return [k for k, x in globals().items() if k[0] != '_']\n"
-        "def get(): return b.K, vars(b)['K']\ndef bad(): return a.K"
+        "def get(): return b.K, vars(b)['K']\ndef bad(): return a.K\n"
+        "def change():\n b.K = 3\n return b.K, hasattr(a, 'absent')"
     )
     (tmp_path / "steps/a.py").write_text("import calendar\ncalendar.setfirstweekday(0)\nK = 1")
     (tmp_path / "steps/b.py").write_text("K = 2")
     importlib.invalidate_caches()
     try:
         steps = [importlib.import_module(x) for x in ("steps.b", "steps.a", "steps")][-1]
-        assert (run(steps.names), run(steps.get)) == (steps.names(), (2, 2))
+        assert (run(steps.names), run(steps.change)) == (steps.names(), (3, False))
+        steps.b.K = 4
+        assert run(steps.get) == (4, 4)
         with pytest.raises(GraphError, match="setfirstweekday"):
             run(steps.bad)
     finally:

@@ -28,6 +28,14 @@ def client(two_slots):
         yield client
 
 
+def test_cancelling_one_collection_spares_those_that_were_persisted_with_it(client):
+    scratch, kept = client.persist([dask.delayed(abs)(-1), dask.delayed(abs)(-2)])
+    client.cancel(scratch)
+    assert kept.compute() == 2
+    client.cancel(kept)
+    eventually(lambda: not client.status().cluster.graphs, PATIENCE)
+
+
 @pytest.mark.parametrize("by_run", [True, False])
 def test_cancelling_a_mapping_of_runs_and_their_inputs_spares_the_inputs(client, by_run):
     data = client.scatter(600)

@@ -7,8 +7,11 @@ import pathlib
 import pickle
 import subprocess
 import sys
+import zipfile
 
 import dask
+import dask.array as da
+import dask.bag
 import numpy as np
 import pytest
 
@@ -18,6 +21,7 @@ from tests.faults.rig import PATIENCE, Rig
 from tidegraph import Client, GraphError
 from tidegraph.client.own_modules import module_images
 from tidegraph.net.auth.users import add_user
+from tidegraph.values import own_class_ids
 
 LAZY = """
 import threading, numpy, tidegraph
@@ -41,6 +45,8 @@ UNNAMED = {
     "decorated without wraps": f"@bare\n{BODY}",
     "lambda": "get = lambda _: LOCK and (fill() or TABLE.get('k', 0))",
     "closure": "get = closure()",
+    "partial": "import functools\n"
+    "get = functools.partial(lambda table, _: fill() or table.get('k', 0), TABLE)",
     "closure that the script makes": "def __getattr__(name):\n"
     " if name == 'get': return closure()\n raise AttributeError(name)",
 }
@@ -55,6 +61,22 @@ def test_a_function_that_its_name_does_not_find_has_its_modules_globals(lone, lo
         assert client.get({"x": (helper.get, 1)}, "x") == 7
 
 
+def test_such_a_function_brings_the_chunks_of_its_modules_persisted_array(lone, load):
+    helper = load("import dask\n@dask.delayed\ndef total(): return X.sum().compute()")
+    with Client(lone):
+        helper.X = da.ones(4, chunks=2).persist()
+        assert helper.total().compute() == 4
+
+
+def test_a_package_from_a_zip_has_its_data(lone, load):
+    with zipfile.ZipFile("z.zip", "w") as archive:
+        source = "import pkgutil\ndef get(): return pkgutil.get_data('h', 'data')"
+        archive.writestr("h/__init__.py", source)
+        archive.writestr("h/data", "1")
+    script = "sys.path.insert(0, 'z.zip')\nimport h\nassert client.submit(h.get).result() == b'1'"
+    run_script(lone, script)
+
+
 def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
     pathlib.Path("h.py").write_text(LAZY + "ROWS = [1]\ndef count(): return len(ROWS)")
     script = """
@@ -66,10 +88,13 @@ def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
                 fill()
             return TABLE.get("k"), default is TABLE, given is None or given is TABLE
 
+        BOX = {"tables": [TABLE]}
+
         def add(rows):
             rows.append(2)
             return len(rows), h.count()
 
+        assert client.submit(lambda: BOX["tables"][0] is h.TABLE).result()
         assert client.submit(named).result() == (7, True, True)
         assert client.submit(named, TABLE).result() == (7, True, True)
         assert client.submit(named, given=[]).result() == (7, True, False)
@@ -77,6 +102,189 @@ def test_a_scripts_function_shares_what_it_has_from_a_module(lone, load):
         assert [client.submit(add, ROWS).result() for _ in "ab"] == [(2, 1)] * 2, "an input's copy"
     """
     run_script(lone, script)
+
+
+def test_a_failed_task_that_refers_to_the_image_runs_again_in_the_script(lone, load):
+    pathlib.Path("h.py").write_text("import dask\nT = {}\n@dask.delayed\ndef get(): return T['k']")
+    script = """
+        import contextlib, h
+        from h import T
+
+        failed = [client.submit(h.get()), client.submit(lambda: T["k"])]
+        for each in failed:
+            with contextlib.suppress(KeyError):
+                each.result()
+        h.OTHER, h.other, T["k"] = [[]], lambda: 0, 3
+        assert [client.recreate_error_locally(x) for x in failed] == [3, 3]
+    """
+    run_script(lone, script)
+
+
+IDENTITIES = """
+class Station:
+    def __init__(self, name): self.name = name
+class _Missing:
+    def __repr__(self): return "missing"
+MISSING, ALP, LIST, NAMES = _Missing(), Station("alp"), [Station("sea")], {}
+HEIGHTS = {ALP: 3}
+def register(function): return NAMES.setdefault(function, function)
+"""
+
+
+def test_a_key_or_a_marker_of_a_module_keeps_its_identity(lone, load):
+    pathlib.Path("h.py").write_text(IDENTITIES)
+    script = """
+        import h
+
+        @h.register
+        def mine(): pass
+
+        assert client.submit(lambda x: h.HEIGHTS.get(x), h.ALP).result() == 3
+
+        def rename(station):
+            station.name += "!"
+            return station.name, h.HEIGHTS.get(station)
+
+        assert client.gather(client.map(rename, [h.ALP] * 6)) == [("alp!", 3)] * 6
+        calls = {f"x{i}": (rename, h.ALP) for i in range(6)}
+        assert list(client.get(calls, list(calls))) == [("alp!", 3)] * 6
+        assert client.submit(lambda x: x in h.NAMES, mine).result()
+        assert client.submit(lambda x: x is h.MISSING, h.MISSING).result()
+        assert client.submit(lambda x: x is h.MISSING, client.scatter([h.MISSING])[0]).result()
+        assert client.submit(lambda: h.MISSING).result() is h.MISSING
+    """
+    run_script(lone, script)
+
+
+@open_bug("V554: a task may change its inputs, so most are copies, as are its results")
+def test_any_other_object_of_a_module_keeps_its_identity(lone, load):
+    helper = load(IDENTITIES)
+    with Client(lone) as client:
+        found = client.submit(lambda x: x in helper.LIST, helper.LIST[0]).result()
+    expect(found, "the task took it for another")
+
+
+def test_a_later_graph_does_not_see_what_a_task_left_in_such_a_table(lone, load):
+    pathlib.Path("h.py").write_text(
+        "import dask, numpy\nTOTALS, N = numpy.zeros(1), 0\n"
+        "@dask.delayed\ndef count():\n global N\n N += 1\n return N"
+    )
+    script = """
+        import h
+        from h import TOTALS
+
+        def add():
+            TOTALS[0] += 1
+            return TOTALS[0]
+
+        for _ in range(3):
+            TOTALS[:] = 0
+            assert client.submit(add).result() == 1
+        for _ in range(3):
+            h.N = 0
+            assert h.count().compute() == 1
+    """
+    run_script(lone, script)
+
+
+def test_the_script_may_seed_such_an_objects_generator_again(lone, load):
+    pathlib.Path("h.py").write_text(
+        "import random, types\nS = types.SimpleNamespace(r=random.Random())"
+    )
+    script = """
+        import random
+        from h import S
+
+        for _ in range(3):
+            S.r.seed(1)
+            assert client.submit(lambda: S.r.random()).result() == random.Random(1).random()
+    """
+    run_script(lone, script)
+
+
+@open_bug("K632: nothing shows that the task cannot reach the module's own table")
+def test_a_table_that_only_the_script_uses_does_not_bring_its_module(lone, load):
+    pathlib.Path("h.py").write_text("T = [1]")
+    script = """
+        from h import T
+        is_loaded = client.submit(lambda: T and "h" in sys.modules).result()
+        open("loaded", "w").write(str(is_loaded))
+    """
+    run_script(lone, script)
+    expect(pathlib.Path("loaded").read_text() == "False", "the executor loaded the module")
+
+
+def test_each_row_of_a_generator_has_such_a_table_as_it_then_is(lone, load):
+    pathlib.Path("h.py").write_text("T = [0]")
+    script = """
+        from h import T
+
+        def cases():
+            for T[0] in (1, 2):
+                yield lambda: T[0]
+
+        assert client.gather(client.map(lambda case: case(), cases())) == [1, 2]
+    """
+    run_script(lone, script)
+
+
+def test_objects_that_share_their_attributes_still_do(run, load):
+    helper = load("""
+        import json
+        class Options:
+            def __setstate__(self, shared): self.__dict__ = shared
+        def pair():
+            first, second = Options(), Options()
+            first.__dict__ = second.__dict__ = json.loads('{"name": 1}')
+            return first, second
+    """)
+    first, second = run(helper.pair)
+    assert vars(first) is vars(second)
+
+
+def test_a_search_of_a_package_passes_over_its_refused_module(lone, load):
+    pathlib.Path("lab").mkdir()
+    pathlib.Path("lab/__init__.py").touch()
+    pathlib.Path("lab/kinds.py").write_text("import mimetypes\nmimetypes.add_type('a/b', '.c')")
+    search = "lambda: any(hasattr(x, 'VERSION') for x in list(vars(lab).values()))"
+    run_script(lone, f"import lab.kinds\nassert not client.submit({search}).result()")
+
+
+@open_bug("V556: what a task's class statement did to a module goes with that copy of it")
+def test_a_class_that_a_task_defines_stays_in_its_bases_register(lone, load):
+    helper = load("""
+        NAMES = []
+        class Base:
+            def __init_subclass__(cls): NAMES.append(cls.__name__)
+        def define():
+            class Made(Base): pass
+    """)
+    with Client(lone) as client:
+        client.submit(helper.define).result()
+        helper.CHANGE = 1
+        expect(client.submit(lambda: helper.NAMES).result() == ["Made"], "it was not there")
+
+
+@open_bug("V557: a view is made again over its base's memory, and not over that array")
+def test_a_modules_view_has_its_base(run, load):
+    helper = load(
+        "import numpy\nBASE = numpy.arange(9)\nVIEW = BASE[2:]\ndef get(): return VIEW.base is BASE"
+    )
+    expect(run(helper.get), "its base was another object")
+
+
+@open_bug("N558: only an image knows how to copy one of wrapt's functions")
+def test_a_function_of_wrapts_can_be_submitted_itself(lone, load):
+    pytest.importorskip("wrapt")
+    helper = load(
+        "import wrapt\n@wrapt.decorator\ndef same(f, _, a, k): return f()\n"
+        "@same\ndef one(): return 1"
+    )
+    with Client(lone) as client:
+        try:
+            assert client.submit(helper.one).result() == 1
+        except GraphError as error:
+            expect(False, str(error))
 
 
 def test_a_module_that_is_refused_still_lends_its_table(lone, load):
@@ -101,10 +309,14 @@ CLASSES = {
 
 
 @pytest.mark.parametrize("kind", CLASSES)
-def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind):
+@pytest.mark.parametrize("is_bag_first", [False, True])
+def test_a_class_that_its_name_does_not_find_is_one_class(lone, load, kind, is_bag_first):
     same = "def is_same(x): return x == make() and type(x) is type(make())"
     helper = load(f"import collections, dataclasses, enum\n{CLASSES[kind]}\n{same}")
     with Client(lone) as client:
+        if is_bag_first:
+            bag = dask.bag.from_sequence([helper.make()]).persist()
+            assert bag.map(helper.is_same).all().compute()
         assert client.submit(helper.is_same, made := helper.make()).result()
         assert client.submit(helper.is_same, client.scatter([made])[0]).result()
         assert helper.is_same(client.submit(helper.make).result())
@@ -135,14 +347,18 @@ def test_a_later_run_of_the_script_finds_such_a_class_again(lone, load, source):
     expect(pathlib.Path("same").read_text() == "True", "it was of another class")
 
 
-@pytest.mark.parametrize("fit", ["global M; M = [5]", "M.append(5)", "S.x = [5]", "A[:] = 5"])
+FITS = "global M; M = [5]", "M.append(5)", "S.x = [5]", "A[-1] = 5", "D.append(5)", "F.loc[0] = 5"
+
+
+@pytest.mark.parametrize("fit", FITS)
 def test_a_returned_function_keeps_a_global_that_its_task_has_changed(run, load, fit):
     helper = load(f"""
-        import numpy, types
-        M, S, A, GAIN = [], types.SimpleNamespace(x=[]), numpy.zeros(1), 1
+        import collections, numpy, pandas, types
+        D, F = collections.deque(), pandas.Series([0])
+        M, S, A, GAIN = [], types.SimpleNamespace(x=[]), numpy.zeros(200_000), 1
         def fit():
             {fit}
-            return lambda: GAIN * sum([*M, *S.x, *A])
+            return lambda: GAIN * sum([*M, *S.x, A[-1], *D, *F])
     """)
     assert run(helper.fit)() == 5
 
@@ -159,6 +375,29 @@ def test_a_modules_hook_does_not_run_again_for_the_scripts_subclass(lone, load, 
     pathlib.Path("h.py").write_text(f"NAMES = []\n{HOOKS[kind]}")
     script = "import h\nclass Mine(h.Base): pass\n"
     run_script(lone, script + "assert client.submit(lambda _: h.NAMES, Mine()).result() == h.NAMES")
+
+
+TELLING = {
+    "hook": "class Top:\n def __init_subclass__(cls): cls.__doc__ and tell(cls)\n"
+    "class Base(Top): pass",
+    "metaclass": "class Meta(type):\n def __new__(meta, *made):\n"
+    "  cls = super().__new__(meta, *made)\n  cls.__doc__ and tell(cls)\n  return cls\n"
+    "class Base(metaclass=Meta): pass",
+}
+
+
+@pytest.mark.parametrize("kind", TELLING)
+def test_one_that_has_told_a_library_of_it_is_right_or_refused(lone, load, kind):
+    telling = TELLING[kind].replace("tell(cls)", "mimetypes.add_type(cls.__doc__, '.c2')")
+    get = "def get(_): return mimetypes.guess_type('a.c2')[0]"
+    pathlib.Path("h.py").write_text(f"import mimetypes\n{telling}\n{get}")
+    script = """
+        import h
+        class Mine(h.Base): "a/b"
+        future = client.submit(h.get, Mine())
+        assert "__tidegraph_setup__" in str(future.exception()) or future.result() == "a/b"
+    """
+    run_script(lone, script)
 
 
 def test_a_module_that_was_loaded_from_a_path_is_one_with_its_functions(lone, load):
@@ -346,6 +585,7 @@ import dask, dask.bag, dask.dataframe, pandas, utils
 frame = dask.dataframe.from_pandas(pandas.DataFrame({"x": [10, 20]}), npartitions=2)
 client.publish_dataset(
     readers="bob",
+    override=True,
     lone=utils.Reading(10),
     bag=dask.bag.from_sequence([10, 20], npartitions=2).map(utils.Reading),
     column=frame.x.map(utils.Reading, meta=("x", object)),
@@ -391,6 +631,29 @@ def run_as(tmp_path_factory):
 def test_a_datasets_reader_gets_copies_of_the_owners_definitions(run_as):
     run_as("ada", PUBLISH)
     run_as("bob", READ)
+
+
+@pytest.mark.slow
+def test_a_reader_who_has_imported_the_owners_very_file_has_his_own_classes(run_as):
+    home = run_as("ada", PUBLISH + "print(utils.__file__)")
+    script = f"""
+import sys
+sys.path.insert(0, {os.path.dirname(home)!r})
+import utils
+bag = client.get_dataset("bag", owner="ada")
+assert bag.compute() == [utils.Reading(10), utils.Reading(20)]
+assert bag.map(lambda x: isinstance(x, utils.Reading) and x.kelvin()).compute() == [283, 293]
+"""
+    run_as("bob", script)
+
+
+def test_another_file_with_that_path_is_not_taken_for_it(load):
+    owners = load("class Reading: pass")
+    tracker = own_class_ids.owners_tracker("", "helper", "Reading")
+    assert own_class_ids.namesake(tracker) is owners.Reading
+    del sys.modules["helper"]
+    assert load("class Reading: kelvin = 1").__file__ == owners.__file__
+    assert own_class_ids.namesake(tracker) is None
 
 
 @pytest.mark.slow

@@ -95,6 +95,13 @@ def test_the_scripts_seed_is_later_than_its_modules(run, load, where):
     assert run(helper.get) == serial(np.random, 7)
 
 
+def test_a_seed_that_the_script_has_taken_back_is_none(run):
+    state = random.getstate()
+    random.seed(1)
+    random.setstate(state)
+    assert run(random.random) != run(random.random)
+
+
 def test_a_pause_before_a_retry_is_no_draw(run):
     def pause():
         from botocore import retryhandler
@@ -112,3 +119,16 @@ def test_a_pause_before_a_retry_is_no_draw(run):
 def test_a_seed_from_before_our_import_shows_in_the_state(seed, draws):
     (generator := random.Random(seed)).getrandbits(32 * draws)
     assert shared_seeds._was_seeded(generator.getstate()[1]) == (seed is not None)
+
+
+@pytest.mark.parametrize("kind", ["Sobol", "Halton"])
+def test_a_sampler_that_goes_on_by_a_count_is_a_generator_too(run, load, kind):
+    helper = load(f"from scipy.stats import qmc\nK = qmc.{kind}\nS = K(1, seed=0)")
+    sampler, first = helper.K(1, seed=0), helper.K(1, seed=0).random().item()
+    for _ in range(2):
+        assert run(lambda x: x.reset().random().item(), sampler) == first
+    for call in (lambda x: x.random().item(), sampler), (lambda: helper.S.random().item(),):
+        assert run(*call) == first
+        helper.COUNT = len(call)  # so that the next task has a new copy of the module
+        with refused():
+            run(*call)

@@ -80,8 +80,8 @@ REFUSED = {
     "def get(): return statistics.mean([5])",
     "a constant": "from PIL import Image\nImage.MAX_IMAGE_PIXELS = None #!\n"
     "def get(): return Image.MAX_IMAGE_PIXELS",
-    "a thread's own switch": "import iris\niris.FUTURE.datum_support = True #!\n"
-    "def get(): return iris.FUTURE.datum_support",
+    "a thread's own switch": "import iris as i\ni.LOAD_POLICY.repeat_until_unchanged = 0 #!\n"
+    "def get(): return i.LOAD_POLICY.repeat_until_unchanged",
     "a codec": f"{CODEC}numcodecs.register_codec(Flip) #!",
     "a decorator": "import dask.sizeof as d\nclass T: pass\n@d.sizeof.register(T) #!\n"
     "def _(x): return 7\ndef get(): return d.sizeof(T())",
@@ -90,8 +90,8 @@ REFUSED = {
     "def get(): return joblib.effective_n_jobs(None)",
     "an abstract class": "import numbers, uuid\nnumbers.Number.register(uuid.UUID) #!\n"
     "def get(): return issubclass(uuid.UUID, numbers.Number)",
-    "a constructor for YAML": "import yaml\nyaml.SafeLoader.add_constructor('!lab', max) #!\n"
-    "def get(): return len(yaml.SafeLoader.yaml_constructors)",
+    "a table of YAML's": "import yaml\nyaml.SafeLoader.bool_values['ja'] = True #!\n"
+    "def get(): return len(yaml.SafeLoader.bool_values)",
     "a colormap": "import matplotlib as m\nm.colormaps.register(m.colormaps['gray'], name='lab') #!\n"
     "def get(): return 'lab' in m.colormaps",
     "a named color": "import matplotlib.colors as c\nc.get_named_colors_mapping()['red'] = 'b' #!\n"
@@ -169,6 +169,20 @@ REFUSED = {
 }
 
 RIGHT = {
+    "Iris' future": "import iris\niris.FUTURE.datum_support = True\n"
+    "def get(): return iris.FUTURE.datum_support",
+    "YAML's constructors": "import re, yaml\nfrom yaml.representer import SafeRepresenter as R\n"
+    "class P: pass\ndef lab(loader, node): return K\nK = 1\nyaml.add_constructor('!lab', lab, yaml.SafeLoader)\n"
+    "yaml.SafeLoader.add_implicit_resolver('!lab', re.compile('lab'), ['l'])\n"
+    "R.add_representer(P, lambda d, x: d.represent_int(K))\nyaml.add_multi_representer(range, R.represent_list)\n"
+    "def get(): return yaml.safe_load('[!lab a, lab]'), yaml.safe_dump(P()), yaml.dump(range(2))",
+    "YAML's default dumper": "import yaml\nclass P: pass\nyaml.add_representer(P, lambda d, x: d.represent_int(1))\n"
+    "def get(): return yaml.dump(P())",
+    "progress bars": "import pandas\nfrom tqdm.auto import tqdm\ntqdm.pandas(disable=True)\n"
+    "def get(): return pandas.Series([-1]).progress_apply(abs).tolist()",
+    "loguru's sinks": "import sys\nfrom loguru import logger\nlogger.remove()\nlogger.level('LAB', 33)\n"
+    "logger.add(sys.stderr, level='ERROR')\nlogger.add('log', level='LAB', format='{level} {message}', enqueue=True, rotation='1 MB')\n"
+    "L = logger.bind(a=1)\ndef get():\n logger.info('a'), L.log('LAB', 'b'), logger.complete()\n return set(open('log'))",
     "the hook": f"{M}def __tidegraph_setup__(): {ADD}\n__tidegraph_setup__(){GET}",
     "the hook, by another name": f"{CODEC}def a(): numcodecs.register_codec(Flip)\na()\n__tidegraph_setup__ = a",
     "a hook that empties the cache": (

@@ -1,17 +1,19 @@
 """Where a serial run may end partitions elsewhere, each step gives its answer or is refused."""
 
 import functools
+import json
 
 import dask
 import dask.bag as db
 import dask.dataframe as dd
+import dask.sizeof
 import numpy as np
 import pandas as pd
 import pytest
 from dask.dataframe.dask_expr import _repartition, _shuffle
 
 from tests.rewrites.comparing import exchanging
-from tidegraph import GraphError, wait
+from tidegraph import GraphError, TaskError, wait
 from tidegraph.integrations.dask.frames import serial_sizes
 
 ROWS = 4000
@@ -174,6 +176,7 @@ def test_a_doubt_shows_in_no_file_sum_or_order_of_groups(client, tmp_path, build
         lambda x: x.to_csv(tmp_path / "*.csv"),
         lambda x: x.to_json(tmp_path / "*.json"),
         lambda x: x.to_parquet(tmp_path / "table"),
+        lambda x: x.to_orc(tmp_path / "orc"),
         lambda x: (x.persist().v / 3).sum().compute(),
         lambda x: x.groupby("v" if build is sorted_in_doubt else "t").count().compute(),
     ):
@@ -322,10 +325,36 @@ def test_a_bag_is_cut_as_in_a_serial_run_or_its_ends_are_refused(client, make, s
 
     serial, ours = serially(lambda: lengths(cut())), cut()
     assert ours.map(abs).compute() == list(range(60)) and ours.count().compute() == 60
+    assert ours.sum().compute() == 1770
     if size > 400 or "persist" not in make.__code__.co_names:
         assert lengths(ours) == serial
         return
+    with pytest.raises(TaskError, match="anything but integers"):
+        ours.map(float).sum().compute()
     for use in lengths, db.Bag.to_delayed, lambda x: x.random_sample(0.5), lambda x: x.take(60):
         for bag in ours, ours.map(abs).persist():
             with pytest.raises(GraphError, match=r"than in a serial run.*npartitions=\d"):
                 use(bag)
+
+
+def test_a_bag_of_records_is_in_no_doubt_unless_it_is_near_a_cut(client):
+    def cut():
+        lines = db.from_sequence([json.dumps({"k": 1000 + n, "s": "a"}) for n in range(400)], 100)
+        return lines.map(json.loads).persist().repartition(partition_size=int(size))
+
+    size = 2.4 * dask.sizeof.sizeof([{"k": 1000, "s": "a"}] * 100)
+    serial = serially(lambda: lengths(cut()))
+    assert lengths(cut()) == serial == [200, 200]
+
+
+@pytest.mark.parametrize("make", [table, with_text])
+def test_a_task_sorts_a_persisted_frame_as_the_script_would(client, make):
+    def ends(frame):
+        return frame.set_index("t").divisions
+
+    def kept():
+        frame = dd.from_pandas(make(), 4).assign(u=1).persist()
+        return frame[frame.k > 2]
+
+    serial = serially(lambda: ends(kept()))
+    assert client.submit(ends, kept()).result() == serial

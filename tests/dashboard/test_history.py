@@ -74,7 +74,7 @@ def test_nobody_sees_anothers_keys_or_logs_while_it_runs_or_afterwards(watched):
 
     revoke_user(watched.cluster_file, "ada")  # the next Ada may be another person
     watched.add_user("ada")
-    assert watched.json("/api/job", "ada", job=job.id)["log"] == []
+    assert watched.get("/api/job", watched.token("ada"), job=job.id).status == 404
 
 
 def test_history_usage_and_why_outlast_the_job_and_its_scheduler(fresh):

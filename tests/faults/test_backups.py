@@ -1,8 +1,10 @@
 """Backups are put back, or tried elsewhere, and what the state refers to is in its mirror."""
 
+import json
 import os
 import shutil
 import subprocess
+import sys
 
 import dask
 import pytest
@@ -19,6 +21,11 @@ pytestmark = pytest.mark.slow
 
 def copy(source, target, flags="-a"):
     subprocess.run(["cp", flags, "-T", source, target], check=True)
+
+
+def assert_is_refused(rig, option: str) -> None:
+    scheduler = rig.run_in_background(sys.executable, "-m", "tidegraph", "scheduler", option)
+    assert scheduler.process.wait(PATIENCE) == 1 and "which may still need" in rig.messages()
 
 
 def detach(client) -> tuple[str, bytes]:
@@ -94,6 +101,8 @@ def test_a_copy_changes_nothing_of_its_original(tmp_path, flags):
     copy(lab, trial := tmp_path / "trial", flags)
     (trial / "messages").unlink()
     before = contents()
+    with Rig(trial) as rig:
+        assert_is_refused(rig, f"--checkpoint-dir={lab / 'checkpoints'}")
     for _ in range(2):
         with Rig(trial) as rig:
             rig.start(0, AMPLE, "--checkpoint-dir=checkpoints")
@@ -108,6 +117,50 @@ def test_a_copy_changes_nothing_of_its_original(tmp_path, flags):
         stop_cleanly(rig)
     assert contents() == before
     assert named_in(foreign_list(rig.cluster_file)) == {str(lab / "ada.json"), str(elsewhere)}
+
+
+def test_a_copy_whose_original_is_out_of_sight_is_refused_its_folders_at_each_start(tmp_path):
+    (lab := tmp_path / "lab").mkdir()
+    with Rig(lab) as rig:
+        rig.start(0, AMPLE, storage := f"--checkpoint-dir={tmp_path / 'checkpoints'}")
+        stop_cleanly(rig)
+    copy(lab, trial := tmp_path / "trial")
+    copy(tmp_path / "checkpoints", trial / "checkpoints")
+    shutil.rmtree(lab)  # as on another machine
+    with Rig(trial) as rig:
+        rig.start(0, AMPLE, "--checkpoint-dir=checkpoints")
+        stop_cleanly(rig)
+        assert_is_refused(rig, storage)
+
+
+def test_a_copy_takes_over_once_its_original_is_given_up(tmp_path):
+    (lab := tmp_path / "lab").mkdir()
+    with Rig(lab) as rig:
+        rig.start(0, AMPLE, storage := f"--checkpoint-dir={tmp_path / 'checkpoints'}")
+        write_issued(add_user(rig.cluster_file, "bob"), tmp_path / "bob.json", rig.cluster_file)
+        stop_cleanly(rig)
+    copy(lab, tmp_path / "new")
+    with Rig(tmp_path / "new") as rig:
+        rig.command("give-up", lab / PRIVATE)
+        rig.start(0, AMPLE, storage, "--listen=127.0.0.2:0")
+        eventually(lambda: ClusterFile.read(tmp_path / "bob.json").address.startswith("127.0.0.2"))
+
+
+def test_a_state_that_was_put_back_under_its_scheduler_is_made_whole_again(rig):
+    rig.start(0)
+    job = rig.client.submit({"x": (len, os.urandom(100_000))}, "x", detach=True).id
+    stop_cleanly(rig)  # which files its data
+    rig.start_scheduler()
+    (state,) = rig.folder.glob(f"{PRIVATE}/state/epoch-*")
+    eventually(lambda: len([*state.glob("log-*")]) == 1)
+    for newer in [*state.glob("user-data-*"), *state.glob("log-*")]:  # as `rsync --delete` would
+        newer.unlink()
+    eventually(lambda: "as usual again" in rig.messages())
+    rig.restart()
+    rig.client = rig.connect()
+    rig.add_worker()
+    assert rig.client.job(job).result(PATIENCE) == 100_000
+    rig.client.job(job).cancel()
 
 
 def test_a_state_of_its_own_gives_a_restored_list_its_revocations_and_issued_files(rig):
@@ -127,3 +180,20 @@ def test_a_state_of_its_own_gives_a_restored_list_its_revocations_and_issued_fil
     rig.start_scheduler()
     assert [user.name for user in list_users(rig.cluster_file)] == ["ada"]
     assert named_in(issued_list(rig.cluster_file)) == {str(rig.folder / "ada.json")}
+
+
+def test_a_name_that_is_added_again_has_no_history(rig):
+    def as_guest():
+        add_user(rig.cluster_file, "guest").write(file := rig.folder / "guest.json")
+        return rig.connect(file)
+
+    def history() -> list:
+        command = [sys.executable, "-m", "tidegraph", "jobs", "--json", "--cluster-file=guest.json"]
+        return json.loads(subprocess.check_output(command, cwd=rig.folder))
+
+    rig.start(1)
+    assert as_guest().submit({"x": (abs, -1)}, "x").result(PATIENCE) == 1
+    assert len(history()) == 1
+    revoke_user(rig.cluster_file, "guest")
+    as_guest()
+    assert not history()

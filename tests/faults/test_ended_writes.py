@@ -2,25 +2,33 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import dask
 import dask.array as da
 import dask.dataframe as dd
+import fsspec
 import numpy as np
 import pandas as pd
+import pyarrow.parquet as pq
 import pytest
 import xarray as xr
 import zarr
 from xarray.backends import ZarrStore
 
+from tests.bugs.marks import expect, open_bug
 from tests.support.s3 import Bucket, Front
 from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.client.holding import holding
-from tidegraph.integrations.writers.zarr import append_records
-from tidegraph.writes import claims
+from tidegraph.integrations.writers.remote.conditions import Sender
+from tidegraph.integrations.writers.remote.s3_objects import S3Object
+from tidegraph.integrations.writers.zarr import append_records, zarr_appends
+from tidegraph.protocol.turns import Caution
+from tidegraph.writes import addresses, claims
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -123,12 +131,15 @@ def test_after_a_second_ctrl_c_its_turn_lasts_until_they_have(front, bucket, cli
         interrupt()
         threading.Event().wait(0.3)
         interrupt()
+        has_raised.wait(PATIENCE)
 
     days(0, STEPS, 1).to_zarr(url := f"{bucket.url}/z", encoding=ONE_EACH, **bucket.options)
-    rule = Holding(front, twice)
+    has_raised, rule = threading.Event(), Holding(front, twice)
     with pytest.raises(KeyboardInterrupt):
         days(0, STEPS, 666).to_zarr(url, mode="r+", **bucket.options)
-    with holding(trees=[url]):
+    assert not rule.going.is_set()
+    has_raised.set()
+    with holding(trees=[addresses.of(url)]):
         assert rule.has_all_ended()
 
 
@@ -179,6 +190,73 @@ def test_a_write_that_is_cancelled_is_waited_for_too(client):
     with zarr.config.set({"async.timeout": 0.1}), pytest.raises(TimeoutError):
         zarr.core.sync.sync(asyncio.wait_for(z._async_array.setitem(0, 1), 0.1))
     assert landed == ["c/0"]
+
+
+def test_a_completion_whose_answer_was_lost_is_made_again(front, bucket):
+    """The library repeats that request, and S3 then knows no such upload."""
+
+    def rule(request):
+        if request["changes"] and request["REQUEST_METHOD"] == "POST" and not lost:
+            lost.append(request)
+            return 404, "NoSuchUpload"
+        return None
+
+    lost, front.rule, files = [], rule, bucket.files()
+    sender = Sender(Caution(is_wary=True), lambda _: None)
+    fsspec.asyn.sync(files.loop, S3Object(files, f"{bucket.name}/a").change, b"new", sender)
+    assert lost and bucket.contents() == {"a": b"new"}
+
+
+def test_an_append_whose_undoing_was_cut_short_can_be_made_again(client, tmp_path, monkeypatch):
+    def die(*_):
+        raise OSError("it dies")
+
+    days(0, 3, 1).to_zarr(tmp_path, encoding={"v": {"chunks": 2}, "time": {"chunks": 2}})
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="it dies"):
+        patch.setattr(zarr_appends, "_shorten", die)
+        patch.setattr("xarray.backends.common.ArrayWriter.sync", lambda *_, **__: die())
+        days(3, 9, 666).to_zarr(tmp_path, append_dim="time")
+    days(3, 9, 2).to_zarr(tmp_path, append_dim="time")
+    assert xr.open_zarr(tmp_path).equals(xr.concat([days(0, 3, 1), days(3, 9, 2)], "time"))
+
+
+# A function that reads its graph's target.
+
+
+def added_to(place, options, dies):
+    """One chunk, whose first run dies just after it is stored."""
+
+    def add():
+        values = zarr.open_array(place, mode="r", **options)[0:2]
+        if dies and not values.any():
+            original = zarr.Array.__setitem__
+            zarr.Array.__setitem__ = lambda *args: (original(*args), os._exit(1))
+        return values + 1
+
+    z = zarr.create_array(
+        place, shape=2, dtype="f8", config={"write_empty_chunks": True}, **options
+    )
+    z[:] = 0
+    return da.store(
+        da.from_delayed(dask.delayed(add)(), (2,), float), z, lock=False, compute=False
+    ), z
+
+
+@pytest.mark.parametrize(
+    "where",
+    ["disk", pytest.param("s3", marks=open_bug("V570: a bucket has no fence to note a read in"))],
+)
+def test_a_store_is_not_repeated_from_its_own_output(bucket, client, tmp_path, where):
+    place, options = (str(tmp_path), {}) if where == "disk" else (bucket.url, bucket.options)
+    write, z = added_to(f"{place}/calm", options, dies=False)
+    write.compute()
+    assert z[:].tolist() == [1, 1]
+    write, z = added_to(f"{place}/lost", options, dies=True)
+    try:
+        write.compute(**{"side_effects": False} if where == "s3" else {})
+    except TaskError as error:
+        assert "would apply it twice" in str(error)
+    expect(z[:].tolist() == [1, 1], f"it holds {z[:]}")
 
 
 # Turns.
@@ -298,3 +376,27 @@ def test_only_a_refusal_excuses_the_look_for_an_unfinished_append(front, bucket,
     front.rule = lambda request: "unfinished" in request["QUERY_STRING"] and answer
     with contextlib.nullcontext() if answer[0] == 403 else pytest.raises(OSError):
         assert z[:2].tolist() == [1, 1]
+
+
+READERS = {
+    "read_metadata": lambda path, _: pq.read_metadata(path).num_rows == 3,
+    "read_schema": lambda path, _: "w" in pq.read_schema(path).names,
+    "ParquetDataset": lambda path, _: "w" in pq.ParquetDataset(path).schema.names,
+    "memmap": lambda path, _: b"new_column" in np.memmap(path, mode="r").tobytes(),
+    "threads": lambda _, frame: frame.v.sum().compute(scheduler="threads") == 15,
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_these_readers_wait_for_the_scripts_write(client, tmp_path, reader):
+    def gated(part):
+        eventually((tmp_path / "go").exists, PATIENCE)
+        return part
+
+    dd.from_pandas(pd.DataFrame({"v": [1]})).to_parquet(folder := tmp_path / "table")
+    earlier = dd.read_parquet(folder)
+    new = dd.from_pandas(pd.DataFrame({"v": [5, 5, 5], "w": 0, "new_column": 0}))
+    job = client.submit(new.map_partitions(gated, meta=new).to_parquet(folder, compute=False))
+    threading.Timer(0.5, (tmp_path / "go").touch).start()
+    assert READERS[reader](folder / "part.0.parquet", earlier)
+    job.result(PATIENCE)

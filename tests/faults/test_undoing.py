@@ -454,7 +454,7 @@ def test_a_temporary_file_does_not_excuse_a_skipped_one(client, tmp_path, crash)
         client.submit(days).result(PATIENCE)
 
 
-def test_a_rerun_owes_its_files_though_it_hears_nothing_from_outside(client, tmp_path):
+def test_a_report_of_a_failed_try_stays_and_its_part_does_not(client, tmp_path):
     def parts():
         text(out / uuid.uuid4().hex, bool)
         if not (tmp_path / "tried").exists():
@@ -463,9 +463,8 @@ def test_a_rerun_owes_its_files_though_it_hears_nothing_from_outside(client, tmp
             raise ValueError
 
     (out := tmp_path / "out").mkdir()
-    with pytest.raises(TaskError, match=f"{out}/report of the error.* may be missing"):
-        client.submit(parts, retries=1).result(PATIENCE)
-    assert tree(out)["report of the error"] == b"1\n1\n"
+    client.submit(parts, retries=1).result(PATIENCE)
+    assert [*tree(out).values()] == [b"1\n1\n"] * 2 and (out / "report of the error").exists()
 
 
 def test_but_a_listing_that_shows_a_log_is_such_news(client, tmp_path):

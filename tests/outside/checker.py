@@ -164,7 +164,11 @@ def _files(timeline: Timeline, op: Operation, verdict: Verdict) -> None:
     for x in op["cancelled files"]:
         how, is_whole = f"{op.name} left {x['got']} in {x['folder']}", x["got"] in x["ends"]
         verbs = *ENDINGS, *SILENCES, "crash", "fill"
-        faults = timeline.on([*timeline.workers, "disk-data"], op.start, op.when("stopped"), verbs)
+        runs = [y for y in op["start"] if x["folder"].endswith(y["task"])]
+        spans = [([y["machine"], "disk-data"], y["t"]) for y in runs[-1:]]
+        if not (runs or any(y["is_heard"] for y in op["chores"])):  # so it may have run anywhere
+            spans = [([*timeline.workers, "disk-data"], op.start)]
+        faults = [y for span in spans for y in timeline.on(*span, op.when("stopped"), verbs)]
         faults = [y for y in faults if y.verb != "drain"]
         verdict.require("cancelling interrupts no writer", is_whole or faults, how)
         if faults and not is_whole:

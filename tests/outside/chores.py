@@ -14,7 +14,9 @@ LINES = "1\n2\n3\n4\n"
 def program(folder: str, pause: float) -> None:
     if not os.path.exists(path := f"{folder}/out.txt"):
         script = f'for i in 1 2 3 4; do echo $i || exit 1; sleep {pause}; done > "$0"'
-        subprocess.run(["bash", "-c", script, path], check=True, capture_output=True)
+        ran = subprocess.run(["bash", "-c", script, path], capture_output=True, text=True)
+        if ran.returncode:
+            raise OSError(f"the program ended with {ran.returncode}: {ran.stderr}")
 
 
 def netcdf(folder: str, pause: float) -> None:
@@ -146,7 +148,7 @@ def run(step, chore, folder: str, is_heard: bool, log: str | None = None) -> Non
         step.tell("start")
     if log:
         with open(log, "a") as file:
-            print(step.name, file=file)
+            print(folder, file=file)
     chore(folder, step.seconds / 4)
     if step.gate and not os.path.exists(step.gate):
         Path(step.gate).touch()
@@ -154,3 +156,14 @@ def run(step, chore, folder: str, is_heard: bool, log: str | None = None) -> Non
         raise KeyError("the gate is shut")
     if is_heard:
         step.tell("finish")
+
+
+def run_for_a_receipt(*call) -> str:
+    """Its result can be lost once it has finished."""
+    run(*call)
+    return call[2]
+
+
+def count_receipts(receipts: list[str], seconds: float) -> int:
+    time.sleep(seconds)
+    return len(receipts)

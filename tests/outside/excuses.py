@@ -11,11 +11,8 @@ SAVING_SECONDS = 5.0  # between tries at a disk that has failed
 STALL_LEASES = 6 / 15  # a sync that takes longer can stop all work
 
 _LOST = re.compile("gave a different value when|dataset .* is lost|the persisted data behind")
-# The last three are how netCDF and a shell say it.
-_NO_ROOM = re.compile(
-    r"No space left on device|Permission denied: '.*\.nc'|NetCDF: HDF error"
-    "|raised CalledProcessError"
-)
+# The last two are how netCDF says it.
+_NO_ROOM = re.compile(r"No space left on device|Permission denied: '.*\.nc'|NetCDF: HDF error")
 _ONCE = "is marked at_most_once, but a fault"
 
 
@@ -26,7 +23,9 @@ def keys_to_explain(timeline: Timeline) -> set[tuple[str, str]]:
         source = timeline.source(timeline.ops[error["op"]])
         if _LOST.search(error["text"]):
             found |= {(source.name, key) for x in source["keeps"] for key in x["keys"]}
-        elif _ONCE in error["text"] and source.has_tasks("once"):
+        elif "FinishedRun" in error["types"] or (
+            _ONCE in error["text"] and source.has_tasks("once")
+        ):
             found.add((source.name, error["key"]))
     return found
 
@@ -60,9 +59,15 @@ def excuse(timeline: Timeline, op: Operation, error: dict) -> str | None:
         return _every_copy_went(timeline, source, source["story"], t)
     if _NO_ROOM.search(text + error.get("where", "")):
         faults = timeline.on(["disk-data"], op.start, t, ["fill"])
+        ended = {x["token"] for x in op["finish"]}
+        begun = [x["t"] for x in op["start"] if x["token"] not in ended]
+        faults = [x for x in faults if x.over >= min(begun, default=0)]
         return f"the disk for data was full: {timeline.tell(*faults)}" if faults else None
     if "TaskError" not in types:
         return None
+    if "FinishedRun" in types:
+        stories = [x for x in source["story"] if x["key"] == error["key"]]
+        return _every_copy_went(timeline, source, stories, t)
     if "UnfinishedFile" in types:
         return _writer_was_hit(timeline, op, error)
     if _ONCE in text and source["commits"]:
@@ -118,7 +123,8 @@ def _cannot_retry(op: Operation, t: float) -> str | None:
 def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | None:
     """A run that is killed must be undone. One that is only given up may have gone on writing."""
     ends = {x["token"]: x["t"] for x in op["finish"]}
-    runs = [x for x in op["start"] if f"/{x['task']}" in error["text"]]
+    names_a_log = op["shares a log"] and ".log" in error["text"]
+    runs = [x for x in op["start"] if names_a_log or f"/{x['task']}" in error["text"]]
     is_unheard = any(not x["is_heard"] for x in op["chores"])  # so it may have run anywhere
     was_running = is_unheard or any(x["token"] not in ends for x in runs)
     if was_running and any(x.get("force") for x in op["cancels"]):
@@ -135,7 +141,7 @@ def _writer_was_hit(timeline: Timeline, op: Operation, error: dict) -> str | Non
         runs = [{"token": 0, "machine": x, "t": op.start} for x in timeline.workers]
     for run in runs:
         for kill in timeline.on([run["machine"]], run["t"], error["t"], (*ENDINGS, "crash")):
-            if timeline.on(["disk-data"], kill.start, kill.over, ["hang", "slow"]):
+            if timeline.on(["disk-data"], kill.start, kill.over, ["hang"]):
                 return f"a hung disk finished a killed run's write: {timeline.tell(kill)}"
         end, verbs = ends.get(run["token"], error["t"]), SILENCES
         if op.when("cancels") < end or op["shares a log"]:

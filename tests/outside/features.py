@@ -133,10 +133,23 @@ def own_files(op):
 @workload(3)
 def logged_files(op):
     """Its tasks share a plain log, so a lost run may not be undone. It must then raise."""
-    dealt, calls = _chores(op, [*chores.SKIPPING, chores.inbox, chores.archive])
+    dealt, calls = _chores(op, chores.ALL)
     Path(log := os.path.abspath(f"{op.user}.log")).touch()
     op.note("shares a log")
     op.insist(lambda: _submit(op, [(*call, log) for call in calls])).result()
+    _check_files(op, dealt)
+    lines = Path(log).read_text().splitlines()
+    op.note("files", folder=log, got=[lines.count(x) for x in dealt], wanted=[1] * len(dealt))
+
+
+@workload(3)
+def files_with_receipts(op):
+    """Their results are needed for some seconds after they have finished."""
+    dealt, calls = _chores(op, chores.ALL)
+    receipts = [dask.delayed(chores.run_for_a_receipt)(*call) for call in calls]
+    op.costs(4)
+    count = dask.delayed(chores.count_receipts)(receipts, 4)
+    op.answer("the serial answer", op.insist(lambda: op.client.submit(count)).result(), len(calls))
     _check_files(op, dealt)
 
 

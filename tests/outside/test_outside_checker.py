@@ -218,8 +218,25 @@ def test_a_killed_run_must_be_undone_unless_something_prevents_that():
     assert broken(named, fault("fill", "disk-data", 4, 6)) == [ERROR]
     assert broken(named, killed, fault("hang", "disk-data", 2.5, 6)) == []
     assert broken(named, killed, fault("hang", "disk-data", 4, 6)) == [ERROR]
+    assert broken(named, killed, fault("slow", "disk-data", 2.5, 6)) == [ERROR]
     assert broken(named, at(3, "cancels", force=True)) == []
     assert broken(named, at(3, "cancels", force=False)) == [ERROR]
+
+
+def test_only_a_fault_on_its_own_machine_may_interrupt_a_cancelled_writer():
+    half = operation(1, 9) + run(2, "file", 1) + at(3, "stopped")
+    half += at(4, "cancelled files", folder="/data/x", got=1, ends=[0, 2])
+    assert broken(half, fault("kill", "w1", 2.5)) == []
+    assert broken(half, fault("kill", "w2", 2.5)) == ["cancelling interrupts no writer"]
+
+
+def test_a_finished_writer_may_be_refused_only_if_every_copy_of_its_result_went():
+    def refused(kills):
+        error = {"types": ["TaskError", "UnfinishedFile", "FinishedRun"], "text": "had finished"}
+        return [x | error if "types" in x else x for x in lost_dataset(kills, kinds=["plain"])]
+
+    assert broken(refused({1: 10, 2: 11})) == []
+    assert broken(refused({1: 10, 2: 15})) == broken(refused({1: 10, 3: 11})) == [ERROR]
 
 
 def test_a_drain_excuses_a_loss_only_if_it_could_not_save():
@@ -232,6 +249,9 @@ def test_no_room_needs_a_full_disk_for_data():
     failed = operation(20, 30) + raised(25, "OSError", "No space left on device")
     assert broken(failed, fault("fill", "disk-data", 19, 22)) == []
     assert broken(failed, fault("fill", "disk-state", 19, 26)) == [ERROR]
+    assert broken(failed, run(23, "file", 1), fault("fill", "disk-data", 19, 22)) == [ERROR]
+    unexplained = operation(20, 30) + raised(25, "TaskError", "x raised CalledProcessError")
+    assert broken(unexplained, fault("fill", "disk-data", 19, 26)) == [ERROR]
 
 
 def test_a_cancellation_may_give_up_only_on_a_worker_that_fell_silent_as_it_waited():

@@ -24,7 +24,7 @@ async def test_storage_is_looked_at_before_it_counts_as_away(tmp_path, monkeypat
 
     async def called() -> RollCall:
         make_private_folder(config.cluster_file)
-        found = await locate(config.cluster_file)
+        found = await locate(config.cluster_file, None)
         await (roll := RollCall(config, cluster, found, has_run=False)).look()
         return roll
 

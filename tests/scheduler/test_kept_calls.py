@@ -165,3 +165,26 @@ def test_many_kept_futures_are_saved_in_slices_and_then_left_alone(monkeypatch):
     assert views.is_drained(play.core)
     play.step(*map(io.WorkerExited, (1, 2, 3)), joined(4))
     assert play.core.counters["values restored"] == count == len(play.runs)
+
+
+@pytest.mark.parametrize("separate", [False, True])
+def test_later_graphs_wait_for_the_replaced_run_of_one_that_is_kept(separate):
+    play, graph, _, new = with_a_replaced_run(separate)
+    play.finish(new)
+    assert play.core.graphs[graph].reported
+    play.submit()
+    play.wait(3)
+    assert [x.worker for x in play.stops(graph)] == [0] and len(play.runs) == 3
+    play.wait(10)
+    assert not (play.stops(graph) or play.failures()) and len(play.runs) >= 4
+
+
+def test_graphs_that_have_ended_are_not_offered_to_workers_again():
+    play = Play(2)
+    play.holds_runs = True
+    for _ in range(40):
+        graph = play.submit(2)
+        play.step(io.FromClient(1, [jobs.Forget(graph, [1])]))
+        play.finish(next(run for run in play.runs if run[1:3] == (graph, 0)))
+    play.core.step(play.now, [io.ClientRejoined(1, [])])
+    assert len(play.core.graphs) == 40 and not play.core.runnable

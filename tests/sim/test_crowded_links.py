@@ -7,8 +7,8 @@ import pytest
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.fetching import FETCH_BYTES, MAX_TRANSFERS
-from tidegraph.protocol.control import Assign, Peer, Peers, Ping, Replicate
-from tidegraph.protocol.worker_io import Fetch, Fetched, FromScheduler, WorkerSettings
+from tidegraph.protocol.control import Assign, Cancel, Peer, Peers, Ping, Replicate
+from tidegraph.protocol.worker_io import Fetch, Fetched, FromScheduler, Keep, WorkerSettings
 from tidegraph.sim.large import Scenario, simulate
 
 MB = 1_000_000
@@ -48,6 +48,28 @@ def test_a_stream_of_inputs_leaves_every_other_turn_to_the_rest():
         (order,) = fetches(core, Fetched(order.fetch, order.values))
         asked += order.values
     assert asked == [1000, 2, 1001, 3, 1002, 4]
+
+
+def reading_much(value, holder):
+    order = Assign(9, 2 * value, [value], [0], [1], [value], [holder], [20 * FETCH_BYTES])
+    return FromScheduler([order])
+
+
+def test_small_inputs_pass_a_long_transfer_one_fetch_at_a_time():
+    core, _ = copying_from([])
+    (long,) = fetches(core, reading_much(500, 2))
+    (small,) = fetches(core, reading(1000, 2))
+    assert small.values == [1000] and not fetches(core, reading(1001, 2))
+    assert not fetches(core, reading_much(501, 2))
+    assert [x.values for x in fetches(core, Fetched(small.fetch, small.values))] == [[1001]]
+    assert not fetches(core, Fetched(long.fetch, long.values))
+
+
+def test_a_long_transfer_ends_once_its_reader_is_cancelled():
+    core, _ = copying_from([])
+    (long,) = fetches(core, reading_much(500, 2))
+    assert Keep(long.fetch, []) in core.step(0.0, [FromScheduler([Cancel(9, 1, [1000])])])
+    assert [x.values for x in fetches(core, reading_much(501, 2))] == [[501]]
 
 
 @pytest.mark.slow

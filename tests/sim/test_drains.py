@@ -26,6 +26,7 @@ class Lab:
         self.world = World(Conditions(scheduler=settings, audit_stride=20), seed)
         self.client, self.jobs, self.machines = self.world.add_client(), [], 0
         self.storage = self.world.scheduler.storage
+        self.storage.spares_refuge = True
 
     @property
     def core(self):

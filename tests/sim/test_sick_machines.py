@@ -109,13 +109,23 @@ def test_only_a_link_that_holds_up_several_and_carries_little_is_slow(flows, sec
     assert states_after(flows, seconds) == [state, *["active"] * 5]
 
 
+@pytest.mark.parametrize(("readings", "state"), [(2, "active"), (4, "slow")])
+def test_if_no_link_is_known_to_be_quicker_one_is_tried_first(readings, state):
+    world, (_, *others) = cluster(6)
+    world.run_for(1.5)
+    for worker in others * readings:  # what they send may only have filled buffers
+        worker.up.send([Flow(1.9, 100 * MB, 0, {1: MB})])
+        world.run_for(1.9 / len(others))
+    assert views.status(world.scheduler.core).workers[0].state == state
+
+
 @pytest.mark.parametrize(("readings", "state"), [(1, "active"), (2, "slow")])
 def test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand(readings, state):
     world, (_, *others) = cluster(6)
     world.run_for(1.5)
     for _ in range(readings):
         for worker in others:
-            worker.up.send([Flow(1.9, 0, 0, {1: MB})])
+            worker.up.send([Flow(1.9, 0, 100 * MB, {1: MB})])
         world.run_for(1.9)
     assert views.status(world.scheduler.core).workers[0].state == state
 

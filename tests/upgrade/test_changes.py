@@ -13,6 +13,12 @@ from tidegraph.runtime.scheduler.state import changes, files, upgrade
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry
 
 
+@pytest.fixture(autouse=True)
+def unrefused(monkeypatch):
+    """As in ``upgrade_in``."""
+    monkeypatch.setattr(changes, "imports_again", lambda _: False)
+
+
 def parts_of(core) -> list:
     """Every object of the core's own classes, other than records."""
     found, seen = [core], {id(core)}

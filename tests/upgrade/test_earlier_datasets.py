@@ -9,7 +9,7 @@ import dask
 import numpy as np
 import pytest
 
-from tests.faults.rig import AMPLE, PATIENCE, Rig
+from tests.faults.rig import PATIENCE, Rig
 from tests.upgrade import publisher
 from tests.upgrade.make_states import CASES, LATER
 from tests.upgrade.test_earlier_states import (
@@ -17,6 +17,7 @@ from tests.upgrade.test_earlier_states import (
     for_this_python,
     restart_with_todays_libraries,
     unpack,
+    upgrade_in,
 )
 from tidegraph import Client
 from tidegraph.net.auth.clusterfile import ClusterFile
@@ -65,7 +66,7 @@ def test_datasets_and_jobs_outlast_an_upgrade(rig, case, capfd):
     ended = unpack(case, rig.folder)
     jobs = json.loads((rig.folder / "own-jobs.json").read_text())
     serial = {k: dask.compute(x, scheduler="sync")[0] for k, x in publisher.repeatable().items()}
-    rig.start(0, AMPLE, *CASES[case][1])
+    upgrade_in(rig, case)
     assert_collectable(ada := connect(rig, "ada"), ended)
     assert ada.job(jobs["done"]).result(PATIENCE) == serial["array"].sum()
     assert described(ada.job(jobs["objects"]).result(PATIENCE)) == described(serial["objects"])

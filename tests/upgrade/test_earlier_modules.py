@@ -13,7 +13,12 @@ from tests.faults.rig import AMPLE, PATIENCE
 from tests.upgrade import modeller, registrar, surveyor
 from tests.upgrade.make_states import CASES, HERE
 from tests.upgrade.test_earlier_datasets import connect
-from tests.upgrade.test_earlier_states import for_this_python, restart_with_todays_libraries, unpack
+from tests.upgrade.test_earlier_states import (
+    for_this_python,
+    restart_with_todays_libraries,
+    unpack,
+    upgrade_in,
+)
 
 
 def script(name: str, *arguments: object):
@@ -31,7 +36,7 @@ def test_a_modules_changed_globals_outlast_an_upgrade(rig, case):
     assert serial["changed"][:2] == [7, 12] and serial["cached"][0] == -500
     if CASES[case][0] == "2cd11efb":  # it got this wrong, and a dataset cannot change
         serial["cached"] = list(range(-600, -588))
-    rig.start(0, AMPLE, *CASES[case][1])
+    upgrade_in(rig, case)
     ada = connect(rig, "ada")
     assert ada.job(jobs["done"]).result(PATIENCE) == 6 * 66 + 7 * 12
     restart_with_todays_libraries(rig)
@@ -54,7 +59,7 @@ def test_a_modules_sets_and_containers_are_as_they_were(rig, case):
     unpack(case, rig.folder)
     jobs = json.loads((rig.folder / "module-jobs.json").read_text())
     surveyor.place_module()
-    rig.start(0, AMPLE)
+    upgrade_in(rig, case)
     restart_with_todays_libraries(rig)
     rig.add_worker("--resources=GPU=1")
     ada = connect(rig, "ada", {"ada": 2})
@@ -78,7 +83,7 @@ def test_an_import_finds_what_it_did_in_the_script_and_changes_nothing_twice(rig
     jobs = json.loads((rig.folder / "module-jobs.json").read_text())
     registrar.place_modules()
     (registrar.CODE / "run.log").touch()
-    rig.start(0, AMPLE)
+    upgrade_in(rig, case)
     restart_with_todays_libraries(rig)
     rig.add_worker("--resources=GPU=1")
     ada, steps = connect(rig, "ada", {"ada": 2}), {"all": ["tables"]}
@@ -111,7 +116,8 @@ def test_sentinels_are_the_new_scripts_or_are_refused(rig, case):
     """0.2.0 kept no name for one that only a bag's items held. Once learnt, a name serves all."""
     unpack(case, rig.folder)
     job = json.loads((rig.folder / "sentinel-jobs.json").read_text())["job"]
-    rig.start(1, AMPLE)
+    upgrade_in(rig, case)
+    rig.add_worker()
     connect(rig, "ada", {"ada": 2} if case == "sentinels" else None)
     found = script("sentinel_script.py", rig.folder / "ada", job)
     assert found.pop("whole") == found.pop("whole, in tasks") == ["0", "4"]

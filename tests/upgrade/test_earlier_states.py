@@ -31,6 +31,13 @@ from tidegraph.version import environment_of, library_versions
 
 _ROOT_DISK = '"mount": "/", "shown": ""'
 
+_UNREFUSED = """
+import runpy, sys
+from tidegraph.runtime.scheduler.state import changes
+changes.imports_again, sys.argv = lambda _: False, sys.argv[3:]
+runpy.run_module("tidegraph", run_name="__main__")
+"""
+
 same_python = pytest.mark.skipif(
     sys.version_info[:2] != (3, 11), reason="a job is collected by the Python that submitted it"
 )
@@ -56,6 +63,15 @@ def unpack(case: str, folder: Path) -> dict[str, str]:
         register.write_text(re.sub(r'"mount": .*\s*"shown": ".*"', _ROOT_DISK, text))
     ClusterFile("127.0.0.1:0", KEY).write(folder / "cluster.json")
     return json.loads((folder / "jobs.json").read_text())
+
+
+def upgrade_in(rig: Rig, case: str) -> None:
+    """Jobs that 0.3.0 left waiting beside own modules would have the start refused.
+
+    They are let through, since they show what the datasets there are made again with.
+    """
+    within = (sys.executable, "-c", _UNREFUSED) if CASES[case][0] == "2cd11efb" else ()
+    rig.start(0, AMPLE, *CASES[case][1], within=within)
 
 
 def restart_with_todays_libraries(rig: Rig) -> None:
@@ -146,7 +162,9 @@ def test_an_inherited_job_whose_results_are_damaged_fails_and_never_runs(rig):
         as_ada(rig).job(jobs["array"]).result(PATIENCE)
 
 
-@pytest.mark.parametrize("case", ["unfinished", "unfinished-killed", "format-1", "writing-4"])
+@pytest.mark.parametrize(
+    "case", ["unfinished", "unfinished-killed", "format-1", "writing-4", "datasets-4"]
+)
 def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
     def contents() -> dict:
         found = (rig.folder / "cluster.json.private").rglob("*")
@@ -156,7 +174,12 @@ def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
     scheduler = rig.run_in_background(sys.executable, "-m", "tidegraph", "scheduler")
     assert scheduler.process.wait(PATIENCE) == 1
     assert "Run the release that wrote it" in rig.messages()
-    assert case == "format-1" or f"({jobs['long']})" in rig.messages()
+    if case == "datasets-4":
+        jobs = json.loads((rig.folder / "module-jobs.json").read_text())
+        named = re.findall(r"[\w.-]+", rig.messages())
+        assert jobs["waiting"] in named and jobs["failed"] in named and jobs["done"] not in named
+    else:
+        assert case == "format-1" or f"({jobs['long']})" in rig.messages()
     assert contents() == before
 
 

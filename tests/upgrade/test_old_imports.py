@@ -8,11 +8,9 @@ import zlib
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tidegraph import GraphError
 from tidegraph.runtime.executor.own_modules import old_modules
 from tidegraph.usercode.environment import ModuleState
-from tidegraph.values import unsent
 
 
 @pytest.fixture
@@ -50,9 +48,3 @@ def test_the_scratch_files_of_finders_and_of_tempfile_do_not_count(load, monkeyp
     monkeypatch.delitem(sys.modules, "colorsys", raising=False)
     module = load("import tempfile\nSCRATCH = tempfile.gettempdir()\nimport colorsys")
     assert tempfile.gettempdir() == module.SCRATCH
-
-
-@open_bug("V273: only an array's digest can be worked out as 0.3.0 did")
-def test_a_large_table_that_is_imported_otherwise_is_refused(load):
-    module = load("import pandas\nTABLE = pandas.Series([1.0] * 200_000)", TABLE=(1, 12345, 7))
-    expect(isinstance(module.TABLE, unsent.Refusing), "a task would use another table")

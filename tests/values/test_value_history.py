@@ -1,5 +1,6 @@
 """A value's encoding, and so its fingerprint, does not show what its process has done before."""
 
+import collections
 import copyreg
 import json
 import pickle
@@ -9,13 +10,19 @@ import types
 import pytest
 from tblib import pickling_support
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph.values import decode, encode
+from tidegraph.values.earlier_forms import any_matches
 from tidegraph.values.failures import decode_failure, encode_failure
 
 
 class GapError(ValueError):
     def __init__(self, year):
         super().__init__(f"no data for {year}")
+
+
+class BadRow(Exception):
+    pass
 
 
 def caught(source: str) -> Exception:
@@ -63,6 +70,12 @@ def test_a_failure_may_hold_a_traceback_with_nothing_registered(monkeypatch):
     assert type(decode_failure(encode_failure(error), "x").cause.origin) is types.TracebackType
 
 
+@open_bug("J581: a library's code that travels by value has the path of its file")
+def test_nor_does_a_class_that_a_library_has_made():
+    blob = encode(collections.namedtuple("Pair", "a b")(1, 2))
+    expect(collections.__file__.encode() not in blob, "it says where Python is")
+
+
 def test_nor_does_it_matter_whether_a_classs_first_object_was_unpickled():
     def blob(is_unpickled_first: bool) -> bytes:
         globals()["Column"] = column = type("Column", (), {"__module__": __name__})
@@ -72,3 +85,26 @@ def test_nor_does_it_matter_whether_a_classs_first_object_was_unpickled():
         return encode([made, {"kind_of": 2}])
 
     assert blob(True) == blob(False)
+
+
+class Options:
+    def __setstate__(self, shared):
+        self.__dict__ = shared
+
+
+def test_objects_that_share_their_attributes_still_do():
+    shared, pair = json.loads('{"name": 1}'), [Options(), Options()]
+    for each in pair:
+        each.__setstate__(shared)
+    first, second = decode(encode(pair))
+    assert vars(first) is vars(second)
+
+
+def test_an_earlier_form_is_found_though_another_has_left_its_traces(monkeypatch):
+    def value() -> list:
+        return [ValueError(1), KeyError(2), BadRow(3)]
+
+    for error in value():  # as in an executor that had never met tblib
+        monkeypatch.delitem(copyreg.dispatch_table, type(error), raising=False)
+    plain, result = pickle.dumps(value(), 5), value()
+    assert any_matches(lambda: encode(result) == plain)

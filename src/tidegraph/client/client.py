@@ -374,7 +374,7 @@ class Client(Publishing, SettingAside):
 
     def cancel(self, futures: Any, force: bool = False) -> None:
         """Cancel each of these futures and jobs. See ``Job.cancel``."""
-        handles = list(waiting.handles_in(futures))
+        handles = waiting.to_cancel(futures)
         jobs = [item for item in handles if isinstance(item, Job)]
         for job in jobs:
             job._begin_to_cancel()

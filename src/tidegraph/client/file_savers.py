@@ -24,6 +24,7 @@ from fsspec.core import url_to_fs
 from fsspec.utils import stringify_path
 
 from tidegraph.client import retrying
+from tidegraph.client.connection import Connection
 from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.client.overwriting import Remote
 from tidegraph.errors import GraphError
@@ -338,8 +339,12 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it may empty the store, and it writes whatever is in memory."""
     given = _bind(original, *args, **kwargs).arguments
     data, store = next(iter(given.values())), _expanded(given["store"])
-    if store is None or isinstance(store, dict):  # in memory
-        return original(*args, **kwargs)
+    watching = zarr_appends.watching(
+        partial(retrying.note_saver, partial(_same_call, original, args, kwargs))
+    )
+    if store is None or isinstance(store, dict):  # in memory, so it needs no turn
+        with contextlib.nullcontext() if older_zarr.is_installed() else watching:
+            return original(*args, **kwargs)
     is_lazy = is_dask_collection(data) or _has_lazy_nodes(data)
     scheduler = (given.get("chunkmanager_store_kwargs") or {}).get("scheduler")
     if is_lazy and is_scheduler(scheduler):
@@ -385,8 +390,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         is_refilled=is_refilled,
         remote=Remote(store, kwargs.get("storage_options")),
     )
-    again = partial(_same_call, original, args, kwargs)
-    with turn as held, zarr_appends.watching(partial(retrying.note_saver, again)):
+    with turn as held, watching:
         has_summary = not {top, f"{top}/zarr.json"}.isdisjoint(trees)
         _saving_zarr.set(_ZarrSave(top, has_summary, None if is_whole else held))
         result = original(*args, **kwargs)
@@ -467,6 +471,18 @@ def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
     own = None if isinstance(own := kwargs.get("filesystem"), str) else own
     reads.await_writers_of(args[:1] or list(kwargs.values()), own)
     return original(*args, **kwargs)
+
+
+def _reading_into(original: Any, own: Any, *args: Any, **kwargs: Any) -> Any:
+    return _reading(partial(original, own), *args, **kwargs)
+
+
+def _computing_here(
+    original: Any, submit: Any, workers: Any, dsk: Any, *args: Any, **kwargs: Any
+) -> Any:
+    """A graph of one of Dask's local schedulers waits as one of the cluster's does."""
+    reads.await_earlier_writers(dsk, None, opaque=(Connection,))
+    return original(submit, workers, dsk, *args, **kwargs)
 
 
 def _reading_table(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -596,7 +612,9 @@ _hooks: Final = Hooks(
         "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
         | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {
-            "CachingFileManager._acquire_with_cache_info": sources.acquire
+            "CachingFileManager._acquire_with_cache_info": sources.acquire,
+            "CachingFileManager.__setstate__": sources.arrive,
+            "CachingFileManager.close": sources.close,
         },
         "fsspec.implementations.cached": {
             "LocalTempFile.commit": caches.commit,
@@ -618,11 +636,22 @@ _hooks: Final = Hooks(
             "read_sql_query": _reading_table,
         },
         "pandas": {
-            **{f"read_{kind}": _reading for kind in _TABULAR},
+            **{
+                f"read_{kind}": _reading
+                for kind in (*_TABULAR, "excel", "feather", "pickle", "xml")
+            },
             **dict.fromkeys(("read_sql", "read_sql_table", "read_sql_query"), _reading_table),
         },
-        "numpy": dict.fromkeys(("load", "loadtxt", "genfromtxt"), _reading),
-        "pyarrow.parquet": {"read_table": _reading, "ParquetFile.__init__": _opening_handle},
+        "numpy": {
+            **dict.fromkeys(("load", "loadtxt", "genfromtxt", "fromregex"), _reading),
+            "memmap.__new__": _reading_into,
+        },
+        "pyarrow.parquet": {
+            **dict.fromkeys(("read_table", "read_metadata", "read_schema"), _reading),
+            "ParquetFile.__init__": _opening_handle,
+            "ParquetDataset.__init__": _reading_into,
+        },
+        "dask.local": {"get_async": _computing_here},
         "pyarrow.dataset": {"dataset": _reading},
         "tables.file": {"open_file": _reading},
         "h5py": {"File.__init__": _opening_handle},

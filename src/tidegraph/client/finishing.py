@@ -192,7 +192,8 @@ def before_closing(connection: Connection, *, force: bool, timeout: float) -> No
             own = list(session.graphs.values())
             for remote in own:
                 remote.abandon()
-            if session.unconfirmed or any(getattr(x, "work", _NOTHING).has_effects for x in own):
+            has_submitted = next(session.jobs) > 1  # a finished graph's replaced runs may go on
+            if has_submitted or session.unconfirmed or any(hasattr(x, "work") for x in own):
                 await wait.watch()
 
         outage = PATIENCE if force else session.lease + _RESTART_SECONDS

@@ -118,6 +118,7 @@ class Job:
         self._remote = remote
         self._plan = plan
         self._kinds: frozenset[Any] = frozenset()  # if it is persisted: see ``kept_classes``
+        self._cancelled_outputs: set[int] = set()  # likewise
         self._compiled = compiled  # None if another process submitted the graph
         # The persisted graphs and the futures that it reads, whose errors are its own.
         owners = compiled.owners if compiled is not None else []
@@ -189,6 +190,10 @@ class Job:
         if was_running or self.cancelled():
             finishing.after_cancelling(self._connection, remote, force=force)
         return self.cancelled()
+
+    def _has_wanted_outputs(self) -> bool:
+        has_finished = self._remote.settled.is_set() and self._remote.failure is None
+        return has_finished and not self._cancelled_outputs.issuperset(self._plan.outputs)
 
     def _begin_to_cancel(self) -> None:
         if not self._remote.detached:

@@ -33,6 +33,7 @@ class Fences(NamedTuple):
     lifts_early: bool = False  # some follower may change what was written
     unused: dict[str, str] = {}  # keeps the place of a field that stored graphs have
     appends: bool = False  # to Zarr arrays, which are none of its sources
+    repeats_stores: bool = False  # to Zarr arrays that it is not seen to read
 
 
 _fences: Fences | None = None  # the running graph's
@@ -40,6 +41,7 @@ _await_lease: Callable[[], None] | None = None
 _is_late = False
 _running_task: Callable[[], int] = int
 _left: Final[dict[int, int]] = {}  # by task, in this batch: the writes that it has yet to make
+_met: Final[set[object]] = set()  # in this batch
 
 
 def switch(
@@ -51,6 +53,7 @@ def switch(
     """An executor is about to run tasks of the graph with these fences."""
     global _fences, _await_lease, _is_late, _running_task
     _left.clear()
+    _met.clear()
     _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
 
 
@@ -60,6 +63,13 @@ def current() -> Fences:
 
 def running_task() -> int:
     return _running_task()
+
+
+def is_first(event: object) -> bool:
+    """In this batch, which runs no task twice."""
+    is_new = event not in _met
+    _met.add(event)
+    return is_new
 
 
 def is_late() -> bool:

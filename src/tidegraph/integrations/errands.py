@@ -27,6 +27,7 @@ class Errand:
 
     def __init__(self) -> None:
         self.has_failed = False
+        self.is_hurried = False  # by Ctrl-C, while it waited for its changes
         self.changes: set[object] = set()  # under way
 
     def running(self) -> Iterator[None]:
@@ -36,20 +37,17 @@ class Errand:
             yield
         except BaseException:
             self.has_failed = True
-            self.settle()
+            settle()
             raise
         finally:
             _errands.reset(token)
-
-    def settle(self) -> None:
-        while self.changes:
-            time.sleep(_POLL_SECONDS)
 
     def afterwards(self, step: Callable[[], object]) -> None:
         """At once, unless a second Ctrl-C has cut the wait short."""
 
         def follow() -> None:
-            self.settle()
+            while self.changes:
+                time.sleep(_POLL_SECONDS)
             step()
 
         if self.changes:
@@ -58,10 +56,18 @@ class Errand:
             step()
 
 
-def settle() -> None:
-    """Wait for the changes that the running call has under way."""
-    for errand in _errands.get()[-1:]:
-        errand.settle()
+def settle() -> bool:
+    """Wait for the changes that the running call has under way, and say whether they have ended."""
+    if not (errands := _errands.get()):
+        return True
+    try:
+        while errands[-1].changes and not errands[-1].is_hurried:
+            time.sleep(_POLL_SECONDS)
+    except KeyboardInterrupt:
+        for errand in errands:
+            errand.is_hurried = True
+        raise
+    return not errands[-1].changes
 
 
 def require_wanted() -> None:

@@ -17,6 +17,8 @@ _MOST_FILES = 1 << 20
 _LAST_ACK_AT = 56  # in Linux's ``tcp_info``: the time since then
 _VANISHED_MILLISECONDS = 40_000  # as for keepalives
 
+_unshared: dict[int, os.stat_result] = {}  # by descriptor, which may since have been closed
+
 
 class SocketOptions(Protocol):
     """What a socket and the stand-in that a transport gives out have in common."""
@@ -102,6 +104,26 @@ def reset_on_close(transport: asyncio.BaseTransport, wanted: bool) -> None:
     if not transport.is_closing() and (sock := transport.get_extra_info("socket")) is not None:
         with contextlib.suppress(OSError):
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", wanted, 0))
+
+
+def keep_from_forks(transport: asyncio.BaseTransport) -> None:
+    """So that the connection ends with this process, though a child that it forked lives on."""
+    if not transport.is_closing() and (sock := transport.get_extra_info("socket")) is not None:
+        with contextlib.suppress(OSError):
+            _unshared[sock.fileno()] = os.fstat(sock.fileno())
+
+
+def _drop_unshared() -> None:
+    """Each number stays taken, since the child has an object that may yet close it."""
+    while _unshared:
+        fd, status = _unshared.popitem()
+        with contextlib.suppress(OSError):
+            if os.path.samestat(os.fstat(fd), status):
+                with socket.socket() as blank:
+                    os.dup2(blank.fileno(), fd, inheritable=False)
+
+
+os.register_at_fork(after_in_child=_drop_unshared)
 
 
 def ends_in_reset(transport: asyncio.BaseTransport) -> bool:

@@ -60,6 +60,19 @@ class BequestsUnread(Record):
     """Storage cannot be searched, so a worker that goes in this step may have left values there."""
 
 
+class Backlog(Record):
+    """It comes first, if more is waiting than this step has. Both count all that has ever come."""
+
+    taken: int
+    arrived: int
+
+
+class Unread(Record):
+    """The driver is not reading these workers' links for now, so their silence says nothing."""
+
+    workers: list[int]
+
+
 class ClientJoined(Record):
     client: int
     user: str
@@ -107,6 +120,13 @@ class FilesChanged(Record):
     graph: int
     task: int
     is_final: bool  # so it could not be undone and run again
+    is_replay: bool = False  # its files are an earlier run's, so its result must be that one's too
+
+
+class FileDestroyed(Record):
+    """A run is about to destroy a file that an earlier task may have written for a third."""
+
+    graph: int
 
 
 class Bequeathed(Record):
@@ -190,8 +210,11 @@ SchedulerStimulus = (
     | RecipesSpooled
     | SpoolFailed
     | FilesChanged
+    | FileDestroyed
     | Bequeathed
     | BequestsUnread
+    | Backlog
+    | Unread
     | Durable
     | Shelved
     | ShelfDamaged

@@ -21,10 +21,13 @@ from tidegraph.values import (
     codec,
     definitions,
     lineage,
+    own_class_ids,
     own_definitions,
     sentinels,
+    stray_modules,
     unsent,
 )
+from tidegraph.values.imaging.images import Call
 
 
 class Notes:
@@ -50,6 +53,8 @@ class Copying(codec.ValuePickler):
         return reduced
 
     def _copied(self, obj: Any, kind: type) -> Any:
+        if kind is Call:
+            return obj.reduced
         if kind is types.FunctionType:
             return self._function(obj)
         if issubclass(kind, types.ModuleType):
@@ -57,7 +62,9 @@ class Copying(codec.ValuePickler):
         if kind is object:
             module, name = sentinels.Globals().name_of(obj) or ("", "")
             token = f"{self._notes.publication}:{module}.{name}"
-            return (sentinels.revive, ("", token)) if _is_own(module) else None
+            return (
+                _shared_or(module, name, sentinels.revive, "", token) if _is_own(module) else None
+            )
         is_named = issubclass(kind, type) or kind in (definitions.CACHED, typing.NewType)
         if not _is_own((obj if is_named or kind is typing.TypeVar else kind).__module__):
             return None
@@ -70,12 +77,17 @@ class Copying(codec.ValuePickler):
             return cloudpickle._make_typevar, (*described, self._tracker(obj, obj.__name__))
         if is_named:
             return self._class(obj)
-        if kind.__reduce__ is not object.__reduce__ and type(obj.__reduce__()) is str:
-            raise TypeError(f"a {kind.__name__} pickles by its name, which readers do not have")
+        if own_definitions.is_marker(obj):
+            if (named := own_definitions.reduce_marker(obj)) is NotImplemented:
+                return named
+            return _shared_or(*named[1], object.__new__, kind)
+        if kind.__reduce__ is not object.__reduce__ and type(name := obj.__reduce__()) is str:
+            make, arguments = _refused(f"{name} pickles by its name").__reduce__()
+            return _shared_or(obj.__module__, name, make, *arguments)
         return None
 
     def _tracker(self, obj: Any, name: str) -> str:
-        return f"{self._notes.publication}:{obj.__module__}.{name}"
+        return own_class_ids.owners_tracker(self._notes.publication, obj.__module__, name)
 
     def _class(self, kind: type) -> Any:
         trackers, name = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS, kind.__qualname__
@@ -109,7 +121,12 @@ class Copying(codec.ValuePickler):
         named = {k: x for k, x in vars(module).items() if not k.startswith("__")}
         sent = _sendable({k: x for k, x in named.items() if k in self._notes.names})
         sent["__getattr__"] = functools.partial(_unsent, module.__name__, sorted(named))
-        return own_definitions.reduce_module(module, sent)
+        return stray_modules.reduce_module(module, sent)
+
+
+def _shared_or(module: str, name: str, make: Any, *arguments: Any) -> Any:
+    place = module, own_class_ids.file_of(module), name
+    return own_class_ids.shared_or, (*place, Call(make, *arguments))
 
 
 def _is_own(name: object) -> bool:

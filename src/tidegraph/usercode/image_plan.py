@@ -34,6 +34,8 @@ class Module(NamedTuple):
     libraries: list[str]  # that it imports
     refusal: str  # why no task may use it, if so
     is_plugin: bool  # a library may keep it, having found it by an entry point or been given it
+    inner_names: tuple[str, ...] = ()  # the globals that its lambdas and inner functions may use
+    version: str = ""  # see ``own_class_ids.file_of``
 
 
 class Plan(NamedTuple):

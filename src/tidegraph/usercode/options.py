@@ -57,7 +57,7 @@ def register_options(
 
 @contextlib.contextmanager
 def registered_applied(options: Registered, values: Values) -> Iterator[None]:
-    before = _copied(dict(options.read()))
+    before = copied(dict(options.read()))
     try:
         options.write(values)
         yield
@@ -102,6 +102,10 @@ def applied(module: ModuleType, values: Values) -> contextlib.AbstractContextMan
     if (options := _of(module)) is None:
         raise GraphError(f"this worker's version of {module.__name__} cannot take its options")
     return options.applied(values)
+
+
+def in_force(module: ModuleType) -> Values:
+    return {} if (options := _of(module)) is None else copied(options.read())
 
 
 def _namespace(module: ModuleType) -> Values:
@@ -169,7 +173,7 @@ def _by_item(params: Any, defaults: Any) -> Options:
 
     def read() -> Values:
         usual = every(defaults)
-        return {k: v for k, v in every(params).items() if k not in usual or _differ(usual[k], v)}
+        return {k: v for k, v in every(params).items() if k not in usual or differ(usual[k], v)}
 
     def applied(values: Values) -> Any:
         return _changed(lambda: every(params), params.update, every(defaults) | values)
@@ -185,9 +189,9 @@ def _changed(
 
     def install(wanted: Values) -> None:
         now = read()
-        write({k: _copied(v) for k, v in wanted.items() if k in now and _differ(now[k], v)})
+        write({k: copied(v) for k, v in wanted.items() if k in now and differ(now[k], v)})
 
-    before = _copied(read())
+    before = copied(read())
     try:
         install(values)
         yield
@@ -195,12 +199,12 @@ def _changed(
         install(before)
 
 
-def _copied(value: Any) -> Any:
+def copied(value: Any) -> Any:
     """A library may change its nested dictionaries in place."""
-    return {k: _copied(v) for k, v in value.items()} if type(value) is dict else value
+    return {k: copied(v) for k, v in value.items()} if type(value) is dict else value
 
 
-def _differ(one: Any, other: Any) -> bool:
+def differ(one: Any, other: Any) -> bool:
     try:
         return one is not other and bool(one != other)
     except Exception:  # such as arrays

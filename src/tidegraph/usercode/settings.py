@@ -20,7 +20,7 @@ from typing import Any, Final, NamedTuple
 import cloudpickle
 
 from tidegraph.errors import GraphError
-from tidegraph.usercode import accessors, options, surroundings, warning_filters
+from tidegraph.usercode import accessors, common_set_ups, options, surroundings, warning_filters
 from tidegraph.values import arrow_tokens, moved, set_keys, shared_seeds, units
 
 Values = dict[str, Any]
@@ -102,6 +102,28 @@ def applied(key: str, module: Any, packed: bytes | Values) -> Any:
     return (LIBRARIES[key].applied if key in LIBRARIES else options.applied)(module, values)
 
 
+def in_force(name: str) -> Values:
+    """In an executor: those of an imported library's options that tasks are likely to set."""
+    module = sys.modules[name]
+    if name in _DEFAULTED:
+        return _DEFAULTED[name][0](module)
+    if name == "dask":
+        return dict(options.copied(_read_dask(module)))
+    return options.in_force(module)
+
+
+def defaulted() -> list[str]:
+    """The imported libraries of which a graph has only the settings that are not the defaults."""
+    return [name for name in _DEFAULTED if options.is_imported(sys.modules.get(name))]
+
+
+def restore_defaults() -> None:
+    for name in defaulted():
+        read, restore = _DEFAULTED[name]
+        if changed := read(sys.modules[name]):
+            restore(sys.modules[name], changed)
+
+
 def _read_dask(dask: Any) -> Values:
     values = {k: v for k, v in dict(dask.config.config).items() if k not in _CLIENTS_OWN}
     if values.get("temporary-directory") is None:  # a worker may have been given one
@@ -140,6 +162,22 @@ def _numpy_applied(numpy: Any, values: Values) -> Iterator[None]:
     with errors, numpy.printoptions(**values.get("printing", {})):
         numpy.setbufsize(values.get("buffer", numpy.getbufsize()))  # ``errstate`` restores it
         yield
+
+
+def _restore_numpy(numpy: Any, _: Values) -> None:
+    numpy.seterr(**_NUMPY_DEFAULTS["errors"])  # type: ignore[arg-type]
+    numpy.seterrcall(None)
+    numpy.setbufsize(_NUMPY_DEFAULTS["buffer"])
+    numpy.set_printoptions(**contextvars.Context().run(numpy.get_printoptions))
+
+
+def _changed_in_pandas(pandas: Any) -> Values:
+    return {name: x for name, x in _read_pandas(pandas).items() if name != _UNCHANGED}
+
+
+def _restore_pandas(pandas: Any, changed: Values) -> None:
+    for name in changed:
+        pandas.set_option(name, pandas._config.config._registered_options[name].defval)
 
 
 def _read_pandas(pandas: Any) -> Values:
@@ -340,6 +378,12 @@ def _with_accessors(others: Library) -> Library:
     return Library(read, applied)
 
 
+_DEFAULTED: Final[dict[str, tuple[Callable[[Any], Values], Callable[[Any, Values], object]]]] = {
+    "numpy": (_read_numpy, _restore_numpy),
+    "pandas": (_changed_in_pandas, _restore_pandas),
+    "decimal": (_read_decimal, lambda x, _: x.setcontext(_usual_context(x).copy())),
+}
+
 LIBRARIES: Final = {
     "os": Library(lambda _: surroundings.read(), lambda _, x: surroundings.applied(**x)),
     "dask": Library(_read_dask, lambda dask, x: options.nested(dask.config, x)),
@@ -348,6 +392,10 @@ LIBRARIES: Final = {
     "numpy": Library(_read_numpy, _numpy_applied, per_thread=True),
     "pandas": _with_accessors(Library(_read_pandas, _pandas_applied)),
     "xarray": _with_accessors(Library(lambda _: {}, options.applied)),
+    "pandas:progress": Library(common_set_ups.read_progress, common_set_ups.progress_applied),
+    "yaml": Library(common_set_ups.read_yaml, common_set_ups.yaml_applied),
+    "loguru": Library(common_set_ups.read_loguru, common_set_ups.loguru_applied),
+    "iris:future": Library(common_set_ups.read_iris, common_set_ups.iris_applied),
     "matplotlib:drawing": Library(_read_matplotlib, _matplotlib_applied),
     "numba": Library(_read_numba, _numba_applied),
     "pint": Library(units.read, units.applied),

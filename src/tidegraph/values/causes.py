@@ -72,7 +72,8 @@ def reducer_of(kind: type) -> Any:
 
 
 def _is_analysts(kind: type) -> bool:
-    return not kind.__flags__ & _IMMUTABLE_TYPE and authors.is_analysts(kind)
+    is_built_in = kind.__flags__ & _IMMUTABLE_TYPE or kind is ExceptionGroup
+    return not is_built_in and authors.is_analysts(kind)
 
 
 def is_tblibs(reducer: Any) -> bool:
@@ -85,13 +86,12 @@ def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
     if reduced is NotImplemented and (reduce := reducer_of(type(error))):
         if not is_tblibs(reduce):
             return reduced
-        reduced = _with_fields(error, _without_empty_state(reduce(error)))
-        if _is_whole():
+        reduced = _with_fields(error, _without_empty_state(error, reduce(error)))
+        if earlier_forms.is_undone(_BY_HISTORY):
             return reduced  # with its causes
         reduced = _without_links(error, reduced)
     elif reduced is NotImplemented:
-        reduced = error.__reduce_ex__(5)
-        reduced = reduced if _is_analysts(type(error)) else _without_empty_state(reduced)
+        reduced = _without_empty_state(error, error.__reduce_ex__(5))
     if (cause is None and context is None) or id(error) in _outer.get() or type(reduced) is str:
         return reduced
     token = _outer.set((*_outer.get(), id(error)))
@@ -103,10 +103,12 @@ def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
     return _linked, (decode, packed, error.__suppress_context__, make, *arguments), *rest
 
 
-def _without_empty_state(reduced: Any) -> Any:
+def _without_empty_state(error: BaseException, reduced: Any) -> Any:
     """An exception has no ``__dict__`` until something looks at it, as tblib does."""
-    is_empty = reduced[2:] == ({},)
-    return reduced[:2] if is_empty and not earlier_forms.is_undone("0.4.0 sent that") else reduced
+    if reduced[2:] != ({},) or type(error).__setstate__ is not BaseException.__setstate__:
+        return reduced
+    is_sent = earlier_forms.is_undone(("0.4.0 sent that", _is_analysts(type(error))))
+    return reduced if is_sent else reduced[:2]
 
 
 def _is_whole() -> bool:

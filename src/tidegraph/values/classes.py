@@ -24,6 +24,7 @@ from tidegraph.values import (
     earlier_runs,
     lineage,
     makers,
+    own_class_ids,
     own_definitions,
     sentinels,
     subclass_lists,
@@ -42,7 +43,6 @@ _ATOMS: Final = (int, float, bool, str, bytes, type(None))
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
 _first_names: Final = weakref.WeakKeyDictionary[type, tuple[str, ...]]()  # as it first arrived
-_of_own: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # see ``tracker_of_own``
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 
 
@@ -301,11 +301,10 @@ def name_by_maker(kind: type) -> None:
 
 def tracker_of_own(kind: type, path_to: Callable[[type], list[str]]) -> str:
     """In a client, for a class of an own module that its name does not find."""
-    _defined.add(kind)
     trackers = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
-    if kind not in _of_own and kind not in lineage.copies:
-        _of_own.add(kind)
-        trackers[kind] = own_definitions.new_tracker(kind, path_to(kind))
+    if kind not in _defined:  # or else it has been sent under its id
+        _defined.add(kind)
+        trackers[kind] = own_class_ids.new_tracker(kind, path_to(kind))
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[trackers[kind]] = kind
     return str(cloudpickle._get_or_create_tracker_id(kind))
 
@@ -349,7 +348,7 @@ def _find_or_make(
         return held
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
-    if isinstance(found := earlier_runs.find(tracker) or own_definitions.namesake(tracker), type):
+    if isinstance(found := earlier_runs.find(tracker) or own_class_ids.namesake(tracker), type):
         _defined.add(found)
         return found
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)

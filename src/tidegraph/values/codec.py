@@ -37,6 +37,7 @@ import cloudpickle
 from tidegraph.values import (
     arrays,
     attribute_names,
+    authors,
     causes,
     classes,
     compiled,
@@ -54,6 +55,7 @@ from tidegraph.values import (
     sentinels,
     sets,
     sharing,
+    stray_modules,
     streams,
     subclasses,
 )
@@ -143,11 +145,13 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return sys.modules["pyarrow"].py_buffer, (view,)
             self.from_arrow.append(obj)
             return NotImplemented
-        if self.refers and callable(obj) and (place := self._place_of(obj)):
+        if self.refers and (place := self._place_of(obj)):
             return place.__reduce__()
-        if issubclass(type(obj), types.ModuleType) and own_definitions.is_stray(obj):
+        if not self.redefines_classes and own_definitions.is_marker(obj):
+            return own_definitions.reduce_marker(obj)
+        if issubclass(type(obj), types.ModuleType) and stray_modules.is_stray(obj):
             self._strays[id(vars(obj))] = obj
-            return own_definitions.reduce_stray(obj)
+            return stray_modules.reduce_stray(obj)
         if type(obj) is object:
             self._globals = self._globals or sentinels.Globals()
             return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)
@@ -220,7 +224,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_definition = issubclass(type(obj), type | types.FunctionType)
         if is_definition and cloudpickle.cloudpickle._should_pickle_by_reference(obj):
             return None
-        return own_definitions.place_of(obj)
+        place = own_definitions.place_of(obj)
+        if place and classes.is_noting() and is_definition and obj.__module__ in authors.SCRIPT:
+            encode(obj, None, CommonPickler)  # which notes the globals that it names
+        return place
 
     def name_stream(self, source: Any) -> str | None:
         return makers.name_of(source)

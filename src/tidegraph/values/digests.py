@@ -14,7 +14,7 @@ from typing import Any, Final
 import cloudpickle
 from xxhash import xxh3_128
 
-from tidegraph.values import arrays, definitions, randomness
+from tidegraph.values import arrays, definitions, randomness, sharing
 from tidegraph.values.foreign import reduce_foreign
 
 _CACHES: Final = {
@@ -47,11 +47,13 @@ class Digest:
     One that is ``raw`` is quicker, but also changes with the padding in an array's records.
     """
 
-    def __init__(self, value: Any, *, outward: bool = False, raw: bool = False) -> None:
+    def __init__(
+        self, value: Any, *, outward: bool = False, raw: bool = False, reads_files: bool = True
+    ) -> None:
         self.value: bytes | None = None  # if it can be pickled
         for limit, has_memo in _ATTEMPTS:
             reader = (_Outward if outward else _Raw if raw else _Reader)(_Sink(limit))
-            reader.fast = not has_memo
+            reader.fast, reader.reads_files = not has_memo, reads_files
             try:
                 reader.dump(value)
                 self.value = reader.sink.state.digest()
@@ -99,6 +101,7 @@ class _Reader(pickle.Pickler):
     """Unlike the picklers that send values, it gives no names to what it meets."""
 
     dispatch_table = cloudpickle.Pickler.dispatch_table
+    reads_files = True  # that are mapped
 
     def __init__(self, sink: _Sink, reads_arrays: bool = True) -> None:
         super().__init__(sink, 5, buffer_callback=sink.add if reads_arrays else lambda _: None)
@@ -120,6 +123,8 @@ class _Reader(pickle.Pickler):
         if issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())):
             if not (self._reads_arrays or obj.dtype.hasobject):
                 return int, ()
+            if not self.reads_files and type(sharing.owner(obj)).__name__ == "memmap":
+                return int, (obj.shape,)
             is_objects = obj.dtype.kind == "O" and kind.__name__ == "ndarray"
             if is_objects and set(map(type, items := obj.ravel().tolist())) <= _ATOMS:
                 return int, (pickle.PickleBuffer(marshal.dumps([obj.shape, items], 2)),)

@@ -8,7 +8,7 @@ from collections.abc import Callable, Hashable
 from contextvars import ContextVar
 from typing import Final
 
-_MOST_TRIES: Final = 64
+_MOST_TRIES: Final = 256
 
 _trial: Final[ContextVar[tuple[frozenset[Hashable], list[Hashable]] | None]] = ContextVar(
     "trial", default=None

@@ -72,10 +72,8 @@ def reduce_foreign(obj: Any) -> Any:
                 raise OSError(f"{file.filename} was replaced or removed after it was opened")
             return operator.getitem, ([obj[...]], 0)  # which only this process can still read
     elif kind is io.TextIOWrapper:
-        if not obj.closed and obj.readable() and obj.writable() and obj.seekable():
-            position, _, text = obj.tell(), obj.seek(0), obj.read()
-            obj.seek(position)
-            return _FileCopy, (text, position, getattr(obj, "name", None))
+        if not obj.closed and obj.readable() and obj.seekable() and obj is not sys.stdin:
+            return _reduce_text(obj)
     elif issubclass(kind, types.ModuleType) and kind is not types.ModuleType:
         if sys.modules.get(name := obj.__name__) is obj and kind.__reduce__ is object.__reduce__:
             return importlib.import_module, (name,)
@@ -87,16 +85,34 @@ def reduce_foreign(obj: Any) -> Any:
     return by_name[kind.__name__](obj) if kind.__name__ in by_name else NotImplemented
 
 
+def newline_of(file: Any) -> str | None:
+    """As it was opened, which only the collector can see."""
+    found = (x for x in gc.get_referents(file) if type(x) is str and x in ("", "\n", "\r", "\r\n"))
+    return next(found, None)
+
+
+def _reduce_text(file: Any) -> Any:
+    """A file's position counts bytes, and its copy's counts characters."""
+    told, left = file.tell(), len(file.read())
+    file.seek(0)
+    text, newline = file.read(), newline_of(file)
+    file.seek(told)
+    ends = [newline] if newline is not None and "\r" in (newline or text) else []
+    if not (file.writable() or ends) and told == len(text) - left:
+        return NotImplemented  # cloudpickle's copy is right, and results have its bytes
+    return _FileCopy, (text, len(text) - left, getattr(file, "name", None), *ends)
+
+
 class _FileCopy(io.StringIO):
     """The text of an open file. cloudpickle's copy would take writes, which nobody would see."""
 
-    def __init__(self, text: str, position: int, name: Any) -> None:
-        super().__init__(text)
-        self.seek(position)
-        self.name = name
+    def __init__(self, text: str, position: int, name: Any, *newline: str) -> None:
+        # Unlike its constructor, this leaves the ends of lines as they are.
+        self.__setstate__((text, *(newline or "\n"), position, None))  # type: ignore[attr-defined]
+        self.name, self._newline = name, newline
 
     def __reduce__(self) -> Any:
-        return _FileCopy, (self.getvalue(), self.tell(), self.name)
+        return _FileCopy, (self.getvalue(), self.tell(), self.name, *self._newline)
 
     def write(self, *_: Any) -> NoReturn:
         raise GraphError(

@@ -106,7 +106,14 @@ def follow(obj: Any, found: Recipe) -> object:
 
 def _hash_of(obj: Any, way: str, names: tuple[str, ...]) -> int:
     known = _attributes(obj) | {_CLASS: type(obj), _CLASS_NAME: type(obj).__name__}
-    return hash(known[names[0]] if way == _ONE else tuple(known[x] for x in names))
+    parts = tuple(_hashable(known[x]) for x in names)
+    return hash(parts[0] if way == _ONE else parts)
+
+
+def _hashable(part: Any) -> Any:
+    if type(part) is dict:
+        return frozenset(part.items())
+    return tuple(part) if type(part) is list else frozenset(part) if type(part) is set else part
 
 
 def _holds(obj: Any, found: Recipe) -> bool:

@@ -3,14 +3,13 @@
 A call refers to the functions and classes that its image holds, whatever their names, and to what a
 script's function has from a module. A value outlives its image, so it has such a definition by
 value. But a function gets the globals of its module where it arrives, and a class is known again by
-its id. Saved jobs and results name the functions here.
+its id: see ``own_class_ids``. Saved jobs and results name the functions here.
 """
 
-import builtins
+import contextlib
+import functools
 import gc
 import importlib
-import itertools
-import json
 import sys
 import types
 from collections.abc import Callable, Iterable
@@ -20,10 +19,10 @@ from typing import Any, Final, NamedTuple, Protocol
 import cloudpickle
 
 from tidegraph.errors import GraphError
-from tidegraph.values import authors, compiled, randomness, roll_calls, streams, unsent
+from tidegraph.values import authors, compiled, digests, randomness, roll_calls, streams, unsent
 
-_OWN: Final = "own:"  # begins a class's id
-_serial: Final = itertools.count()
+_MOST_SEARCHED: Final = 1000  # items of a function's own containers
+_ACTIVE: Final = frozenset({"__init__", "__call__", "__setitem__", "__enter__", "__next__"})
 
 
 class Place(NamedTuple):
@@ -31,9 +30,15 @@ class Place(NamedTuple):
 
     part: str
     index_in_memo: int
+    label: str  # by which a client finds it again, to run a failed task itself
+    is_input: bool  # of a task, which would otherwise have a copy of its own
 
     def __reduce__(self) -> Any:
         return held, tuple(self)
+
+
+class Finder(Protocol):
+    def __call__(self, obj: Any, *, for_its_identity: bool = False) -> Place | None: ...
 
 
 class Running(Protocol):
@@ -42,6 +47,10 @@ class Running(Protocol):
     def has_module(self, name: str) -> bool: ...
 
     def changed_by_tasks(self, module: str, names: Iterable[str]) -> dict[str, Any]: ...
+
+    def file_of(self, module: str) -> str: ...
+
+    def lend(self, obj: Any, is_input: bool) -> None: ...
 
     def class_with(self, tracker: str) -> type | None: ...
 
@@ -52,18 +61,27 @@ running: Running | None = None
 is_own: Callable[[str], bool] = lambda _: False  # noqa: E731
 """Set by a client. Whether its images have the loaded module of this name."""
 
-place_in_image: Final = ContextVar[Callable[[Any], Place | None] | None]("place", default=None)
+in_client: Callable[[str, int, str], Any] = lambda *_: None  # noqa: E731
+"""Set by a client. Gives what is at a ``Place``, though the modules may have changed since."""
+
+place_in_image: Final = ContextVar[Finder | None]("place", default=None)
 """Set by a client while it pickles calls, which must then run with that very image."""
 
 
-def _module(name: str) -> Any:
+def imported(name: str) -> Any:
     return sys.modules.get(name) or importlib.import_module(name)
 
 
-def held(part: str, index: int) -> Any:
-    _module(name := part.partition("/")[0])
-    if (found := roll_calls.in_image(part, index)) is None:
-        raise GraphError(f"something of {name} is needed while that is being loaded")
+def held(part: str, index: int, label: str = "class", is_input: bool = False) -> Any:
+    imported(name := part.partition("/")[0])
+    found = roll_calls.in_image(part, index) if running else in_client(part, index, label)
+    if found is None:
+        raise GraphError(f"{name} no longer has the {label}, or is still being loaded")
+    if running and _may_change(found) and (is_input or not callable(found)):
+        running.lend(found, is_input)
+    elif running:
+        for function in [found] if type(found) is types.FunctionType else _functions_in(found):
+            running.lend(function, False)
     return found
 
 
@@ -85,27 +103,81 @@ def _is_to_stand_alone(name: str) -> bool:
     return any(f"{name}.".startswith(f"{x}.") for x in asked)
 
 
-def place_of(definition: Any) -> Place | None:
-    """Of a function or a class that would go by value, or of what has a function's name."""
+def place_of(obj: Any) -> Place | None:
+    """Of a function or a class that would go by value, or of what stands for a function.
+
+    A task may change any other input, so that is referred to only if its identity matters.
+    """
     if (find := place_in_image.get()) is None:
         return None
-    if (kind := type(definition)) is types.FunctionType:
-        named = definition.__globals__
-        is_ours = named is not authors.script_globals() and authors.are_analysts(named)
-    elif issubclass(kind, type):
-        is_ours = type(name := definition.__module__) is str and is_own(name)
-    else:
-        is_ours = kind.__name__ not in compiled.KINDS and _decorates(definition)
-    return find(definition) if is_ours else None
+    if (kind := type(obj)) is types.FunctionType:
+        if obj.__globals__ is authors.script_globals():
+            return find(obj, for_its_identity=True)
+        place = find(obj) if authors.are_analysts(obj.__globals__) else None
+        return None if place and _carried(obj) else place
+    if issubclass(kind, type):
+        return find(obj) if _is_of_a_module(obj) else None
+    if kind is functools.partial:
+        is_function = type(obj.func) is types.FunctionType
+        return find(obj) if is_function and module_of(obj.func) else None
+    if callable(obj) and kind.__name__ not in compiled.KINDS and _decorates(obj):
+        return find(obj)
+    is_unique = hashes_by_identity(obj) and _is_of_a_module(kind)
+    return find(obj, for_its_identity=True) if is_unique else None
+
+
+def hashes_by_identity(obj: Any) -> bool:
+    kind: Any = type(obj)
+    return kind.__hash__ is object.__hash__
+
+
+def _is_of_a_module(kind: type) -> bool:
+    return type(name := kind.__module__) is str and has_module(name)
+
+
+def is_marker(obj: Any) -> bool:
+    """Whether it has nothing but its identity, and its class could give it nothing more."""
+    if (kind := type(obj)) is object or not hashes_by_identity(obj):
+        return False
+    if not all(map(_is_of_a_module, kind.__mro__[:-1])) or issubclass(kind, type):
+        return False
+    names = {name for base in kind.__mro__[:-1] for name in vars(base)}
+    is_idle = names.isdisjoint(_ACTIVE) and all(x[:2] == "__" for x in names)
+    return is_idle and object.__getstate__(obj) is None
+
+
+def reduce_marker(marker: Any) -> Any:
+    """By its name, if it is a global beside its class."""
+    beside = vars(sys.modules[module := type(marker).__module__]).copy()
+    name = next((name for name, x in beside.items() if x is marker), None)
+    return NotImplemented if name is None else (_global, (module, name))
+
+
+def _global(module: str, name: str) -> Any:
+    return getattr(imported(module), name)
+
+
+def _carried(function: Any) -> dict[str, Any]:
+    """Its globals with collections that the image cannot give, whose chunks a call must carry."""
+    if (find := place_in_image.get()) is None:
+        return {}
+    named = function.__globals__
+    used = ((x, named[x]) for x in unsent.names_in(function.__code__).used if x in named)
+    unplaced = ((k, x) for k, x in used if _may_change(x) and not find(x))
+    return {k: x for k, x in unplaced if digests.Digest(x, reads_files=False).has_graph}
 
 
 def _decorates(obj: Any) -> bool:
-    try:
-        attributes = list(object.__getattribute__(obj, "__dict__").values())
-    except AttributeError:
-        return False
-    functions = (x for x in attributes if type(x) is types.FunctionType)
-    return any(x.__globals__.get(x.__name__) is obj and module_of(x) for x in functions)
+    return any(x.__globals__.get(x.__name__) is obj and module_of(x) for x in _functions_in(obj))
+
+
+def _functions_in(obj: Any) -> list[Any]:
+    """Among an object's attributes."""
+    with contextlib.suppress(AttributeError):
+        if not issubclass(type(obj), type):
+            attributes = list(object.__getattribute__(obj, "__dict__").values())
+            return [x for x in attributes if type(x) is types.FunctionType]
+    return []
 
 
 def shared_with(function: Any) -> dict[int, Place]:
@@ -116,7 +188,13 @@ def shared_with(function: Any) -> dict[int, Place]:
     found += gc.get_referents(*function.__closure__ or ())
     if not module_of(function):
         found += map(function.__globals__.get, unsent.names_in(function.__code__).used)
-    return {id(x): place for x in found if _may_change(x) and (place := find(x))}
+    shared, most = {}, len(found) + _MOST_SEARCHED
+    for x in found:  # which grows
+        if _may_change(x) and (place := find(x)):
+            shared[id(x)] = place
+        elif type(x) in (list, tuple, dict) and len(found) + len(x) <= most:
+            found += x.values() if type(x) is dict else x
+    return shared
 
 
 def _may_change(value: Any) -> bool:
@@ -135,68 +213,13 @@ def attach(function: Any, module: Any, reduced: tuple[Any, ...]) -> tuple[Any, .
     """
     make, (code, _, *rest), (attributes, slots), _, _, set_state = reduced
     names = unsent.names_in(function.__code__).used
-    changed = running.changed_by_tasks(module, names) if running and type(module) is str else {}
+    changed = {}
+    if type(module) is str:
+        changed = running.changed_by_tasks(module, names) if running else _carried(function)
     state = attributes, slots | {"__globals__": changed}
     return _attached, (module, bool(changed), make, code, *rest), state, None, None, set_state
 
 
 def _attached(module: Any, is_apart: bool, make: Any, code: types.CodeType, *rest: Any) -> Any:
-    named = vars(_module(module) if type(module) is str else module)
+    named = vars(imported(module) if type(module) is str else module)
     return make(code, named.copy() if is_apart else named, *rest)
-
-
-def new_tracker(kind: type, path: list[str]) -> str:
-    """An id for a class. The ``path`` is a module, a global, and perhaps a key or an attribute."""
-    return _OWN + json.dumps([roll_calls.SCRIPT, next(_serial), kind.__name__, *path])
-
-
-def namesake(tracker: str) -> type | None:
-    """What is now where a class of an earlier run of the script was, as for one with a name."""
-    if not tracker.startswith(_OWN):
-        return None
-    script, _, name, *path = json.loads(tracker.removeprefix(_OWN))
-    present = roll_calls.of_script if running else roll_calls.SCRIPT.encode()
-    if not path or present.startswith(script.encode()):
-        return None
-    try:
-        found = _module(path[0])
-    except ImportError:
-        return None
-    for step in path[1:]:
-        found = entries_of(found).get(step)
-    return found if issubclass(type(found), type) and found.__name__ == name else None
-
-
-def entries_of(holder: Any) -> Any:
-    if issubclass(type(holder), type | types.ModuleType):
-        return vars(holder)
-    return holder if type(holder) is dict else {}
-
-
-def is_stray(module: Any) -> bool:
-    """Whether it is the analyst's, and its name would not find it, as one loaded from a path."""
-    named = types.ModuleType.__getattribute__(module, "__dict__")
-    name = named.get("__name__")
-    if name in authors.SCRIPT or sys.modules.get(name) is module:
-        return False
-    as_ever = running is not None and name not in sys.modules  # or a result would change its bytes
-    return not as_ever and authors.are_analysts(named)
-
-
-def reduce_stray(module: Any) -> tuple[Any, ...]:
-    named = types.ModuleType.__getattribute__(module, "__dict__")
-    return reduce_module(module, {k: x for k, x in named.copy().items() if k != "__builtins__"})
-
-
-def reduce_module(module: Any, state: dict[str, Any]) -> tuple[Any, ...]:
-    return _new_module, (type(module), module.__name__), state, None, None, _fill_module
-
-
-def _new_module(kind: Any, name: str) -> Any:
-    module = types.ModuleType.__new__(kind)
-    vars(module).update(__name__=name, __builtins__=vars(builtins))
-    return module
-
-
-def _fill_module(module: Any, state: dict[str, Any]) -> None:
-    vars(module).update(state)

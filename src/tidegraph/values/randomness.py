@@ -202,6 +202,12 @@ def settle() -> None:
             _draw(generator, among)
 
 
+def note_use(generator: Any) -> None:
+    """Of a copy, as if the task had drawn from it."""
+    if _is_armed(generator) and not _has_moved(generator):
+        _draw(generator, scope)
+
+
 def forget() -> None:
     """When it raises instead."""
     while opened:

@@ -36,9 +36,9 @@ _latest: Final[dict[str, tuple[int, list[Any]]]] = {}  # by library: a seeding, 
 
 
 def read_python(_: Any) -> Values:
-    if "_is_seeded" not in vars(source := seeding.SHARED):
+    if vars(source := seeding.SHARED).get("_is_by_chance") is None:
         vars(source).update(_is_seeded=True, _is_by_chance=not _was_seeded(seeding.BEFORE))
-    return _read("random", source, random.getstate, vars(source).get("_is_by_chance", False))
+    return _read("random", source, random.getstate, source._is_by_chance)
 
 
 def read_numpy(numpys: Any) -> Values:

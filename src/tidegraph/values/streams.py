@@ -129,6 +129,16 @@ def unwatch(source: Any) -> list[Stream]:
     return found
 
 
+def note_use(generator: Any) -> None:
+    """As if the task had drawn from it, though it stays as it is."""
+    if randomness.is_copy(generator):
+        randomness.note_use(generator)
+        return
+    bits = getattr(generator, "_bit_generator", None)
+    for stream in [x for x in watched if x.source is bits]:
+        stream.last = (*stream.last, "used")
+
+
 @contextlib.contextmanager
 def unused_draw() -> Iterator[None]:
     """The block takes one number from ``numpy.random``, and drops it. Any more count as used."""

@@ -188,6 +188,7 @@ class Dispatcher:
 
         # Drawing any other rows runs the user's code, which may need the collector.
         pause = collector_paused() if isinstance(rows, list) else contextlib.nullcontext()
+        module_images.may_change.set(not isinstance(rows, list))
         sent: set[type] = set()
         with pause, classes.noting(sent):
             calls = freeze(function, named(), keywords, isinstance(rows, list) and len(rows) == 1)

@@ -89,6 +89,18 @@ def handles_in(holder: Any) -> Iterator[Future | Job]:
         yield item if isinstance(item, Future) else _job_of(item)
 
 
+def to_cancel(holder: Any) -> list[Future | Job]:
+    """A finished job keeps what was persisted together until all of that has been cancelled."""
+    items = list(_leaves(holder, spares_inputs=True))
+    for key in (x.key for x in items if isinstance(x, Chunk)):
+        _job_of(Chunk(key))._cancelled_outputs.add(key.task)
+    whole = {x for x in items if isinstance(x, Job)}
+    handles = dict.fromkeys(x if isinstance(x, Future) else _job_of(x) for x in items)
+    return [
+        x for x in handles if isinstance(x, Future) or x in whole or not x._has_wanted_outputs()
+    ]
+
+
 def _leaves(
     holder: Any, *, is_given: bool = True, spares_inputs: bool = False
 ) -> Iterator[Future | Job | Chunk]:

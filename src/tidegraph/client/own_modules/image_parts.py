@@ -25,7 +25,7 @@ from xxhash import xxh3_128_digest
 
 from tidegraph.client.own_modules import set_orders
 from tidegraph.client.own_modules.outlines import Outline
-from tidegraph.values import classes, sets, sharing, unsent
+from tidegraph.values import classes, own_definitions, randomness, sets, sharing, streams, unsent
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging import images
@@ -86,6 +86,9 @@ class Part:
             x: (loading.SHARED, name, memo[x][0]) for x in shared - pickler.named if x in memo
         }
         self.of_threads = [x for x in opaque if issubclass(type(x), threading.local)]
+        self.generators = {
+            id(x) for x in opaque if randomness.is_generator(x) or streams.is_bare(x)
+        }
         self.has_handles = any(str(type(x).__module__).startswith(_HANDLES) for x in opaque)
         holders = [*self._sized, *pickler.plain]
         holders += (x for x in opaque if issubclass(type(x), _STANDARD))
@@ -113,6 +116,22 @@ class Part:
                 found[id(x)] = x
                 held += gc.get_referents(x) if type(x) is not types.FunctionType else ()
         return list(set_orders.candidates(found.values()))
+
+    @functools.cached_property
+    def inner_names(self) -> set[str]:
+        """What its lambdas and inner functions use."""
+        outer = (x.__code__ for x in self.definitions if type(x) is types.FunctionType)
+        inner = (x for code in outer for x in unsent.codes_in(code) if "<" in x.co_qualname)
+        functions = (x for x in inner if x.co_name == "<lambda>" or x.co_name[0] != "<")
+        return {name for x in functions for code in unsent.codes_in(x) for name in code.co_names}
+
+    @functools.cached_property
+    def identities(self) -> set[int]:
+        """The ids of what a copy could not stand for: tables' keys, and markers."""
+        tables = (*self._dicts, *(x for x in self.met if type(x) in (set, frozenset)))
+        keys = (x for table in tables for x in list(_keys_of(table)))
+        markers = filter(own_definitions.is_marker, self.definitions)
+        return set(map(id, filter(own_definitions.hashes_by_identity, (*keys, *markers))))
 
     @functools.cached_property
     def numbers(self) -> dict[int, tuple[int, int]]:
@@ -174,6 +193,10 @@ class Part:
         sizes += ((x.__name__, x.__qualname__) for x in self.classes)
         sizes += ([name for _, name, _ in state_of(x)[1]] for x in self._half_filled)
         return sizes, contents
+
+
+def _keys_of(table: Any) -> Any:
+    return dict.keys(table) if issubclass(type(table), dict) else table
 
 
 def _has_empty_slots(obj: Any) -> bool:

@@ -38,8 +38,10 @@ from tidegraph.values import (
     classes,
     codec,
     definitions,
+    digests,
     lent_orders,
     nans,
+    own_class_ids,
     own_definitions,
     roll_calls,
     scripts,
@@ -59,6 +61,7 @@ _ATOMS, _DEFINITIONS, _VALUES = _PHASES = range(3)
 _ORDERS: Final = 3  # a fourth part, that few modules have: see ``set_orders``
 _BUNDLE_BYTES: Final = 4 * image_parts.LARGE  # of small pieces, that go together
 _MOST_BLOBS: Final = 4000
+_MOST_SEARCHED: Final = 1 << 16  # bytes of an object, for a random generator
 
 _P = ParamSpec("_P")
 _R = TypeVar("_R")
@@ -111,6 +114,7 @@ class _Module:
         """Importing a submodule binds it in its package."""
         if (
             self.imported is None
+            or type(value) is not types.ModuleType  # whose globals are all that it has
             or sys.modules.get(name := f"{self.name}.{key}", self) is not value
         ):
             return False
@@ -129,6 +133,12 @@ class _Taken(NamedTuple):
     known: dict[int, Reference]
     unfit: set[str]
     parts: list[Part]  # which keep those ids from being used again
+    places: dict[int, str]
+
+    def label(self, obj: Any) -> str:
+        if id(obj) in self.places or not issubclass(type(obj), type | types.FunctionType):
+            return self.places.get(id(obj), type(obj).__name__)
+        return f"{obj.__module__}.{obj.__qualname__}"
 
 
 class _Images:
@@ -157,8 +167,8 @@ class _Images:
     def take(self) -> _Taken:
         with self._lock:
             if (image := self.capture()) is None:
-                return _Taken(None, {}, set(), [])
-            return _Taken(image, self._known, self._unfit, list(self._parts.values()))
+                return _Taken(None, {}, set(), [], {})
+            return _Taken(image, self._known, self._unfit, list(self._parts.values()), self._places)
 
     def capture(self, needs_code: bool = True, settings: bytes = b"") -> Image | None:
         """A graph of only libraries' code gets only the names, unless something may lead there."""
@@ -321,7 +331,8 @@ class _Images:
                     needs[name][target.partition("/")[0]] = None
                 elif kind != loading.ATOM:
                     needs[name][target.decode()] = None
-        modules = {name: self._planned(x, list(needs[name])) for name, x in self._modules.items()}
+        inner = set[str]().union(*(part.inner_names for part in self._parts.values()))
+        modules = {k: self._planned(x, list(needs[k]), inner) for k, x in self._modules.items()}
         shared = image_plan.Module("", None, 0, [], [], list(needs[SHARED_PART]), [], "", False)
         pieces, blobs = _laid_out(self._parts)
         parts = [
@@ -357,7 +368,7 @@ class _Images:
         home = self._modules.get(str(kind.__module__))
         for name, holder in home.globals.items() if home else ():
             if not issubclass(type(holder), types.ModuleType):
-                for key, x in list(own_definitions.entries_of(holder).items()):
+                for key, x in list(own_class_ids.entries_of(holder).items()):
                     if x is kind and type(key) is str:
                         return [kind.__module__, name, key]
         return []
@@ -366,7 +377,7 @@ class _Images:
         named = [module.name.rpartition(".")[0], *(module.imported or ())]
         return dict.fromkeys(x for x in named if x in self._modules)
 
-    def _planned(self, module: _Module, needs: list[str]) -> image_plan.Module:
+    def _planned(self, module: _Module, needs: list[str], inner: set[str]) -> image_plan.Module:
         top, named = module.name.partition(".")[0], module.named
         libraries = [x for x in module.imported or () if x.partition(".")[0] not in self._own]
         enrolled = module.name in self._enrolled
@@ -386,6 +397,8 @@ class _Images:
             libraries=libraries,
             refusal=refusal,
             is_plugin=top in imports.plugins() or bool(module.overloads or enrolled),
+            inner_names=tuple(filter(inner.__contains__, module.globals)),
+            version=own_class_ids.file_of(module.name),
         )
 
     def place_of(self, value: Any) -> str:
@@ -471,6 +484,8 @@ scripts.code_for_tasks = _images.code_for_tasks
 own_definitions.is_own = imports.is_imaged
 
 _taken: Final = ContextVar[list[_Taken] | None]("taken", default=None)  # one at most
+may_change: Final = ContextVar("may_change", default=False)
+"""Whether the analyst's code runs in the course of this submission, as a generator of rows does."""
 
 
 def with_one_image(submit: Callable[_P, _R]) -> Callable[_P, _R]:
@@ -479,9 +494,11 @@ def with_one_image(submit: Callable[_P, _R]) -> Callable[_P, _R]:
     @functools.wraps(submit)
     def submitting(*arguments: _P.args, **keywords: _P.kwargs) -> _R:
         taken, place = _taken.set([]), own_definitions.place_in_image.set(_place_in_image)
+        changing = may_change.set(False)
         try:
             return submit(*arguments, **keywords)
         finally:
+            may_change.reset(changing)
             own_definitions.place_in_image.reset(place)
             _taken.reset(taken)
 
@@ -495,9 +512,28 @@ def _take() -> _Taken:
     return taken[0]
 
 
-def _place_in_image(obj: Any) -> Place | None:
+def _place_in_image(obj: Any, *, for_its_identity: bool = False) -> Place | None:
     kind, part, index = (taken := _take()).known.get(id(obj), (None, "", 0))
-    return Place(part, index) if kind == loading.SHARED and part not in taken.unfit else None
+    if kind != loading.SHARED or part in taken.unfit:
+        return None
+    if for_its_identity and not any(id(obj) in x.identities for x in taken.parts):
+        return None
+    generators = set[int]().union(*(x.generators for x in taken.parts if not callable(obj)))
+    if generators and not generators.isdisjoint(digests.ids_within(obj, _MOST_SEARCHED)):
+        return None  # a call's pickle tells whether the script has seeded it again
+    if may_change.get() and not callable(obj) and _images.capture() is not taken.image:
+        return None  # so that each row has it as it is now
+    return Place(part, index, taken.label(obj), for_its_identity)
+
+
+def _in_client(name: str, index: int, label: str) -> Any:
+    taken = _images.take()
+    held = ((part.name, *part.memo[x]) for part in taken.parts for x in part.exports)
+    found = {(part, at): x for part, at, x in held if taken.label(x) == label}
+    return found.get((name, index), next(iter(found.values())) if len(found) == 1 else None)
+
+
+own_definitions.in_client = _in_client
 
 
 def capture(needs_code: bool = True, settings: bytes = b"") -> Image | None:

@@ -36,7 +36,7 @@ from tidegraph.client.own_modules.own_source import (
     Use,
 )
 from tidegraph.usercode import inherited, options, usual_libraries
-from tidegraph.values import units
+from tidegraph.values import authors, units
 from tidegraph.values.imaging.image_loading import SET_UP
 
 SCRIPT_ONLY: Final = "# tidegraph: script only"
@@ -47,6 +47,8 @@ _CARRIED: Final = re.compile(  # or else of no concern to a task
     r"(os\.(environb?|register_at_fork)|sys|warnings|logging|atexit|signal|gc|faulthandler|tracemalloc|resource|numba"
     r"|select|selectors|cloudpickle\.[\w.]*register_pickle_by_value"
     r"|loguru\.logger\.(trace|debug|info|success|warning|error|critical|exception|log)"
+    r"|loguru\.logger\.(add|remove|configure|level|enable|disable)|iris\.FUTURE"
+    r"|tqdm\.(\w+\.)?tqdm\w*\.pandas|yaml\.(\w+\.){0,2}add_\w*(constructor|representer|resolver)"
     r"|dotenv|colorama|coloredlogs|decimal\.[gs]etcontext|pandas\.options|dask\.(config|diagnostics)"
     r"|csv\.field_size_limit|socket\.setdefaulttimeout|urllib3\.disable_warnings|tidegraph"
     r"|pint\.set_application_registry|(pandas|xarray)\.[\w.]*register_\w+(accessor|converters))\b"
@@ -102,11 +104,15 @@ def sources() -> Iterable[Source]:
     return _judge._program.sources.values()
 
 
+_CLASS_HOOKS: Final = "__init_subclass__", "__new__", "__init__"
+
+
 class _Judge:
     def __init__(self) -> None:
         self._program = Program({}, _matters)
         self._guarded: list[tuple[str, Guard | None, list[Touch]]] = []  # with their modules' names
         self._offered: list[tuple[Scope, list[Touch]]] = []  # functions for the script to call
+        self._hooks: list[tuple[Scope, list[Touch]]] = []  # that its class statements may call
         self._at_the_top: dict[str, list[Touch]] = {}
         self._evidence: dict[tuple[Ran, Touch], Evidence] = {}
 
@@ -133,6 +139,8 @@ class _Judge:
         self._at_the_top = {k: suspects(x.node.body, x) for k, x in program.tops.items()}
         offered = (x for x in program.functions if _is_for_script(x, program))
         self._offered = [(x, suspects(x.node.body, x)) for x in offered]
+        makers = (x for x in program.functions if x.node.name in _CLASS_HOOKS)
+        self._hooks = [(x, found) for x in makers if (found := suspects(x.node.body, x))]
         every: list[tuple[str, Guard | None, list[Touch]]]
         every = [
             (x.scope.source.module.__name__, x, suspects(x.statements, x.scope)) for x in guards
@@ -152,9 +160,11 @@ class _Judge:
         for name, guard, touches in self._guarded:
             ran = _has_run(guard, self._program, holders) if guard else Ran.UNKNOWN
             blocks += [] if ran is None else [(name, ran, touches)]
-        for function, touches in self._offered:
-            if _is_in_the_script(function):
-                blocks.append((function.source.module.__name__, Ran.UNKNOWN, touches))
+        called = [(Ran.UNKNOWN, *x) for x in self._offered if _is_in_the_script(x[0])]
+        for hook, touches in (x for x in self._hooks if _has_made_a_scripts_class(x[0])):
+            called.append((Ran.SURELY, hook, touches))
+            self._evidence |= {(Ran.SURELY, x): True for x in touches if _is_an_entry(x)}
+        blocks += ((x.source.module.__name__, how, touches) for how, x, touches in called)
         cases = [(name, (ran, x)) for name, ran, touches in blocks for x in touches]
         cases = [
             x for x in cases if self._evidence.get(x[1]) != [] and not _is_carried(x[1][1].path)
@@ -201,6 +211,23 @@ def _is_in_the_script(function: Scope) -> bool:
     is_special = function.node.name.startswith("__")
     owner = (is_special and function.outer) or function
     return getattr(owner.node, "name", "") in inherited.in_the_script
+
+
+def _has_made_a_scripts_class(hook: Scope) -> bool:
+    """It does not run for that class's copy: see ``values.lineage``."""
+    owner = hook.source.module.__name__, getattr((hook.outer or hook).node, "name", "")
+    kinds = [x for x in list(authors.script_globals().values()) if issubclass(type(x), type)]
+    for kind in (x for x in kinds if x.__module__ in authors.SCRIPT):
+        above = kind.__mro__[1:] if hook.node.name == "__init_subclass__" else type(kind).__mro__
+        if any((x.__module__, x.__name__) == owner for x in above):
+            return True
+    return False
+
+
+def _is_an_entry(touch: Touch) -> bool:
+    """By its name, as ``add_representer``, wherever the library keeps it."""
+    is_named = _SETS.match(touch.path[-1]) or _ADDS.match(touch.path[-1])
+    return touch.use is Use.EFFECT and bool(is_named) and not _USUAL.match(".".join(touch.path))
 
 
 def _has_run(guard: Guard, program: Program, holders: Callable[[Source], list[Any]]) -> Ran | None:
@@ -334,13 +361,15 @@ def _registers_own_class(touch: Touch) -> bool:
     """With an abstract class such as ``Mapping``, which the image does again."""
     if touch.path[-1] != "register" or not isinstance(at(touch.path[:-1]), abc.ABCMeta):
         return False
-    if at(touch.path) is not abc.ABCMeta.register:
+    if at(touch.path) is not abc.ABCMeta.register or touch.scope.outer:
         return False
     module = touch.scope.source.module
     match touch.node:
         case ast.Call(args=[ast.Name(name)]):
-            return getattr(vars(module).get(name), "__module__", "") == module.__name__
-    return not isinstance(touch.node, ast.Call)  # so it is a decorator
+            kind: Any = vars(module).get(name)
+            is_class = isinstance(kind, type)
+            return is_class and (kind.__module__, kind.__name__) == (module.__name__, name)
+    return False
 
 
 def _is_carried(path: Path) -> bool:

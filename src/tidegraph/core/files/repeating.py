@@ -3,8 +3,9 @@
 1. It may if that run was wholly undone. It then owes each of those files.
 2. Otherwise it may only if no ``lasting`` change stands. It then owes what is left, which it must
    write afresh and unread.
-3. The same holds for a run that had finished, until a copy of its result makes its log needless.
-   From then on it may not.
+3. The same holds for a run that had finished, if its inputs are the same. What it had appended,
+   and what others have changed since, is *superseded*: the rerun's writes there are dropped.
+   Once its log has been sealed, as a copy of its result allows, it may not.
 
 Any doubt counts as not undone. A task's author can vouch that it is safe to repeat. That excuses
 doubts and updates in place, but never the loss of an input. ``executor.files.owed_files`` collects
@@ -74,13 +75,29 @@ def lasting(changes: Iterable[Change]) -> list[Change]:
 def must_be_remembered(changes: Collection[Change], repeats: Repeats) -> bool:
     """Whether a run that has finished would do harm if it were simply repeated."""
     if repeats:
-        return any(change.how is not How.EDIT for change in lasting(changes))
+        return has_destroyed(changes)
     return any(
         not x.is_waived if x.how is How.UNKNOWN else x.how in WRITES and not x.is_cache
         for x in changes
     )
 
 
+def has_destroyed(changes: Iterable[Change]) -> bool:
+    return any(change.how is not How.EDIT for change in lasting(changes))
+
+
+def may_take_inputs(latest: Collection[Change], since: float) -> bool:
+    """By a run's latest changes alone, in which a folder of its own may pass for an old one.
+
+    To overwrite a file counts only if that was written since this time of day.
+    """
+    old = [x for x in latest if x.before and x.how in WRITES and not (x.is_cache or x.only_appends)]
+    is_fresh = any(x.before and x.before.size and x.before.modified >= since * 1e9 for x in old)
+    return is_fresh or (bool(old) and has_destroyed(latest))
+
+
 def is_final(changes: Collection[Change]) -> bool:
     """Whether such a run could not be repeated once what it had destroyed is discarded."""
-    return any(x.how in (How.FOREIGN, How.UNKNOWN) for x in changes) or bool(lasting(changes))
+    return any(x.how is How.UNKNOWN for x in changes) or any(
+        not change.only_appends for change in lasting(changes)
+    )

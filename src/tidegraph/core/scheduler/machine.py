@@ -6,6 +6,7 @@ out the core asks to be stepped again at once, so no step takes long and message
 """
 
 from collections.abc import Callable, Collection, Iterable
+from itertools import chain
 from typing import Any, Final
 
 from tidegraph.core.scheduler import policy
@@ -52,11 +53,17 @@ class SchedulerCore(Cluster):
         if now > self.tick_at + self.tick_seconds:
             self.last_before_stall = self.last_assignment
             self.excusing_until = now + self.tick_seconds
-        finished = self.finished
-        self._record(stimuli)
+        finished, rest = self.finished, iter(stimuli)
+        if type(first := next(rest, None)) is io.Backlog:
+            self.note_backlog(first)
+        else:
+            self.heard_at, self.arrivals = now, []
+            rest = rest if first is None else chain([first], rest)
+        self._record(rest)
         if self.pool.is_busy:  # reports come first, or a queue of them forms that all must wait in
             self.budget -= min(self.finished - finished, self.budget * 7 // 8)
-        if now > self.tick_at + self.tick_seconds:  # never after a restart, which sets the tick
+        is_overdue = now > self.tick_at + self.tick_seconds  # never after a restart, which sets it
+        if is_overdue and self.heard_at >= self.tick_at:
             lifecycle.excuse_stall(self, now - self.tick_at)
         self._act()
         return self._flush()
@@ -136,6 +143,9 @@ class SchedulerCore(Cluster):
             lifecycle.on_user_changed(self, stimulus)
         elif isinstance(stimulus, io.BequestsUnread):
             self.bequests_unread_at = self.now
+        elif isinstance(stimulus, io.Unread):
+            for w in filter(None, map(self.workers.get, stimulus.workers)):
+                w.is_unread = True
         elif isinstance(stimulus, io.Durable):
             for g in filter(None, map(self.graphs.get, stimulus.graphs)):
                 g.unsynced -= 1
@@ -212,7 +222,10 @@ class SchedulerCore(Cluster):
             lifecycle.expel(self, client, str(error))
 
     def _act(self) -> None:
-        ticking = self.now >= self.tick_at
+        # A tick waits its turn behind what had arrived by its time, which has the pongs.
+        ticking = self.heard_at >= self.tick_at
+        if not ticking and self.now >= max(self.tick_at, self.pinged_at + self.tick_seconds):
+            membership.ping(self)
         if ticking:
             self.tick_at = NEVER
             membership.tick(self)
@@ -334,7 +347,8 @@ class SchedulerCore(Cluster):
         deadline = min(deadline, self.tick_at, self.drains_at)
         if self.unrecorded:
             deadline = min(deadline, self.now + PACE_SECONDS)
-        if self.pool.handing or ((busy or self.pool.chores) and not is_on_hold):
+        is_late = self.pool.handing or self.tick_at <= self.now
+        if is_late or ((busy or self.pool.chores) and not is_on_hold):
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))
         elif deadline != self.wake_at:
@@ -350,7 +364,7 @@ def _on_finished(s: Cluster, g: Graph, results: Results) -> None:
         if g.state[task] == DONE:
             repair.do_without(s, g, task)
     policy.observe(s, g, results)
-    if g.setback.failures:
+    if g.setback.failures or g.repairs.replaced:
         s.changed[g.id] = g
 
 
@@ -441,6 +455,7 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
     io.SpoolFailed: _on_spool_failed,
+    io.FileDestroyed: finishing.on_file_destroyed,
     io.FilesChanged: finishing.on_files_changed,
     io.Bequeathed: storage.on_bequeathed,
     io.Shelved: shelving.on_shelved,

@@ -130,6 +130,12 @@ PROMPT_TASKS: Final = 64
 """A graph with no more that are ready does not wait behind other graphs' long queues."""
 MERGE_MICROS_PER_SPLIT: Final = 200
 """The window for merges. Each group of them reads every split once, in a tenth of this time."""
+READ_MICROS: Final = 20
+"""For a holder to read some merges' part of one split."""
+
+SHARED_READ_BYTES: Final = 32 << 10
+"""A longer read is no cheaper for each byte."""
+
 MERGE_BYTES: Final = 256 << 20
 """For one graph's merges on a worker. That keeps its link busy for most of a second."""
 MERGE_BYTES_PER_SPLIT: Final = 128 << 10
@@ -209,6 +215,9 @@ JAM_MACHINES: Final = 32
 """If trickles are put down to so many at once, some sound ones will seem sick by chance."""
 JAM_SECONDS_PER_WORKER: Final = 0.015
 """A verdict then takes so much longer, since it makes every worker drop its merges' fetches."""
+CONTROL_FLOWS: Final = 3
+"""A trickle shows in the second flow after its fetch has begun, and the first may be whole."""
+
 TRIAL_SECONDS: Final = 3.0
 """Ballast that has not been seen to trickle by then has passed."""
 BALLAST_SECONDS: Final = 30.0

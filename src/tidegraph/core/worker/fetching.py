@@ -3,6 +3,9 @@
 Holders are hints. A wrong one wastes a round trip but cannot change a result, because a fetch
 names the assignment that made the value.
 
+A link has one transfer at a time. A bundle or a large value can take minutes, so small inputs have
+a turn of their own beside it. A transfer ends once nothing wants it.
+
 A peer that does not deliver is tried again, then through the scheduler's relay, and then its
 values' readers are handed back in one report. The worker never asks where a value is: the
 scheduler already decides afresh for every task that comes back.
@@ -13,7 +16,14 @@ from typing import Final
 from tidegraph.core.worker import bundles
 from tidegraph.core.worker.abandoning import lose
 from tidegraph.core.worker.crowding import SLIGHT
-from tidegraph.core.worker.holdings import PATIENCE, arrive, want
+from tidegraph.core.worker.holdings import (
+    FETCH_BYTES,
+    PATIENCE,
+    SMALL_BUNDLE_BYTES,
+    arrive,
+    is_small_input,
+    want,
+)
 from tidegraph.core.worker.state import (
     FETCHING,
     GONE,
@@ -44,7 +54,6 @@ from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knoc
 MAX_TRANSFERS: Final = 32
 MAX_HURRIED: Final = 32  # besides those
 MAX_CUTS: Final = 4
-FETCH_BYTES: Final = 32 << 20
 FETCH_VALUES: Final = 4096
 RESTORING_SHARE: Final = 0.25  # of the memory limit, for reads of packs that are under way
 TIMED_BYTES: Final = 1 << 20  # the time of a smaller fetch is mostly latency
@@ -93,6 +102,44 @@ def _hurry(w: WorkerState, most: int) -> None:
             if values := _take_wanted(link):
                 _start(w, link, values).is_hurried = True
                 most -= 1
+
+
+def pass_long_transfers(w: WorkerState) -> None:
+    room = MAX_HURRIED - sum([x.is_hurried for x in w.transfers.values()])
+    for peer in list(w.passable):
+        link = w.links.get(peer)
+        small = (x for x, queue in link.queues.items() if _is_small(queue)) if link else iter(())
+        if link is None or (graph := next(small, None)) is None:
+            del w.passable[peer]
+            continue
+        long = link.transfer
+        if room > 0 and long and _is_long(long) and not link.passing and link.retry_at <= w.now:
+            values = _take_from(queue := link.queues.pop(graph))
+            if queue:
+                link.queues[graph] = queue
+            if values:
+                w.counters["long transfers passed"] += 1
+                link.passing, link.transfer, room = _start(w, link, values), long, room - 1
+                link.passing.is_hurried = True
+
+
+def _is_long(transfer: Transfer) -> bool:
+    return transfer.size > (SMALL_BUNDLE_BYTES if transfer.values[0].slice else FETCH_BYTES)
+
+
+def _is_small(queue: list[Value]) -> bool:
+    """Whether its next turn is for a run's inputs, and short."""
+    head = next((value for value in queue if value.state == WANTED), None)
+    return head is not None and is_small_input(head)
+
+
+def end_unwanted(w: WorkerState) -> None:
+    """A small one is left to finish, since ending it closes its connection."""
+    for x in list(w.transfers.values()):
+        is_peers = 0 < x.link.peer.worker != w.settings.worker
+        if is_peers and x.size >= TIMED_BYTES and all(value.state == GONE for value in x.values):
+            w.counters["unwanted fetches ended"] += 1
+            _end(w, x, [])
 
 
 def _start(w: WorkerState, link: Link, values: list[Value]) -> Transfer:
@@ -148,10 +195,11 @@ def _take_from(queue: list[Value]) -> list[Value]:
 def _end(w: WorkerState, transfer: Transfer, keep: list[int]) -> None:
     del w.transfers[transfer.name]
     link = transfer.link
-    link.transfer = None
-    if link.queues:
+    # One that was passing takes the link over, unless it is the one that has ended.
+    link.transfer, link.passing = link.transfer if transfer is link.passing else link.passing, None
+    if link.queues and link.transfer is None:
         w.backlogged[link.peer.worker] = link
-    else:
+    elif not link.queues:
         _close_if_pack(w, link)
     w.instructions.append(Keep(transfer.name, keep))
 
@@ -261,7 +309,7 @@ def on_peers_silent(w: WorkerState, silent: PeersSilent) -> None:
     _give_up_on(w, silent.workers)
     for worker in silent.workers:
         link = w.links.pop(worker, None)
-        if link is not None and link.transfer is not None:
+        while link is not None and link.transfer is not None:
             w.counters["fetches cut short by a death"] += 1
             _end(w, link.transfer, [])
         w.backlogged.pop(worker, None)
@@ -275,8 +323,7 @@ def _give_up_on(w: WorkerState, peers: list[int]) -> None:
         link = w.links.get(peer)
         if link is not None:
             expected += link.queued()
-            if link.transfer is not None:
-                expected += link.transfer.values
+            expected += [v for x in (link.transfer, link.passing) if x for v in x.values]
     lost = {
         value.name: value
         for value in expected

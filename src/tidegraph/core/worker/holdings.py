@@ -30,6 +30,8 @@ from tidegraph.core.worker.state import (
 
 STAGING_SHARE: Final = 0.4  # of the memory limit, for the inputs of staged runs
 SPILLABLE_BYTES: Final = 256  # below this, a value's bookkeeping outweighs it
+FETCH_BYTES: Final = 32 << 20
+SMALL_BUNDLE_BYTES: Final = 1 << 20  # a large exchange's are several times that
 PATIENCE: Final = 0.2  # the share of the lease that a first fetch may go without progress
 
 
@@ -100,8 +102,16 @@ def queue_fetch(w: WorkerState, value: Value) -> None:
     link.queues.setdefault(-graph if value.slice else graph, []).append(value)
     if graph and not value.slice:
         w.pressing[holder] = None
+    if is_small_input(value) and 0 < holder != w.settings.worker:
+        w.passable[holder] = None
     if link.transfer is None or holder == w.settings.worker:
         w.backlogged[holder] = link
+
+
+def is_small_input(value: Value) -> bool:
+    return bool(value.readers) and value.size <= (
+        SMALL_BUNDLE_BYTES if value.slice else FETCH_BYTES
+    )
 
 
 def arrive(w: WorkerState, value: Value) -> None:

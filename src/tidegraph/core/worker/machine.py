@@ -83,6 +83,8 @@ class WorkerCore(WorkerState):
                 memory.conclude_inspection(self, slot)
         if self.stopping:
             abandoning.confirm_stops(self)
+        if self.transfers:
+            fetching.end_unwanted(self)
         if self.deferred:
             running.stage_deferred(self)
         if self.oversized:
@@ -92,6 +94,8 @@ class WorkerCore(WorkerState):
                 memory.start_loads(self)
             if self.backlogged:
                 fetching.start_fetches(self)
+            if self.passable:
+                fetching.pass_long_transfers(self)
             if self.held:
                 running.release_held(self)
             if self.turns and now < self.lease_until:

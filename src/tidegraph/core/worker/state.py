@@ -269,6 +269,7 @@ class Link:
         self.queues: dict[int, list[Value]] = {}
         self.took_inputs = False  # in its latest turn, rather than a bundle or backups
         self.transfer: Transfer | None = None
+        self.passing: Transfer | None = None  # a small one beside that
         self.failures = 0
         self.retry_at = -NEVER
         self.patience = patience
@@ -335,6 +336,7 @@ class WorkerState:
         self.links: dict[int, Link] = {}
         self.backlogged: dict[int, Link] = {}  # links with a queue and no transfer
         self.pressing: dict[int, None] = {}  # peers from which plain inputs may be wanted, in turn
+        self.passable: dict[int, None] = {}  # likewise for small inputs, bundles among them
         self.links_tried: dict[int, bool] = {}  # these three are for the next ``Pong``
         self.fetched: dict[int, tuple[int, int]] = {}
         self.unreached: dict[int, None] = {}

@@ -51,6 +51,9 @@ def reduce(holder: Any, copier: Copier = lambda owner, tasks: owner.values_of(ta
     filled = _Filled(rest, parts)
     if kind.__name__ == "FromGraph":
         make, arguments = holder.__reduce__()
+        names = sys.modules.get("tidegraph.integrations.dask.frames.serial_names")
+        if names and not any(isinstance(values, str) for _, values in parts):
+            arguments = names.as_carried(holder, arguments)
         return make, tuple(filled if x is graph else x for x in arguments)
     if kind.__name__ == "Delayed":
         return kind, (holder._key, filled, holder._length, holder._layer)

@@ -132,7 +132,7 @@ def _parts(item: Any) -> list[Any] | None:
         own = item.__closure__, item.__defaults__, item.__kwdefaults__, vars(item) or None
         names = () if own_definitions.module_of(item) else _globals(item)
         return [*own, *map(item.__globals__.get, names)]
-    if _is_leaf(kind) or (callable(item) and own_definitions.place_of(item)):  # type: ignore[arg-type]
+    if _is_leaf(kind) or own_definitions.place_of(item):  # type: ignore[arg-type]
         return []
     package = str(kind.__module__).partition(".")[0]
     if package == "numpy" and isinstance(item, sys.modules["numpy"].ndarray):

@@ -8,8 +8,11 @@ those allow two cuts, the bag is in doubt, as a dataframe is in ``frames.unknown
 # mypy: allow-untyped-calls
 
 import copy
+import numbers
 import sys
 from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import islice
 from types import SimpleNamespace
 from typing import Any, Final
 
@@ -24,6 +27,8 @@ from tidegraph.library_hooks import Hook, Hooks
 
 _FIXED: Final = int, float, bool, str, bytes, type(None)  # whose copies are of the same size
 _BLIND: Final = ("count", "min", "max", "any", "all", "frequencies", "distinct", "topk")
+_SLOT: Final = 8  # bytes, for each item that a list has room for
+_SAMPLE: Final = 20
 _CALLERS_DEPTH: Final = 3  # from a hook, past its wrapper and the function that was diverted
 
 _in_doubt: Final[dict[str, int]] = {}  # how many partitions each has here, by its name
@@ -71,13 +76,29 @@ def _sizes(partition: Any) -> list[tuple[int, int, int]]:
     """As Dask gives it, and the least and the most that its original can have."""
     is_fresh = isinstance(partition, Iterator)
     own = sizeof(items := list(partition) if is_fresh else partition)
-    if type(items) is not list:
-        return [(own, own, own)]
-    outer = sys.getsizeof(items)
-    full = outer if is_fresh else sys.getsizeof([]) + 8 * len(items)
-    roomy = outer if is_fresh else max(outer, full + 8 * (len(items) // 8 + 8))
-    leeway = (own - outer) // 2 * _has_room(items)
-    return [(own, own - outer + full - leeway, own - outer + roomy + leeway)]
+    less, more = _room_within(items) if is_fresh else _room(items)
+    return [(own, own - less, own + more)]
+
+
+def _room(value: Any) -> tuple[int, int]:
+    """How much less the lists of its original may take, and how much more.
+
+    A dict's copy has grown as a dict does that is filled key by key.
+    """
+    less, more = _room_within(value)
+    if type(value) is list:
+        spare = sys.getsizeof(value) - sys.getsizeof([]) - _SLOT * len(value)
+        less, more = less + spare, more + max(_SLOT * (len(value) // 8 + 8) - spare, 0)
+    return less, more
+
+
+def _room_within(value: Any) -> tuple[int, int]:
+    """From a sample, as Dask's own measure is."""
+    if type(value) not in (list, tuple, dict) or not value:
+        return 0, 0
+    some = list(map(_room, islice(value.values() if type(value) is dict else value, _SAMPLE)))
+    less, more = (sum(each) * len(value) // len(some) for each in zip(*some, strict=True))
+    return less, more
 
 
 def _doubt_about(*bags: Any) -> int:
@@ -85,13 +106,23 @@ def _doubt_about(*bags: Any) -> int:
     return next((_in_doubt[x] for x in names if x in _in_doubt), 0) if _in_doubt else 0
 
 
+def _refusal(step: str, count: int) -> GraphError:
+    return GraphError(
+        f"{step} may come out otherwise than in a serial run, since the bag's partitions take "
+        "slightly other amounts of memory there, and may be cut elsewhere. "
+        f"Give repartition npartitions={count}, and not partition_size="
+    )
+
+
 def _require_known(step: str, *bags: Any) -> None:
     if count := _doubt_about(*(x for x in bags if hasattr(type(x), "random_sample"))):
-        raise GraphError(
-            f"{step} may come out otherwise than in a serial run, since the bag's partitions take "
-            "slightly other amounts of memory there, and may be cut elsewhere. "
-            f"Give repartition npartitions={count}, and not partition_size="
-        )
+        raise _refusal(step, count)
+
+
+def _if_exact(count: int, total: Any) -> Any:
+    if not isinstance(total, numbers.Integral):
+        raise _refusal("a sum of anything but integers", count)
+    return total
 
 
 def _seeing(original: Any, *args: Any, **named: Any) -> Any:
@@ -101,8 +132,10 @@ def _seeing(original: Any, *args: Any, **named: Any) -> Any:
 
 def _reduce(original: Any, bag: Any, *args: Any, **named: Any) -> Any:
     caller = sys._getframe(_CALLERS_DEPTH)
-    is_dasks = caller.f_globals.get("__name__") == "dask.bag.core"
-    if not (is_dasks and caller.f_code.co_name in _BLIND):
+    step = caller.f_code.co_name if caller.f_globals.get("__name__") == "dask.bag.core" else ""
+    if step == "sum" and (count := _doubt_about(bag)):
+        return original(bag, *args, **named).apply(partial(_if_exact, count))
+    if step not in _BLIND:
         _require_known("a reduction", bag)
     return original(bag, *args, **named)
 

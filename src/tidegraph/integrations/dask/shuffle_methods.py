@@ -1,12 +1,15 @@
 """Make Dask shuffle by tasks, whichever method is asked for, in a script and in a task alike.
 
 Its shuffle on disk uses one machine's files, and appends to them in whatever order its threads
-finish. Its peer-to-peer shuffle needs its own cluster's plugins.
+finish. Its peer-to-peer shuffle needs its own cluster's plugins. A sort is given the serial
+divisions in both too: see ``frames.serial_names``.
 """
 
 import inspect
 from typing import Any, Final
 
+from tidegraph.integrations.dask.frames.unknowns import unjudged
+from tidegraph.integrations.dask.previews import previewing
 from tidegraph.library_hooks import Hooks
 
 
@@ -41,6 +44,13 @@ def _lower_shuffle(original: Any, shuffle: Any) -> Any:
     return original(shuffle)
 
 
+def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
+    from tidegraph.integrations.dask.frames.serial_names import as_named_serially
+
+    with unjudged(), previewing("choose divisions"):
+        return original(frame, as_named_serially(column), *others, **named)
+
+
 def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
     """A bag's two methods give different groups, so the default is that of a serial run."""
     import dask.config  # which an executor may never need
@@ -66,7 +76,10 @@ hooks: Final = Hooks(
         "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
         "dask.dataframe.dask_expr._collection": {"FrameBase.shuffle": _shuffle_frame},
         "dask.dataframe.dask_expr._merge": {"Merge._lower": _lower_merge},
-        "dask.dataframe.dask_expr._shuffle": {"Shuffle._lower": _lower_shuffle},
+        "dask.dataframe.dask_expr._shuffle": {
+            "Shuffle._lower": _lower_shuffle,
+            "_calculate_divisions": _calculate_divisions,
+        },
         "dask.bag.core": {"Bag.groupby": _group_bag, "groupby_disk": _group_on_disk},
     }
 )

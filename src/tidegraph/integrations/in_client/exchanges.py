@@ -16,7 +16,7 @@ import inspect
 from contextvars import ContextVar
 from typing import Any, Final
 
-from tidegraph.integrations.dask import bag_ends, previews, shuffle_methods
+from tidegraph.integrations.dask import bag_ends, previews, shuffle_methods, whole_marks
 from tidegraph.integrations.dask.collections import is_frame
 from tidegraph.integrations.dask.frames.unknowns import unjudged
 from tidegraph.integrations.dask.releases import installed_is_known
@@ -32,8 +32,8 @@ _adds_axes: Final = ContextVar("adds_axes", default=False)
 
 def use_exchanges(wanted: bool) -> None:
     _hooks.activate(wanted)
-    for hooks in shuffle_methods.hooks, partition_ends.hooks, bag_ends.hooks, previews.hooks:
-        hooks.activate(wanted)
+    for module in shuffle_methods, partition_ends, bag_ends, previews, whole_marks:
+        module.hooks.activate(wanted)
 
 
 def _rechunk(original: Any, *arguments: Any, **keywords: Any) -> Any:
@@ -94,13 +94,6 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
 
     is_ours = can_exchange(shuffle) and not wants_token.get()
     return shuffle_layer(shuffle) if is_ours else original(shuffle)
-
-
-def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
-    from tidegraph.integrations.dask.frames.serial_names import as_named_serially
-
-    with unjudged(), previews.previewing("choose divisions"):
-        return original(frame, as_named_serially(column), *others, **named)
 
 
 def _from_dask_array(
@@ -173,10 +166,7 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.base": {"optimize": _optimize},
     "dask.dataframe.dask_expr._collection": {"from_graph": _from_graph},
     "dask.dataframe.io.io": {"from_dask_array": _from_dask_array},
-    "dask.dataframe.dask_expr._shuffle": {
-        "TaskShuffle._layer": _shuffle_layer,
-        "_calculate_divisions": _calculate_divisions,
-    },
+    "dask.dataframe.dask_expr._shuffle": {"TaskShuffle._layer": _shuffle_layer},
     "dask.bag.core": {
         "Bag.to_dataframe": _to_dataframe,
         "groupby_tasks": _group_by_tasks,

@@ -7,6 +7,7 @@ that a task works out. It cannot wait too, since the write may need its slot.
 import contextlib
 import fnmatch
 import functools
+import glob
 import os
 import posixpath
 import re
@@ -42,19 +43,19 @@ class EarlyRead(RuntimeError):
         return f"an earlier graph is still writing {self.args[0]}: wait for that job first"
 
 
-class EarlyReads:
+class Targets:
+    """Those of the unfinished writes. An executor's recorder has them too, for what it sees."""
+
     def __init__(self) -> None:
         self.unfinished: tuple[Unfinished, ...] = ()
         self.refused: str | None = None  # in this run, which may have caught the error
         self._by_target: dict[str, list[tuple[Unfinished, Box]]] = {}
         self._by_folder = defaultdict[str, list[str]](list)
-        _globs.activate(True)
 
     def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
         self.refused = None
         if unfinished == self.unfinished:
             return
-        self._hooks.activate(bool(unfinished))  # first, since its imports are reads too
         self.unfinished, self._by_target, self._by_folder = unfinished, {}, defaultdict(list)
         for write in unfinished:
             regions = {os.fsdecode(target): [*box] for target, box in write.regions}
@@ -62,10 +63,6 @@ class EarlyReads:
                 self._by_target.setdefault(target, []).append((write, regions.get(target, [])))
                 if target not in regions:  # or else this graph's own stores may open that folder
                     self._by_folder[posixpath.dirname(target)].append(target)
-
-    def install(self) -> None:
-        """Without waiting for a graph to need its hooks."""
-        self._hooks.activate(True)
 
     def check(self, address: str) -> None:
         """It is a file, a part of an array, or a folder that is read as one data set."""
@@ -85,6 +82,21 @@ class EarlyReads:
                         self.refused = target
                         raise EarlyRead(target)
                     time.sleep(0.02)
+
+
+class EarlyReads(Targets):
+    def __init__(self) -> None:
+        super().__init__()
+        _globs.activate(True)
+
+    def switch(self, unfinished: tuple[Unfinished, ...]) -> None:
+        if unfinished != self.unfinished:
+            self._hooks.activate(bool(unfinished))  # first, since its imports are reads too
+        super().switch(unfinished)
+
+    def install(self) -> None:
+        """Without waiting for a graph to need its hooks."""
+        self._hooks.activate(True)
 
     def _refuse_absent(self, candidates: Iterable[str]) -> None:
         self._refuse(x for x in candidates if x in self._by_target and not os.path.lexists(x))
@@ -113,6 +125,9 @@ class EarlyReads:
         def runs(*args: Any) -> None:
             words = [x for text in paths(*args[:2]) for x in (text, *_WORD.findall(text))]
             self._refuse(map(addresses.of, words))
+            for pattern in map(addresses.of, filter(glob.has_magic, words)):  # a shell's
+                folder = posixpath.dirname(pattern)
+                self._refuse_absent(fnmatch.filter(self._by_folder.get(folder, ()), pattern))
 
         def tests(*args: Any) -> None:
             self._refuse_absent(map(addresses.of, paths(*args[:1])))

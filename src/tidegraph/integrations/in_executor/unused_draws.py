@@ -1,6 +1,8 @@
 """Some of scikit-learn's models draw a seed from ``numpy.random`` even when they will not use it.
 
 Such a draw repeats no numbers, so any number of tasks may make it: see ``values.streams``.
+SciPy's Sobol and Halton samplers are the reverse. They go on by a count, and leave their generator
+as it is, so each sample is taken for a draw from that.
 """
 
 from collections.abc import Callable
@@ -28,8 +30,14 @@ def _fit(original: Any, model: Any, *args: Any, **named: Any) -> Any:
         return original(model, *args, **named)
 
 
+def _sample(original: Any, sampler: Any, *args: Any, **named: Any) -> Any:
+    streams.note_use(sampler.rng)
+    return original(sampler, *args, **named)
+
+
 _hooks: Final = Hooks(
     {
+        "scipy.stats._qmc": {"QMCEngine.random": _sample},
         "sklearn.svm._base": {"BaseLibSVM.fit": _fit},
         "sklearn.linear_model._coordinate_descent": {"ElasticNet.fit": _fit},
     },

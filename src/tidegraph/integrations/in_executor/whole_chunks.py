@@ -52,15 +52,13 @@ class WholeChunks:
         return original(array, selection)
 
     def _read(self, array: Any, selection: Any) -> Any:
-        from tidegraph.integrations.writers.zarr.unfilled import (
-            may_have_records,  # which imports numpy
-        )
+        from tidegraph.integrations.writers.zarr import unfilled  # which imports numpy
 
         store = array.store
         _require(_kind(store) == "zarr.storage._local.LocalStore" and store.root not in self._slow)
         key = array.metadata.encode_chunk_key(_cell(selection, array.chunks, array.shape))
         compressor = _compressor(array)
-        _require(not may_have_records(array))
+        _require(not unfilled.is_checked(array))
         chunk = sys.modules["numpy"].empty(array.chunks, array.dtype)
         began, sleeps = time.monotonic(), _sleeps()
         with open(os.path.join(store.root, array.store_path.path, key), "rb") as file:

@@ -128,8 +128,19 @@ SAFEGUARDS: Final = (
         _CLIENT,
         _each("dask:", "compute persist"),
         "computing",
+        wrapped=(
+            *_each("dask.", "optimize_blockwise fuse_roots fuse_linear_task_spec get_async"),
+            *_each("dask.ProhibitReuse.", "__dask_graph__ _layer"),
+        ),
     ),
-    Safeguard("using Dask's dataframes", ("dask",), _CLIENT, _FRAMES, "shuffles"),
+    Safeguard(
+        "using Dask's dataframes",
+        ("dask",),
+        _CLIENT,
+        _FRAMES,
+        "shuffles",
+        ("dask.BlockwiseIO._simplify_up",),
+    ),
     Safeguard("sorting a dataframe", ("dask",), _CLIENT, _SORTS, "draws"),
     Safeguard(
         "repartitioning by size",
@@ -253,7 +264,10 @@ SAFEGUARDS: Final = (
         _CLIENT,
         _each("xarray:open_", "dataset datatree groups mfdataset"),
         "xarray_opening",
-        wrapped=_each("xarray.open_", "datatree groups mfdataset"),
+        wrapped=(
+            *_each("xarray.open_", "datatree groups mfdataset"),
+            *_each("xarray.CachingFileManager.", "__setstate__ close"),
+        ),
     ),
     Safeguard(
         "using fsspec's caches",
@@ -313,9 +327,10 @@ PUBLIC: Final = (
     *_each("dask.", "to_textfiles bag_zip core.map_partitions"),
     *_each("dask.FrameBase.", "head tail divisions npartitions compute_current_divisions"),
     *_each("pandas.read_", "csv table fwf json parquet orc hdf sql sql_table sql_query"),
-    *_each("numpy.", "load loadtxt genfromtxt"),
+    *_each("pandas.read_", "excel feather pickle xml"),
+    *_each("numpy.", "load loadtxt genfromtxt fromregex memmap.__new__"),
     *_each("pyarrow.", "read_table read_metadata read_schema ParquetFile.__init__ dataset"),
-    *_each("pyarrow.", "read_csv open_csv"),
+    *_each("pyarrow.", "read_csv open_csv ParquetDataset.__init__"),
     *_each("", "h5py.File.__init__ tables.open_file rasterio.open sqlalchemy.create_engine"),
     *_each("", "rioxarray.RasterArray.to_raster icechunk.store_dask"),
     *(f"icechunk.{name}{form}" for name in _ICECHUNK_CHANGES for form in ("", "_async")),
@@ -349,6 +364,7 @@ PUBLIC: Final = (
     *(f"xarray.{x}.to_zarr" for x in ("DataArray", "Dataset", "DataTree")),
     *_each("logging.", "FileHandler._open RotatingFileHandler.doRollover"),
     "logging.TimedRotatingFileHandler.doRollover",
+    *_each("", "scipy.QMCEngine.random dask.einsum"),
     *_each("", "yaml.BaseRepresenter.represent ruamel.BaseRepresenter.represent"),
 )
 

@@ -1,9 +1,10 @@
 """Plan the writers that make a file of each partition: CSV, JSON, text, Avro, ORC, Parquet, NumPy.
 
-A write that makes a new file is repeatable: it builds the file out of sight and renames it. Others
-are not. An append would add its rows again. A file that is overwritten may also be the graph's
-input. And with ``partition_on``, a second run of random data might not replace all the first one's
-files. Such writes are split into these tasks, and only the last runs at most once::
+A write that makes a new file is repeatable: it builds the file out of sight and renames it.
+Others are not. Two writes of one file would share a draft. An append would add its rows again. A
+file that is overwritten may also be the graph's input. And with ``partition_on``, a second run of
+random data might not replace all the first one's files. Such writes are split into these tasks,
+and only the last runs at most once::
 
     stage     one for each write, in parallel: writes to a staging folder
     assemble  one for each folder of targets: joins the pieces of each single file
@@ -71,7 +72,7 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
     staged = []
     in_turn = []
     for writes in by_file.values():
-        if all(_is_repeatable(write, listings) for write in writes):
+        if len(writes) == 1 and _is_repeatable(writes[0], listings):
             repeated += writes
         elif all(map(_can_stage, writes)):
             staged += writes

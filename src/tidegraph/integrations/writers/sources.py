@@ -2,6 +2,8 @@
 
 xarray and rioxarray pickle a file as its path. A serial run goes on reading through its handle. So
 one that has been moved is sent by its new name, and one that has none is copied to where it was.
+A file that a task has opened is held open here too, as it would be serially. What is sent says
+which file it means: see ``replaced_files``.
 """
 
 import contextlib
@@ -11,17 +13,20 @@ import re
 import sys
 import tempfile
 import threading
+import weakref
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final
 
 from tidegraph import kernel
 from tidegraph.filesystem import access
+from tidegraph.integrations import replaced_files
 from tidegraph.values import process_ids
 from tidegraph.writes import claims, skeletons, staging
 
 _Inode = tuple[int, int]
 
+_MOST_HELD: Final = 128  # as xarray keeps open
 _MOST_NOTED: Final = 10_000
 _BLOCK: Final = 1 << 20
 _PART: Final = re.compile(
@@ -44,10 +49,53 @@ _compared: Final[dict[tuple[Any, ...], bool]] = {}  # by the states of two files
 _copying: Final = threading.Lock()
 
 
+class _Held:
+    """A file that a task has opened. It is closed with the last manager that refers to it."""
+
+    def __init__(self, name: str) -> None:
+        self.descriptor = os.open(name, os.O_RDONLY)
+        self.close = weakref.finalize(self, os.close, self.descriptor)
+
+
+_held: Final = weakref.WeakValueDictionary[str, _Held]()  # by the id of its managers
+
+
+def arrive(original: Any, manager: Any, state: Any) -> None:
+    """One from a task has its file's version for its id."""
+    original(manager, state)
+    own, name = manager._manager_id, _name(manager._args)
+    if not (held := _held.get(own)) and name and manager._mode == "r" and len(_held) < _MOST_HELD:
+        with contextlib.suppress(OSError):
+            if process_ids.with_version(manager, (own,), name) == (own,):
+                held = _held[own] = _Held(name)
+    manager._tidegraph_held = held
+
+
+def close(original: Any, manager: Any, *args: Any, **named: Any) -> Any:
+    if held := _held.pop(manager._manager_id, None):
+        held.close()
+    return original(manager, *args, **named)
+
+
+def _held_place(manager: Any, name: str) -> str | None:
+    """Where the file is that a task opened by this name, unless it has been closed."""
+    if not (held := getattr(manager, "_tidegraph_held", None)) or not held.close.alive:
+        return None
+    return name if _inode(name) == _inode(held.descriptor) else _place_of(held.descriptor, name)
+
+
+def _moved_to(place: str, arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+    named = os.fsdecode(arguments[0])
+    start, end = part.span(1) if (part := _PART.fullmatch(named)) else (0, len(named))
+    return named[:start] + place + named[end:], *arguments[1:]
+
+
 def acquire(original: Any, manager: Any, *args: Any, **named: Any) -> Any:
-    is_opening = claims.under_way() and manager._mode == "r" and _open_file(manager) is None
-    if is_opening and (name := _name(manager._args)):
-        claims.await_file(os.path.realpath(name))
+    if manager._mode == "r" and _open_file(manager) is None and (name := _name(manager._args)):
+        if place := _held_place(manager, name):
+            manager._args = _moved_to(place, manager._args)
+        elif claims.under_way():
+            claims.await_file(os.path.realpath(name))
     file, was_open = found = original(manager, *args, **named)
     if not was_open:
         _note(file, manager._args)
@@ -80,14 +128,14 @@ def _reduce(manager: Any) -> Any:
         if not (name and is_read):
             return NotImplemented
         state, is_shared = manager.__getstate__(), getattr(manager, "_share", False)
-        if place := file is not None and _elsewhere(file, name):
-            opener, arguments, *rest = state
-            named = os.fsdecode(arguments[0])
-            start, end = part.span(1) if (part := _PART.fullmatch(named)) else (0, len(named))
-            state = opener, (named[:start] + place + named[end:], *arguments[1:]), *rest
+        if place := _held_place(manager, name) if file is None else _elsewhere(file, name) or name:
+            state = state[0], state[1] if place == name else _moved_to(place, state[1]), *state[2:]
         if is_shared:  # by its name, in newer releases. An executor may hold an earlier file's
             with contextlib.suppress(OSError):
                 state = process_ids.with_version(manager, state, place or name)
+        if place and hasattr(manager, "_manager_id"):
+            with contextlib.suppress(OSError):
+                state = replaced_files.naming(place, state)
         if place or is_shared:
             return _blank, (type(manager),), state
     return NotImplemented

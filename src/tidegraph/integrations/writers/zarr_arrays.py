@@ -167,6 +167,7 @@ def plan_stores(
     targets = [store.arguments["out"] for own in direct.values() for store in own]
     handles = list({id(x): x for x in itertools.chain(targets, *held.values())}.values())
     duties.premises.append(functools.partial(zarr_layouts.are_current, handles))
+    claims.repeats_stores |= bool(arrays.keys() - read - in_turn)
     claims.appends |= zarr_appends.is_among(handles) and not read
     duties.on_attempt.append(functools.partial(zarr_appends.begin, handles))
     for handle in handles:

@@ -50,6 +50,10 @@ class Principal(msgspec.Struct, frozen=True):
         """Whether it may list, explain and cancel the graphs that run on this user's share."""
         return self.role is Role.ADMIN or (self.role is Role.ANALYST and self.name == user)
 
+    def succeeds(self, owner: str) -> bool:
+        """Whether this is the ``id`` of a revoked analyst who had the same name."""
+        return self.role is Role.ANALYST and owner != self.id and owner.startswith(f"{self.name}#")
+
     def pack(self) -> bytes:
         return _PRINCIPAL.pack(self.role, self.serial, self.name.encode())
 

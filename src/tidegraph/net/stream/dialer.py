@@ -35,7 +35,7 @@ from tidegraph.net.failures import (
     ProtocolError,
     Rejected,
 )
-from tidegraph.net.sockets import is_retransmitting, reset_on_close
+from tidegraph.net.sockets import is_retransmitting, keep_from_forks, reset_on_close
 from tidegraph.net.stream.frames import Link, Payload
 from tidegraph.net.stream.reliable import (
     Beat,
@@ -387,6 +387,7 @@ class Dialer(Generic[_M]):
         request = Open(token, epoch, self._handler.hello(), self.mark, forsaken)
         if isinstance(request.hello, ClientHello):
             reset_on_close(link.transport, True)  # by which the scheduler tells a death from a cut
+            keep_from_forks(link.transport)
         send_signal(link, request, self._stream.received)
         timer = self._loop.call_later(timeout, settle, HandshakeTimeout("no welcome"))
         try:

@@ -230,6 +230,9 @@ class Pacer:
         self._turn_due = self._in_line = False
         self._loop = asyncio.get_running_loop()
 
+    def held(self) -> set[Link]:
+        return {*self._paused, *self._owed}
+
     def spend(self, link: Link, size: int, cost: int) -> None:
         self._spent += size
         is_work = cost * _BYTES_PER_COST > size

@@ -1,6 +1,7 @@
 """Keep the running graph's library settings in force, and no other graph's.
 
-Only a change of settings costs anything: it undoes the old and applies the new. Some libraries'
+A change of settings undoes the old and applies the new. So does a turn to another graph after a
+task has set an option. Some libraries'
 settings come with every graph, and importing xarray only to configure it would cost more than most
 graphs do. So if such a library is not yet loaded, it gets its settings at the end of its import.
 
@@ -21,7 +22,8 @@ from types import ModuleType
 from typing import Any, Final
 
 from tidegraph.graph.recipes.known_code import is_self_contained
-from tidegraph.usercode import settings
+from tidegraph.runtime.executor.own_modules import module_generators
+from tidegraph.usercode import options, settings
 from tidegraph.values import codec, moved
 
 _callbacks: Final[list[Any]] = []  # which C code holds no reference to
@@ -34,7 +36,29 @@ class Settings:
         self._refusing: dict[str, ModuleType] = {}  # imported, but would not take their settings
         self._undo, self._undo_filters = contextlib.ExitStack(), contextlib.ExitStack()
         self._is_fresh = True  # no task has run
+        self._graph = 0  # the last
+        self._as_applied: dict[str, settings.Values] = {}  # by module: see ``settings.in_force``
+        self._imports = 0  # of own modules, by then
         sys.meta_path.insert(0, self)
+
+    def forget_if_changed(self, graph: int) -> bool:
+        """What a task has set must not outlast its graph. What an import has set does."""
+        is_other, self._graph = graph != self._graph, graph
+        if not is_other or self._in_force is None:
+            return False
+        if self._imports != module_generators.imports:
+            self.accept()
+        names = {*self._as_applied, *settings.defaulted()} & sys.modules.keys()
+        pairs = ((settings.in_force(x), self._as_applied.get(x, {})) for x in names)
+        if has_changed := any(options.differ(*x) for x in pairs):
+            self._in_force = None
+        return has_changed
+
+    def accept(self) -> None:
+        """The options as they are now, which a module's set-up or import may have changed."""
+        names = {*self._as_applied, *settings.defaulted()} & sys.modules.keys()
+        self._as_applied = {name: settings.in_force(name) for name in names}
+        self._imports = module_generators.imports
 
     def switch(self, captured: bytes, modules: object) -> None:
         """Call this after switching ``modules``, which may hold the analyst's copy of a library.
@@ -51,6 +75,8 @@ class Settings:
         self._undo_filters.close()
         with warnings.catch_warnings(action="ignore"):
             self._undo.close()
+            settings.restore_defaults()
+        self._as_applied, self._imports = {}, module_generators.imports
         for key, values in (moved.loads(captured) if captured else {}).items():
             name, library = settings.module_of(key), settings.LIBRARIES.get(key)
             if key == "pint" and name in sys.modules and is_plain_so_far:
@@ -103,6 +129,8 @@ class Settings:
         with warnings.catch_warnings(action="ignore"):  # the client was told of any deprecation
             for key, values in by_key.items():
                 self._undo.enter_context(settings.applied(key, module, values))
+                if key == module.__name__:
+                    self._as_applied[key] = settings.in_force(key)
 
     def _repeat_in_main_thread(self, module: ModuleType, by_key: dict[str, Any]) -> None:
         """Options may be each thread's own, as scikit-learn's are. Python calls this back there."""

@@ -45,6 +45,7 @@ from tidegraph.protocol.scheduler_io import (
     SyncScope,
     ToClient,
     ToWorker,
+    Unread,
     WakeAt,
 )
 from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, Uploaded
@@ -510,14 +511,17 @@ class Driver:
             return
         try:
             stimuli, self._notes, actions = self.inbox.take()
+            front = 1 if self.inbox else 0  # a ``Backlog`` stays first
             if stimuli and self._bequests and self._bequests.may_lack_some:
-                stimuli.insert(0, BequestsUnread())
+                stimuli.insert(front, BequestsUnread())
             for bequest in self._bequests.take() if self._bequests else ():
                 name = bequest.name
                 if not self.state.is_outdated_by(bequest.mark):  # or its names may be reused
-                    stimuli.insert(0, Bequeathed(name.graph, name.pack, bequest.assignments))
+                    stimuli.insert(front, Bequeathed(name.graph, name.pack, bequest.assignments))
                 actions.append(partial(self._close_bequest, name))
             now = self._now()
+            if now >= self.core.tick_at and (unread := self._unread_workers()):
+                stimuli.append(Unread(unread))
             if stimuli or self._notes or now >= self._wake_at:
                 self._step(now, stimuli)
                 self._sharing.stepped(now, self._now(), expects_more=self.outbox.expects_more())
@@ -536,6 +540,11 @@ class Driver:
                 action()
             except Exception:
                 logger.exception("a query failed")
+
+    def _unread_workers(self) -> list[int]:
+        links = ((x.id, x.stream.link) for x in self.members.workers.values())
+        held = self._sessions.pacer.held()
+        return [worker for worker, link in links if link in held] if held else []
 
     def _misses_workers(self) -> bool:
         core = self.core
@@ -556,11 +565,10 @@ class Driver:
         if now >= self._wake_at:
             self._wake_at = math.inf
         self._steps += 1
-        is_tick = now >= self.core.tick_at
         instructions = self.logged.step(now, stimuli)
         if instructions and type(timer := instructions[-1]) is WakeAt:
             self._wake_at = timer.time
-        if is_tick and not self.state.lapse:
+        if self.core.pinged_at == now and not self.state.lapse:
             heard = {number: w.heard for number, w in self.core.workers.items()}
             self.state.once_synced(partial(setattr, self, "_durably_heard", heard))
         self._dispatch(instructions)

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any, Final
 
-from tidegraph.protocol.scheduler_io import SchedulerStimulus
+from tidegraph.protocol.scheduler_io import Backlog, SchedulerStimulus
 from tidegraph.runtime.scheduler.state.ledger import Note
 
 BATCH_COST: Final = 3000
@@ -24,7 +24,7 @@ class Inbox:
         self._takes_notes = takes_notes
         self.wake = wake
         self._waiting: deque[tuple[Any, int]] = deque()
-        self._cost = 0
+        self._cost = self._taken = 0
 
     def __bool__(self) -> bool:
         return bool(self._waiting)
@@ -54,6 +54,7 @@ class Inbox:
         stimuli: list[SchedulerStimulus] = []
         actions: list[Action] = []
         waiting, spent = self._waiting, 0
+        arrived = self._taken + len(waiting)
         while waiting and spent < BATCH_COST:
             item, cost = waiting.popleft()
             spent += cost
@@ -63,5 +64,7 @@ class Inbox:
                 actions.append(item)
             else:
                 stimuli.append(item)
-        self._cost -= spent
+        self._cost, self._taken = self._cost - spent, arrived - len(waiting)
+        if waiting:
+            stimuli.insert(0, Backlog(self._taken, arrived))
         return stimuli, notes, actions

@@ -75,7 +75,7 @@ async def scheduler(
     """A scheduler on the running loop. It leaves signals and the heap alone."""
     async with contextlib.AsyncExitStack() as stack:
         previous, state_folder = await _take_over(config, stack)
-        found = await relocation.locate(config.cluster_file)
+        found = await relocation.locate(config.cluster_file, config.state_dir)
         sock = stack.enter_context(_listen(config, None if found.is_copy else previous))
         claimed = state_folder.latest() if state_folder else None
         cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)

@@ -284,7 +284,7 @@ def _audit_copies(s: Cluster, g: Graph, values: Holdings, reviews: set[int]) -> 
                 values[worker][g.assignment[task]] = g.id
             if s.leaving[worker]:
                 seen_to = task in reviews or g.repairs.sweep_cursor >= 0
-                is_spare = (
-                    s.leaving[g.holder[task]] and worker in s.workers and worker in (first, second)
-                )
+                is_spare = worker in s.workers and worker in (first, second)
+                is_spare &= bool(s.leaving[g.holder[task]] and g.wants_backup(task))
+                is_spare &= sum([s.leaving[x] for x in workers]) == 1
                 check(seen_to or is_spare, "a copy is left behind:", task)

@@ -449,6 +449,10 @@ class Witness:
                 is_spared = order.manner or self.histories[order.graph].job.plan.harmless
                 check(is_spared, "a stray run that may have effects is killed:", order)
                 return
+            replacing = map(self._replacing.get, self._scheduler.ledgers[worker].tickets)
+            is_query = order.manner == control.Manner.STOP and not order.assignments
+            if is_query and order.graph in replacing:
+                return  # so that later graphs wait for runs that were replaced
             is_silent = (
                 self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
             )

@@ -12,13 +12,14 @@ _RATE: Final = 5e8
 
 
 class Storage:
-    """One epoch's folder, and the scheduler's refuge, which neither fails nor slows with it."""
+    """One epoch's folder, and the scheduler's refuge."""
 
     def __init__(self) -> None:
         self.graphs: dict[int, dict[int, dict[int, Datum]]] = {}  # their packs, and their values
         self.failing = False
         self.slowness = 0.0
         self.write_delay = 0.0
+        self.spares_refuge = False  # from those three
         self.sheltered: set[int] = set()  # the packs that are in the refuge
         self._deleted: set[int] = set()
 
@@ -36,7 +37,7 @@ class Storage:
             done(ok, tuple(x for x in order.values if x not in values))
 
         self.sheltered.update([order.pack] * order.sheltered)
-        delay = 0.0 if order.sheltered else self.write_delay
+        delay = 0.0 if order.sheltered and self.spares_refuge else self.write_delay
         writer.after(self._seconds(values, order.sheltered) + delay, written)
 
     def makes_needless(self, order: io.Store) -> bool:
@@ -55,7 +56,7 @@ class Storage:
         return self.graphs.get(graph, {}).get(pack) if self._answers(sheltered) else None
 
     def _answers(self, sheltered: bool) -> bool:
-        return sheltered or not self.failing
+        return (sheltered and self.spares_refuge) or not self.failing
 
     def delete(self, graph: int, packs: list[int]) -> None:
         check(self._deleted.isdisjoint(packs), "a pack is deleted twice:", packs)
@@ -68,7 +69,7 @@ class Storage:
 
     def _seconds(self, values: dict[int, Datum], sheltered: bool) -> float:
         seconds = self.seconds_for(sum([value.size for value in values.values()]))
-        return seconds - self.slowness * sheltered
+        return seconds - self.slowness * (sheltered and self.spares_refuge)
 
     def seconds_for(self, size: int) -> float:
         return 1e-3 + size / _RATE + self.slowness

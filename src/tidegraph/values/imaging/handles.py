@@ -6,6 +6,7 @@ import contextvars
 import functools
 import gc
 import logging
+import pkgutil
 import struct
 import sys
 import threading
@@ -72,6 +73,12 @@ def _logger(logger: Any) -> Any:
     if logging.root.manager.loggerDict.get(name := logger.name) is logger:
         return logging.getLogger, (name,)
     return object.__new__, (type(logger),), vars(logger) | {"_cache": {}}
+
+
+def _logurus(core: Any) -> Any:
+    """Which ``logger.bind`` shares, and whose sinks travel as settings."""
+    is_shared = core is sys.modules["loguru"].logger._core
+    return (pkgutil.resolve_name, ("loguru:logger._core",)) if is_shared else NotImplemented
 
 
 def _local(local: Any, is_whole: IsWhole) -> Any:
@@ -235,6 +242,7 @@ _TABLE: Final[dict[str, Callable[[Any], Any]]] = {
     "itertools.count": lambda x: (type(x), ast.literal_eval(f"({repr(x)[6:-1]},)")),
     "logging.Logger": _logger,
     "logging.FileHandler": _file_handler,
+    "loguru.Core": _logurus,
     "sqlite3.Connection": open_files.reduce_database,
     "sqlite3.Cursor": open_files.reduce_cursor,
     "numpy.ndarray": open_files.reduce_mapped,

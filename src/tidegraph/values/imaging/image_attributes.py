@@ -74,12 +74,14 @@ def left_out(
 def is_from_hash(kind: type, name: str) -> bool:
     """Whether a method that assigns this attribute also calls ``hash``."""
     codes = (code for base in kind.__mro__ for code in _names_of(base).codes)
-    named = (x for x in codes if name in x.co_names or _has_text(x, name))
-    return any(
-        "hash" in x.co_names or "__hash__" in x.co_names
-        for x in named
-        if x.co_name != "__hash__" or (name, True) in _stores(x)
-    )
+    hashing = (x for x in codes if "hash" in x.co_names or "__hash__" in x.co_names)
+    return any(_may_assign(x, name) or (name, False) in _stores(x) for x in hashing)
+
+
+def _may_assign(code: types.CodeType, name: str) -> bool:
+    """To ``self``."""
+    is_stored = name in code.co_names and (name, True) in _stores(code)
+    return is_stored or (_has_text(code, name) and _may_set(code))
 
 
 def note_imports(ran: list[types.CodeType]) -> None:
@@ -138,9 +140,7 @@ class _Names:
     def __contains__(self, name: str) -> bool:
         if name not in self._answers:
             self._answers[name] = name in self._declared or any(
-                (name in code.co_names and (name, True) in _stores(code))
-                or (_has_text(code, name) and _may_set(code))
-                for code in self.codes
+                _may_assign(x, name) for x in self.codes
             )
         return self._answers[name]
 

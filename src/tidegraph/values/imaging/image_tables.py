@@ -97,10 +97,10 @@ def new_set(make: Any, base: Any, members: Any, table: Any, in_cycle: Any) -> An
     return made
 
 
-def fill_hashed(obj: Any, how: tuple[Any, kept_hashes.Recipe]) -> None:
+def fill_hashed(obj: Any, how: tuple[Any, Any, kept_hashes.Recipe]) -> None:
     """Of an object that keeps its hash."""
-    state, recipe = how
-    loading.fill_object(obj, state)
+    usual, state, recipe = how
+    usual(obj, state)
     _hashes.append((obj, again := functools.partial(kept_hashes.follow, obj, recipe)))
     with contextlib.suppress(Exception):
         again()

@@ -13,8 +13,6 @@ import contextlib
 import copyreg
 import dataclasses
 import datetime
-import decimal
-import enum
 import functools
 import gc
 import io
@@ -35,10 +33,8 @@ from tidegraph.values import (
     authors,
     definitions,
     generic_models,
-    kept_hashes,
     randomness,
     sentinels,
-    set_keys,
     set_tables,
     sets,
     sharing,
@@ -51,6 +47,7 @@ from tidegraph.values.imaging import (
     image_addresses,
     image_caches,
     image_numba,
+    image_objects,
     image_registries,
     image_structs,
     image_tables,
@@ -58,7 +55,6 @@ from tidegraph.values.imaging import (
 from tidegraph.values.imaging import image_loading as loading
 from tidegraph.values.imaging.image_attributes import (
     HOOKS,
-    is_from_hash,
     is_plain,
     left_out,
     state_of,
@@ -70,7 +66,6 @@ _DATA: Final = "builtins", "collections", "numpy", "pandas", "xarray", "datetime
 _DESCRIPTORS: Final = property, staticmethod, classmethod
 _METHODS: Final = types.FunctionType, *_DESCRIPTORS
 _BINDING: Final = "__get__", "__set__", "__delete__"
-_FIXED: Final = datetime.date, datetime.time, datetime.datetime, datetime.timedelta, decimal.Decimal
 _OF_FUNCTIONS: Final = (
     *("__name__", "__qualname__", "__module__", "__doc__"),
     *("__defaults__", "__kwdefaults__", "__annotations__", "__dict__"),
@@ -159,7 +154,7 @@ class Outliner(CommonPickler):
             return kind, (obj.__func__,)
         if issubclass(kind, _DESCRIPTORS) and (native := native_base(kind)) in _DESCRIPTORS:
             self.plain.append(obj)
-            return _reduce_descriptor(obj, kind, native)
+            return image_objects.reduce_descriptor(obj, kind, native)
         if issubclass(kind, types.ModuleType) and sys.modules.get(name := obj.__name__) is obj:
             return loading.library, (name,)
         if kind is object:
@@ -174,7 +169,7 @@ class Outliner(CommonPickler):
             self.opaque += [obj] * (not is_whole)
             return reduced
         is_known = self._is_own(kind) or any(kind is x for x in _OF_DATACLASSES)
-        if is_known and (reduced := _reduce_object(obj, kind, self._can_ignore_hooks)):
+        if is_known and (reduced := image_objects.reduce(obj, kind, self._can_ignore_hooks)):
             self.plain.append(obj)
             return reduced
         return None
@@ -471,72 +466,6 @@ def _held_by_libraries(_count: int, own: frozenset[str]) -> dict[int, tuple[str,
         if type(module) is types.ModuleType and name.partition(".")[0] not in skipped
         for key, value in reversed(vars(module).copy().items())
     }
-
-
-def _reduce_object(obj: Any, kind: type, can_ignore_hooks: Callable[[Any], bool]) -> Any:
-    """A copy of an object of the analyst's class, unless that has its own way to pickle."""
-    native, arguments = native_base(kind), ()
-    if isinstance(kind, enum.EnumType) or (native in _FIXED and not _adds_hooks(kind, native)):
-        arguments = _arguments(obj, native)
-    elif not (native in (list, dict) or _is_empty(native)) or (
-        _has_own_pickle(kind) and not can_ignore_hooks(obj)
-    ):
-        return None
-    made, state = (kind, native, arguments), state_of(obj)
-    if native in (list, dict) and not arguments:
-        contents = list.copy(obj) if native is list else list(dict.items(obj))
-        rest = native, contents, state
-        is_late = native is dict and image_tables.has_own_keys(dict.keys(obj))
-        fill = image_tables.fill_subclass if is_late else loading.fill_container
-        return loading.new_object, made, rest, None, None, fill
-    if native is object and kept_hashes.has_own_hash(kind):
-        return _reduce_key(obj, kind, state)
-    return loading.new_object, made, state, None, None, loading.fill_object
-
-
-def _reduce_key(obj: Any, kind: type, state: Any) -> Any:
-    named, slots = state
-    plain = named and {k: x for k, x in named.items() if is_plain(x)}
-    made = kind, (plain or None, [x for x in slots if is_plain(x[2])])
-    if name := kept_hashes.kept_in(obj):
-        if recipe := kept_hashes.recipe(obj, name):
-            return image_tables.new_key, made, (state, recipe), None, None, image_tables.fill_hashed
-        if not set_keys.HASHES_AS_EXECUTORS and is_from_hash(kind, name):
-            raise TypeError(
-                f"it keeps the script's hash in {name}, and text hashes otherwise in tasks: "
-                "have __hash__ work it out, or run the script with PYTHONHASHSEED=0"
-            )
-    return image_tables.new_key, made, state, None, None, loading.fill_object
-
-
-def _arguments(obj: Any, native: Any) -> Any:
-    """From which a built-in ``__new__`` makes its value."""
-    if native in (datetime.datetime, datetime.time):
-        return native.__reduce_ex__(obj, 5)[1]  # with its fold
-    if native in _FIXED:
-        return native.__reduce__(obj)[1]
-    return () if native is object else native.__getnewargs__(obj)
-
-
-def _is_empty(native: type) -> bool:
-    """C code keeps nothing in its objects, as in a ``tzinfo``."""
-    return native.__basicsize__ == object.__basicsize__ and not native.__itemsize__
-
-
-def _adds_hooks(kind: type, native: type) -> bool:
-    return any(not HOOKS.isdisjoint(vars(x)) for x in kind.__mro__ if x not in native.__mro__)
-
-
-def _reduce_descriptor(obj: Any, kind: type, native: Any) -> Any:
-    names = ("fget", "fset", "fdel", "__doc__") if native is property else ("__func__",)
-    state = native, tuple(vars(native)[x].__get__(obj) for x in names), state_of(obj)
-    return loading.new_object, (kind, native, ()), state, None, None, loading.fill_descriptor
-
-
-def _has_own_pickle(kind: Any) -> bool:
-    is_registered = isinstance(kind, Hashable) and kind in copyreg.dispatch_table
-    has_hooks = any(not HOOKS.isdisjoint(vars(x)) for x in kind.__mro__[:-1])
-    return is_registered or has_hooks or handles.has_entry(kind)
 
 
 def _tolerantly(place: str, reduced: Any, attributes: list[Any], lineage: str) -> Any:

@@ -21,6 +21,7 @@ from typing import Any, Final, NamedTuple, NoReturn
 from tidegraph import kernel
 from tidegraph.errors import GraphError
 from tidegraph.values import sharing, unsent
+from tidegraph.values.foreign import newline_of
 from tidegraph.values.imaging.image_loading import SET_UP
 
 _PRAGMAS: Final = (  # that belong to a connection
@@ -84,7 +85,7 @@ def reduce_file(file: Any) -> Any:
     path, status = kernel.path_of(number), os.fstat(number)
     if path != os.devnull and not (stat.S_ISREG(status.st_mode) and status.st_nlink):
         raise TypeError("it is no file that has a name")
-    text = (file.encoding, file.errors, _newline_of(file)) if is_text else ()
+    text = (file.encoding, file.errors, newline_of(file)) if is_text else ()
     if not file.writable():
         return _of_file(path, reopen, (path, "r", text, file.tell(), file.name))
     if not fcntl.fcntl(number, fcntl.F_GETFL) & os.O_APPEND:
@@ -92,12 +93,6 @@ def reduce_file(file: Any) -> Any:
             raise TypeError("it is being updated in place")
         _append_until_seek(file)
     return reopen, (path, "a", text, 0, file.name)
-
-
-def _newline_of(file: Any) -> str | None:
-    """As it was opened, which only the collector can see."""
-    found = (x for x in gc.get_referents(file) if type(x) is str and x in ("", "\n", "\r", "\r\n"))
-    return next(found, None)
 
 
 def _append_until_seek(file: Any) -> None:

@@ -1,6 +1,7 @@
 """Everything the scheduler knows, and the few operations that all its parts share."""
 
 from array import array
+from bisect import bisect_right
 from collections import Counter
 from dataclasses import dataclass
 
@@ -22,7 +23,7 @@ from tidegraph.protocol.control import (
 )
 from tidegraph.protocol.jobs import CallFailed, Ending, GraphFailed, JobMessage
 from tidegraph.protocol.names import OUTPUT
-from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerSettings
+from tidegraph.protocol.scheduler_io import Backlog, SchedulerInstruction, SchedulerSettings
 from tidegraph.protocol.views import DeathView
 
 
@@ -49,6 +50,7 @@ class Cluster:
     state_column = StateColumn
     must_hold_all = False  # beside ``must_sync``: see ``SyncScope.everything``
     bequests_unread_at = -NEVER  # the time of the latest step that had a ``BequestsUnread``
+    restart_assignment = 0  # values up to this may be in packs that workers wrote unasked
     sheltered_bytes = 0  # of all graphs' packs in the refuge
     begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 
@@ -56,6 +58,9 @@ class Cluster:
         self.settings = settings
         self.tick_seconds = settings.lease / TICKS_PER_LEASE
         self.now = 0.0
+        self.heard_at = 0.0  # all that had reached the driver by then has been recorded
+        self.arrivals: list[tuple[int, float]] = []  # since then: as in ``Backlog``, and when
+        self.ticked_at = self.pinged_at = -NEVER
         self.tick_at = NEVER
         self.wake_at = NEVER
         self.drains_at = NEVER  # when to look at what draining workers hold, if no tick will
@@ -129,6 +134,16 @@ class Cluster:
         """Whether workers are still coming back after a restart, so that nothing is decided."""
         return bool(self.returning) and self.now < self.resume_at
 
+    def note_backlog(self, backlog: Backlog) -> None:
+        self.arrivals.append((backlog.arrived, self.now))
+        if heard := bisect_right(self.arrivals, (backlog.taken, NEVER)):
+            self.heard_at = self.arrivals[heard - 1][1]
+            del self.arrivals[:heard]
+
+    def stall_of(self, w: Worker) -> float:
+        """For how long it has finished nothing. Reports that are unread do not count."""
+        return max(0.0, self.heard_at - w.progress_at)
+
     def note_arrival(self) -> None:
         if self.is_on_hold:
             self.resume_at = self.now + ARRIVAL_SECONDS
@@ -198,7 +213,8 @@ class Cluster:
             finishing.slots = min(finishing.slots + len(assignments), self.workers[worker].slots)
         if manner == Manner.STOP:
             last.forced = sorted(g.repairs.forced)
-            g.repairs.stops.setdefault(worker, Stop()).ticket = last.ticket
+            stop = g.repairs.stops.setdefault(worker, Stop())
+            stop.ticket, stop.is_redundant = last.ticket, stop.is_redundant and not assignments
             g.user.stopping.setdefault(g.id, Stopping(g.client, self.now))
         if manner != Manner.STOP or not g.submit.separate:  # a cancelled call never runs again
             g.repairs.stopping[last.ticket] = worker

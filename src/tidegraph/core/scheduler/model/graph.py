@@ -30,6 +30,7 @@ from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, RESTORING
 from tidegraph.protocol.control import Directory, Manner, Running
 from tidegraph.protocol.jobs import GraphFailed, Submit
 from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
+from tidegraph.protocol.scheduler_io import FilesChanged
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
@@ -83,7 +84,7 @@ class Stop:
 
     ticket: int = 0  # of the latest order, whose answer covers the earlier ones
     tasks: set[int] = field(default_factory=set)
-    is_redundant: bool = False  # they were all replaced, and their graph has since finished
+    is_redundant: bool = False  # they were all replaced, and an answer has since come without them
 
 
 @dataclass(eq=False)
@@ -150,7 +151,9 @@ class Attempts:
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
-    writers: dict[int, bool] = field(default_factory=dict)  # as ``FilesChanged`` says, till done
+    writers: dict[int, FilesChanged] = field(default_factory=dict)  # until their results come
+    has_written: bool = False  # there has been one of those
+    has_destroyed: bool = False  # see ``FileDestroyed``
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 
     def wait_anew_for_packs(self) -> None:

@@ -47,6 +47,7 @@ class Worker:
     blamed_at: float = NEVER  # when it was last found blind
     blind_to: int = 0  # the graph whose data it could not see
     silent_ticks: int = 0
+    is_unread: bool = False  # since its last pong and the last tick; see ``Unread``
     has_answered: bool = False  # a ping, and so has offered whatever it brought back
     is_accounted: bool = False  # it was silent before a restart, and has yet to return
     peers_known: int = 0  # it has been told of every live worker up to this one

@@ -207,6 +207,16 @@ class Slowness:
 
 
 @dataclass(eq=False)
+class Control:
+    """The latest machine that was sent ballast to compare with. See ``policy.health.speeds``."""
+
+    host: str = ""
+    at: float = -NEVER
+    has_trickled: bool = False
+    follows_a_trickle: bool = False
+
+
+@dataclass(eq=False)
 class Pool:
     """The workers as policy sees them. See ``policy.assigning.balance``."""
 
@@ -255,6 +265,8 @@ class Pool:
     # By machine: when to judge it, and when it last seemed slow.
     accused: dict[str, tuple[float, float]] = field(default_factory=dict)
     slow: dict[str, Slowness] = field(default_factory=dict)
+    peak_rates: dict[str, float] = field(default_factory=dict)  # that each has received, fading
+    control: Control = field(default_factory=Control)
     ballast_at: dict[str, float] = field(default_factory=dict)
     pausing: set[int] = field(default_factory=set)  # workers; see ``policy.health.lateness``
     paused: dict[int, int] = field(default_factory=dict)  # ticks for which that is remembered

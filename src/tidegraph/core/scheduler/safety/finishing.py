@@ -20,7 +20,7 @@ from tidegraph.protocol.names import (
     OUTPUT,
     WRITES,
 )
-from tidegraph.protocol.scheduler_io import FilesChanged
+from tidegraph.protocol.scheduler_io import FileDestroyed, FilesChanged
 
 
 def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
@@ -63,13 +63,17 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
 
 
 def on_files_changed(_: Cluster, g: Graph, news: FilesChanged) -> None:
-    g.attempts.writers[news.task] = news.is_final
+    g.attempts.writers[news.task], g.attempts.has_written = news, True
+
+
+def on_file_destroyed(_: Cluster, g: Graph, __: FileDestroyed) -> None:
+    g.attempts.has_destroyed = True
 
 
 def _keep_writers_results(g: Graph, tasks: list[int]) -> None:
     """So that they need not run again. Large ones would fill the cluster, if undoing will do."""
     for task in [x for x in tasks if x in g.attempts.writers]:
-        is_final = g.attempts.writers.pop(task)
+        is_final = g.attempts.writers.pop(task).is_final
         if g.holder[task] != NO_WORKER and task not in g.lending.dropped:
             g.attempts.losable_writes = True
             if is_final or g.size[task] <= RECEIPT_BYTES:
@@ -151,7 +155,11 @@ def _see_to_unusual(
                 g.fingerprint[task] = old_fingerprint
                 g.trial.changed.append(task)
                 s.fail(g, Ending.UNSTABLE, task)
-            if old_fingerprint != g.fingerprint[task]:
+            writer = g.attempts.writers.get(task)
+            is_bound = g.attempts.has_destroyed or (writer and writer.is_replay)
+            if old_fingerprint != g.fingerprint[task] and is_bound:  # it may have missed a file
+                s.fail(g, Ending.UNSTABLE, task)
+            elif old_fingerprint != g.fingerprint[task]:
                 rollback.on_changed_value(s, g, task)
             if task not in g.lending.dropped and g.trial.failure is None:
                 g.copies.missing.pop(task, None)

@@ -353,6 +353,8 @@ def settle(s: Cluster) -> None:
             trials.settle(s, g)
         if g.copies.missing and g.failure is None and not s.is_on_hold:
             reinstating.tend(s, g)
+        if g.repairs.replaced and g.failure is None:
+            stopping.stop_overtaken(s, g)
         if g.lending.changed and not (g.tally.outputs_left or g.repairs.pending):
             rollback.on_remade(s, g)
         if g.failure is not None or (g.lending.retired and not g.lending.importers):

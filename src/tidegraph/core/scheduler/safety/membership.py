@@ -1,7 +1,8 @@
 """Workers joining, falling silent, draining and dying.
 
 A lease is counted in ticks that the scheduler itself has lived through. However long the
-scheduler was stalled, that is one tick, so its own pauses never kill a worker.
+scheduler was stalled, that is one tick. A tick also waits until all that arrived before it has been
+read. So neither the scheduler's pauses nor its backlog count against a worker.
 """
 
 from typing import Final
@@ -82,14 +83,15 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     w.disk_lag, w.quick_disk = pong.disk_lag, pong.quick_disk
     if pong.notice > 0:
         w.noticed, w.grace = True, pong.notice
-    age = s.now - pong.ping_sent
+    age, was_unread, w.is_unread = s.heard_at - pong.ping_sent, w.is_unread, False
     # By then the next ping is on its way, so a worker that has caught up shows it at once.
     was_late = bool(w.lag)
     if s.answered < pong.ping_sent <= s.now:  # what delays even the first answer is our own lag
         s.answered, s.own_lag = pong.ping_sent, age * (len(s.workers) - len(s.silent) > 2)
-    w.lag = age if age - s.own_lag > max(s.tick_seconds, LONGEST_ROUND_TRIP) else 0.0
+    is_late = pong.ping_sent < s.ticked_at and not was_unread
+    w.lag = age if is_late and age - s.own_lag > max(s.tick_seconds, LONGEST_ROUND_TRIP) else 0.0
     # Quick to fall and slow to rise: a late answer is more often a busy moment than a long wire.
-    sample = max(0.0, min(age, LONGEST_ROUND_TRIP))
+    sample = max(0.0, min(s.now - pong.ping_sent, LONGEST_ROUND_TRIP))
     w.round_trip = min(sample, w.round_trip + (sample - w.round_trip) / 8)
     if silence > SILENT_TICKS or was_late or w.lag:
         _reassess(s, w)
@@ -203,11 +205,19 @@ def ping_leavers(s: Cluster) -> None:
             s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))
 
 
+def ping(s: Cluster) -> None:
+    """While a tick waits its turn, leases are renewed as far as pongs have been read."""
+    s.pinged_at = s.now
+    for w in s.workers.values():
+        s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))
+
+
 def tick(s: Cluster) -> None:
+    s.ticked_at = s.pinged_at = s.now
     for g in s.graphs.values() if s.accepting else ():
         g.copies.absence -= g.copies.absence > 0
     for w in list(s.workers.values()):
-        w.silent_ticks += 1
+        w.silent_ticks, w.is_unread = w.silent_ticks + (not w.is_unread), False
         # The first tick may come just after the worker spoke, so it does not count.
         if w.silent_ticks > TICKS_PER_LEASE + 1:
             _expect_values_back(s, w)

@@ -60,11 +60,12 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.settings = msgspec.structs.replace(restarted.settings, lease=s.settings.lease)
     s.last_assignment += _SKIPPED_ASSIGNMENTS
     s.last_ticket += _SKIPPED_TICKETS
-    s.restart_ticket = s.last_ticket
+    s.restart_ticket, s.restart_assignment = s.last_ticket, s.last_assignment
     s.must_sync = True
     s.must_hold_all = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
     s.drains_at = s.resume_at = NEVER
+    s.heard_at, s.arrivals = s.now, []
     away, s.returning = s.returning, {worker: {} for worker in s.workers}
     for w in s.workers.values():
         w.is_accounted |= w.id not in away and w.silent_ticks > SILENT_TICKS

@@ -10,6 +10,7 @@ its effects is under way. Other runs are simply killed.
 
 A run that is *replaced* while its worker is silent is killed too, but that worker may be slow to
 hear of it. So one that may have effects stays on record, and its graph's end or failure waits.
+Once its answer is in, later graphs with effects wait for it as for a cancelled run.
 """
 
 from bisect import bisect_left
@@ -150,6 +151,17 @@ def _stop_finishing(s: Cluster, g: Graph) -> None:
         g.repairs.stops[worker].is_redundant = g.complete
 
 
+def stop_overtaken(s: Cluster, g: Graph) -> None:
+    """Their client may have its answer and go on, though it keeps the graph."""
+    for worker in sorted(g.repairs.replaced.keys() - g.repairs.stops.keys()):
+        tasks = g.repairs.replaced[worker].tasks
+        is_answered = g.submit.separate and any(g.state[task] >= DONE for task in tasks)
+        if is_answered or not g.tally.outputs_left:
+            _stop_replaced(s, g, worker, tasks)
+            (stop := g.repairs.stops[worker]).is_redundant = True
+            g.repairs.stopping.pop(stop.ticket, None)  # its own graph goes on, and is announced
+
+
 def stop_replaced_calls(s: Cluster, g: Graph, tasks: list[int]) -> None:
     """These are being cancelled, and so are their earlier runs."""
     for worker, stop in g.repairs.replaced.items():
@@ -160,6 +172,7 @@ def stop_replaced_calls(s: Cluster, g: Graph, tasks: list[int]) -> None:
 def _stop_replaced(s: Cluster, g: Graph, worker: int, tasks: set[int]) -> None:
     s.cancel(worker, g, [], Manner.STOP)
     g.repairs.stops[worker].tasks |= tasks
+    g.repairs.stops[worker].is_redundant = False
 
 
 def end_replaced(s: Cluster, g: Graph, w: Worker) -> None:

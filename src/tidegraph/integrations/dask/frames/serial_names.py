@@ -441,6 +441,13 @@ def as_named_serially(expression: Any) -> Any:
     return _replaced(expression, twins) if (twins := _twins_in(expression)) else expression
 
 
+def as_carried(source: Any, arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Those of a persisted frame's pickle, so that a task's copy knows its serial name."""
+    twin, (*operands, _, token, cache) = as_named_serially(source), arguments
+    note = {"_serial_token": functools.partial(str, twin.deterministic_token)}
+    return *operands, twin.operand("name_prefix"), token, cache | note
+
+
 def _twins_in(expression: Any) -> dict[str, Any]:
     twins = {source._name: frame.computable(source) for source, frame in _persisted_in(expression)}
     return twins | _with_tokens(expression.find_operations(_from_graph()))

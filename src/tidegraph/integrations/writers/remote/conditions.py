@@ -132,4 +132,6 @@ class RemoteObject(ABC):
 
 
 def _may_pass(error: BaseException) -> bool:
-    return is_passing(error) or answer_in(error)[0] == 409  # it met another change
+    """It may have met another change, or be a repeat of a completion whose answer was lost."""
+    status, code = answer_in(error)
+    return is_passing(error) or status == 409 or code == "NoSuchUpload"

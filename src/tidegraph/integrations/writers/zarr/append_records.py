@@ -167,7 +167,7 @@ async def beside_remote(array: Any) -> list[Record]:
     (address, name), store = address_of(array), zarr_identity.unwrapped(array.store)
     if array.path:
         group = _above(array.store_path, 1)
-    elif hasattr(store, "fs"):  # it was opened as a store of its own
+    elif hasattr(store, "fs") and "/" in store.path.rstrip("/"):  # it is a store of its own
         above = type(store)(
             store.fs, read_only=True, path=posixpath.dirname(store.path.rstrip("/"))
         )

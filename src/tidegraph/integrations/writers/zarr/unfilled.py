@@ -15,7 +15,7 @@ import numpy as np
 from tidegraph.errors import GraphError
 from tidegraph.filesystem import fencing
 from tidegraph.integrations.fsspec import storage_errors
-from tidegraph.integrations.writers.zarr import append_records, zarr_cells, zarr_identity
+from tidegraph.integrations.writers.zarr import append_records, rereads, zarr_cells, zarr_identity
 from tidegraph.integrations.writers.zarr.append_records import (
     Record,
     exempting,
@@ -45,6 +45,18 @@ def may_have_records(array: Any) -> bool:
 
 async def select(original: Any, array: Any, indexer: Any, *args: Any, **named: Any) -> Any:
     """Every read of an array comes here, with the cells that it takes."""
+    values = await _select(original, array, indexer, *args, **named)
+    if not is_exempt.get() and (fence := rereads.fence_of(array)):
+        rereads.require_same(fence, array, indexer, values)
+    return values
+
+
+def is_checked(array: Any) -> bool:
+    """Whether a read of it must come here."""
+    return may_have_records(array) or rereads.fence_of(array) is not None
+
+
+async def _select(original: Any, array: Any, indexer: Any, *args: Any, **named: Any) -> Any:
     if not math.prod(indexer.shape) or is_exempt.get() or not may_have_records(array):
         return await original(array, indexer, *args, **named)
     is_remote = zarr_identity.local_root(array.store) is None
@@ -143,7 +155,7 @@ async def select_by_function(
     original: Any, place: Any, metadata: Any, *args: Any, **named: Any
 ) -> Any:
     """In newer releases that method calls this function, and asynchronous reads call only this."""
-    if _is_checked.get() or is_exempt.get() or not may_have_records(place):
+    if _is_checked.get() or is_exempt.get() or not is_checked(place):
         return await original(place, metadata, *args, **named)
     array = sys.modules["zarr"].AsyncArray(metadata, place)
     indexer = named["indexer"] if "indexer" in named else args[-1]

@@ -14,6 +14,7 @@ it. One that is never computed leaves none, since that is how room is made for r
 """
 
 import contextlib
+import itertools
 import logging
 import os
 import weakref
@@ -63,7 +64,8 @@ def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
     try:
         yield
     except BaseException as error:
-        errands.settle()
+        if not errands.settle():  # its record stays, since nothing can be undone for certain
+            raise
         # Regions may have been written in the stretch that a repeat covers.
         if append.record is not None and not append.repeats and _undo(append, append.record):
             error.add_note(f"The append along {append.record.dimension!r} has been undone.")
@@ -263,14 +265,27 @@ def _undo(append: _Append, record: Record) -> bool:
 
 
 def _drop_cells(array: Any, stretch: Stretch) -> None:
-    """Those that hold nothing from before the stretch."""
-    axis, start = stretch
-    widths = zarr_cells.cell_shape_of(array)
-    if widths and (kept := start + -start % widths[axis]) < array.shape[axis]:
-        array.resize(_before(array, Stretch(axis, kept)))
+    """Those that hold nothing from before the stretch. The array keeps its length for now, since
+    only an append that has all of its length or none can be mended."""
+    import zarr
+    from zarr.core.common import concurrent_map
+    from zarr.core.sync import sync
+
+    if (widths := zarr_cells.cell_shape_of(array)) is None:
+        return
+    along = [range(-(-size // width)) for size, width in zip(array.shape, widths, strict=True)]
+    along[stretch.axis] = along[stretch.axis][-(-stretch.start // widths[stretch.axis]) :]
+    keys = map(array.metadata.encode_chunk_key, itertools.product(*along))
+    places, limit = (
+        [(array.store_path / key,) for key in keys],
+        zarr.config.get("async.concurrency"),
+    )
+    sync(concurrent_map(places, lambda place: place.delete(), limit))
 
 
 def _shorten(array: Any, stretch: Stretch) -> None:
+    from zarr.core.sync import sync
+
     axis, start = stretch
     if array.shape[axis] == start:
         return
@@ -278,7 +293,8 @@ def _shorten(array: Any, stretch: Stretch) -> None:
     if (widths := zarr_cells.cell_shape_of(array)) and (rest := -start % widths[axis]):
         blank = append_records.blank_of(array)
         array[(*[slice(None)] * axis, slice(start, start + rest))] = blank
-    array.resize(_before(array, stretch))
+    inner = zarr_layouts.inner_of(array)
+    sync(inner.resize(_before(array, stretch), delete_outside_chunks=widths is None))
 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {

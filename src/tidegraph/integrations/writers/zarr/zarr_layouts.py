@@ -93,9 +93,13 @@ def _compare(handle: Any, spelt: dict[str, Any], stored: Any) -> bool:
     return False
 
 
+def inner_of(handle: Any) -> Any:
+    return getattr(handle, "async_array", None) or handle._async_array
+
+
 def set_shape(handle: Any, shape: tuple[int, ...]) -> None:
     """As ``resize`` does, but only in the handle. Zarr works out the rest, such as its grid."""
-    inner = getattr(handle, "async_array", None) or handle._async_array
+    inner = inner_of(handle)
     config = getattr(inner, "config", None) or inner._config
     resized = type(inner)(handle.metadata.update_shape(shape), inner.store_path, config)
     vars(inner).update(vars(resized))

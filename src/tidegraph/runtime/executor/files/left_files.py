@@ -193,7 +193,10 @@ class LeftFiles:
         elif file.is_remote:
             met = _Met(file, None, is_only_patched=file.path not in self._inherited, is_unseen=True)
             self.met.setdefault(os.fsdecode(file.path), met)
-        elif not half_files.is_in_sight(file.path, file.place):
+        elif not (
+            half_files.is_in_sight(file.path, file.place)
+            or half_files.may_have_moved_here(file.path, file.place)
+        ):
             return
         elif file.start is Start.FOLDER and not is_sought:
             if (path := os.fsdecode(file.path)) not in self.met:

@@ -18,6 +18,7 @@ from tidegraph.protocol.begun import Debt, Filling, Run
 from tidegraph.protocol.names import Record
 from tidegraph.runtime.executor.files import system_calls
 from tidegraph.runtime.executor.files.left_files import Meeting
+from tidegraph.usercode.environment import Unfinished
 
 NAME: Final = b"tidegraph-files"  # of the process
 _ROOM: Final = 1 << 12
@@ -39,6 +40,7 @@ class Watch(Record):
     debts: list[Debt] = []
     filling: Filling = Filling()
     veils: list[bytes] = []
+    temporary: bytes = b""  # the folder for such files
 
 
 class Fenced(Record):
@@ -99,6 +101,12 @@ class Near(Record):
     disks: dict[str, set[bytes]] = {}  # which are among the lacking
 
 
+class Writing(Record):
+    """Later runs may not read the targets of these: see ``early_reads``."""
+
+    unfinished: tuple[Unfinished, ...]
+
+
 class Missed(Record):
     """Gives, once and as ``misread``, the refusal of a look at one of those places."""
 
@@ -142,6 +150,7 @@ Request = (
     | HasOutlets
     | HasUnclosed
     | Near
+    | Writing
     | Missed
     | Unseen
 )
@@ -152,6 +161,7 @@ class _Thread(threading.local):
 
 
 is_on = False  # this process has a recorder
+has_targets = False  # it has been told of some, by ``Writing``
 is_waived = False  # its operator lets it run analysts' code without one
 _thread: Final = _Thread()
 

@@ -41,8 +41,9 @@ class Kind(enum.Enum):
     RENAME = enum.auto()
     NEW_ROOT = enum.auto()  # after which its paths are not ours
     LOOK = enum.auto()
-    TOUCH = enum.auto()  # any other use of a path. Only ``stop_at_all`` stops this and the next
+    TOUCH = enum.auto()  # any other use of a path. Only ``stop_at_kinds`` stops these three
     LIST = enum.auto()
+    WHERE = enum.auto()  # is the working folder
     SOCKET = enum.auto()
     CONNECT = enum.auto()
     LISTEN = enum.auto()
@@ -92,8 +93,9 @@ _SHAPES: Final = {
     "faccessat": Shape(Kind.LOOK, (0, 1)),
     "faccessat2": Shape(Kind.LOOK, (0, 1)),
     "getdents64": Shape(Kind.LIST),
+    "getcwd": Shape(Kind.WHERE),
     **dict.fromkeys(["execve", "chdir", "chmod", "chown", "utime", "utimes"], Shape(Kind.TOUCH)),
-    **dict.fromkeys(["setxattr", "getxattr", "listxattr"], Shape(Kind.TOUCH)),
+    **dict.fromkeys(["setxattr", "getxattr", "listxattr", "statfs"], Shape(Kind.TOUCH)),
     **dict.fromkeys(["lchown", "readlink", "lsetxattr", "lgetxattr", "llistxattr"], _UNFOLLOWED),
     **dict.fromkeys(["fchownat", "readlinkat"], _UNFOLLOWED._replace(path=(0, 1))),
     "fchmodat": Shape(Kind.TOUCH, (0, 1)),
@@ -124,14 +126,15 @@ MACHINES: Final = {
         socket=41 connect=42 listen=50 getdents64=217 chdir=80 chmod=90 fchmodat=268 chown=92
         lchown=94 fchownat=260 utime=132 utimes=235 utimensat=280 readlink=89 readlinkat=267
         setxattr=188 lsetxattr=189 getxattr=191 lgetxattr=192 listxattr=194 llistxattr=195
-        execve=59"""
+        execve=59 getcwd=79 statfs=137"""
     )),
     "aarch64": Machine(0xC00000B7, 34, 8, (0, 1, 2, 3, 4, 5), 0, 31, _numbers(
         """openat=56 truncate=45 mknodat=33 mkdirat=34 symlinkat=36 linkat=37 unlinkat=35
         renameat=38 renameat2=276 chroot=51 pivot_root=41 newfstatat=79 statx=291 faccessat=48
         faccessat2=439 close=57 write=64 writev=66 clone=220 socket=198 connect=203 listen=201
         getdents64=61 chdir=49 fchmodat=53 fchownat=54 utimensat=88 readlinkat=78 setxattr=5
-        lsetxattr=6 getxattr=8 lgetxattr=9 listxattr=11 llistxattr=12 execve=221"""
+        lsetxattr=6 getxattr=8 lgetxattr=9 listxattr=11 llistxattr=12 execve=221
+        getcwd=17 statfs=43"""
     )),
 }  # fmt: skip
 
@@ -154,7 +157,7 @@ def program(machine: Machine, *, for_looks: bool) -> list[tuple[int, ...]]:
     for number in _UNSEEN:
         lines += [(_IF_EQUAL, number, len(lines) + 1, len(lines) + 2), (_RETURN, _ABSENT)]
     for number, shape in shapes(machine).items():
-        if shape.kind in (Kind.TOUCH, Kind.LIST):
+        if shape.kind in (Kind.TOUCH, Kind.LIST, Kind.WHERE):
             continue
         if shape.kind is not Kind.OPEN and (shape.kind is Kind.LOOK) != for_looks:
             continue
@@ -192,12 +195,16 @@ def stop_at_unjudged_looks() -> None:
     privileges.install(lines, _ALL_THREADS)
 
 
-@functools.cache
 def stop_at_all() -> None:
     """The uses of paths that neither of those filters stops, and listings."""
+    stop_at_kinds(Kind.TOUCH, Kind.LIST, Kind.WHERE, Kind.OPEN)
+
+
+@functools.cache
+def stop_at_kinds(*kinds: Kind) -> None:
     lines: list[tuple[int, ...]] = [(_LOAD, _CALL_AT)]
     for number, shape in shapes(machine()).items():
-        if shape.kind in (Kind.TOUCH, Kind.LIST, Kind.OPEN):
+        if shape.kind in kinds:
             lines += [(_IF_EQUAL, number, len(lines) + 1, len(lines) + 2), (_RETURN, _TRACE)]
     privileges.install([*lines, (_RETURN, _ALLOW)], _ALL_THREADS)
 

@@ -32,6 +32,7 @@ class Weaver:
     def __init__(self, changes: list[Change], arrays: Container[bytes], *, is_lost: bool) -> None:
         self.holding = Holding("veil", may_be_beside=True)
         self.moved_folders: set[bytes] = set()  # as they are named now
+        self.superseded: dict[bytes, bool] = {}  # each with whether it was old
         self._arrays, self._is_lost = arrays, is_lost
         self._writes = Counter[bytes]()
         for change in (x for x in changes if x.how not in (How.REMOVE, How.LIST)):
@@ -101,6 +102,9 @@ class Weaver:
         for path in sorted(filter(will_be_there, self._absent)):
             if os.path.isdir(folder_of(path) or b"/") and not files.keys() & upwards(path):
                 files[path] = Veiled(path, was_moved=path in self._sources)
+        files |= {
+            x: Veiled(x, is_superseded=True, is_in_place=y) for x, y in self.superseded.items()
+        }
         lists = defaultdict[bytes, list[Veiled]](list)
         for path in sorted([*files, *doomed]):
             file = files.get(path) or self._left[path]
@@ -108,7 +112,9 @@ class Weaver:
             place = self.holding.put(path, BASE[1:] + path, how if file.sight else _nothing)
             self._places[path] = place
             with contextlib.suppress(OSError):
-                if file.is_in_place:  # only the first read since a change sets the access time
+                if (
+                    file.is_in_place and file.sight
+                ):  # only the first read since a change sets the access time
                     os.chown(path, -1, -1)
             with contextlib.suppress(FileNotFoundError):
                 file.accessed = os.lstat(path).st_atime_ns

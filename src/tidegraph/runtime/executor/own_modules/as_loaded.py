@@ -1,6 +1,6 @@
 """Tell which of a module's globals tasks have changed, for a function that a task returns.
 
-It looks only so far into each, and runs none of the analyst's code.
+It looks only so far into each, and digests those that a lambda or an inner function may use.
 """
 
 import itertools
@@ -12,7 +12,7 @@ from typing import Any, Final
 
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.values import roll_calls
+from tidegraph.values import digests, roll_calls
 from tidegraph.values.imaging.image_attributes import state_of
 
 _MOST_ITEMS: Final = 1000
@@ -22,16 +22,31 @@ _Look = tuple[list[Any], list[int]]  # the objects, and the sizes or digests of 
 
 
 class AsLoaded:
-    def __init__(self, named: dict[str, Any]) -> None:
+    def __init__(
+        self, named: dict[str, Any], inner_names: Iterable[str], only: bool = False
+    ) -> None:
+        """It may be for ``only`` those names."""
         self._named = named
-        self._looks = {name: _look(x) for name, x in named.copy().items()}
+        names = {*inner_names} & named.keys()
+        self._looks = {x: _look(named[x]) for x in (names if only else list(named))}
+        self._digests = {x: _digest(named[x]) for x in names}
 
     def changed(self, names: Iterable[str]) -> dict[str, Any]:
         return {x: self._named[x] for x in names if x in self._named and not self._is_same(x)}
 
+    def has_changed(self) -> bool:
+        return bool(self.changed(self._looks))
+
     def _is_same(self, name: str) -> bool:
-        (before, sizes), (now, others) = self._looks.get(name, ([], [])), _look(self._named[name])
+        (before, sizes), value = self._looks.get(name, ([], [])), self._named[name]
+        if digest := self._digests.get(name):
+            return before[0] is value and digest == _digest(value)
+        now, others = _look(value)
         return len(before) == len(now) and sizes == others and all(map(operator.is_, before, now))
+
+
+def _digest(value: Any) -> bytes | None:
+    return digests.Digest(value, outward=True, reads_files=False).value
 
 
 def _look(value: Any) -> _Look:

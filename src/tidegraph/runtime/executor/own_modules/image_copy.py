@@ -23,6 +23,7 @@ from tidegraph.values.imaging import image_logs, image_tables
 Pull = Callable[[Any], bytes | bytearray | memoryview]
 """Gives a blob of the running graph, by its number or its digest."""
 
+_CHANGES: Final = "__setattr__", "__delattr__"
 _set_class: Final = vars(object)["__class__"].__set__
 
 
@@ -164,18 +165,28 @@ class ImageCopy:
 
     @functools.cached_property
     def _waiting(self) -> type:
-        def look(module: ModuleType, attribute: str) -> Any:
-            if attribute == "__class__":
-                return ModuleType
+        def use(method: str, module: ModuleType, attribute: str, *value: Any) -> Any:
             name = ModuleType.__getattribute__(module, "__spec__").name
             with self._lock:
                 is_filling = name in self._filling
             if not is_filling:
                 importlib.import_module(name)
-            get = ModuleType.__getattribute__ if type(module) is kind else getattr
-            return get(module, attribute)
+            now = ModuleType if type(module) is kind else type(module)
+            return getattr(now, method)(module, attribute, *value)
 
-        kind = type("module", (ModuleType,), {"__getattribute__": look, "__slots__": ()})
+        def look(module: ModuleType, attribute: str) -> Any:
+            """The plan says what it lacks, so a search need not load it."""
+            if attribute == "__class__":
+                return ModuleType
+            name = ModuleType.__getattribute__(module, "__spec__").name
+            planned = self.plan.modules[name]
+            known = *planned.names, *planned.children
+            if not (attribute.startswith("__") or attribute in known or "__getattr__" in known):
+                raise AttributeError(f"module {name!r} has no attribute {attribute!r}")
+            return use("__getattribute__", module, attribute)
+
+        changes = {x: lambda *given, x=x: use(x, *given) for x in _CHANGES}
+        kind = type("module", (ModuleType,), {**changes, "__getattribute__": look, "__slots__": ()})
         return kind
 
     def spec(self, name: str) -> Any:

@@ -20,6 +20,9 @@ _ONLY_ITS_MODULE: Final = 2  # references, with the argument of ``getrefcount``
 _CONTAINERS: Final = frozenset(map(id, (list, tuple, dict, set)))
 _SCOPE: Final = "modules"
 
+imports = 0
+"""How many own modules have been run here, which only tasks import."""
+
 _undrawn: Final[list[Any]] = []
 _unmoved: Final[list[streams.Stream]] = []
 _importing: Final[list[object]] = []
@@ -31,6 +34,8 @@ def watch(spec: ModuleSpec) -> None:
 
 
 def _execute(loader: Any, module: ModuleType) -> None:
+    global imports
+    imports += 1
     watching(lambda: type(loader).exec_module(loader, module) or [module])
 
 

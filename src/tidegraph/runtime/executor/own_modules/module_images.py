@@ -9,7 +9,7 @@ import contextlib
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from importlib.machinery import ModuleSpec
 from types import FunctionType, ModuleType
 from typing import Any, Final
@@ -20,7 +20,7 @@ from tidegraph.runtime.executor.own_modules.as_loaded import AsLoaded
 from tidegraph.runtime.executor.own_modules.image_copy import ImageCopy, Pull
 from tidegraph.usercode import imports
 from tidegraph.usercode.environment import Environment, Image, ModuleState, unpack_preamble
-from tidegraph.usercode.image_plan import SHARED_PART
+from tidegraph.usercode.image_plan import SHARED_PART, Plan
 from tidegraph.values import (
     classes,
     codec,
@@ -37,6 +37,8 @@ from tidegraph.values.imaging.image_loading import SET_UP
 _KEPT: Final = 3
 _UNPICKLERS: Final = frozenset({"tidegraph", "cloudpickle", "pickle", "pkgutil", "joblib"})
 
+_Loans = dict[object, tuple[AsLoaded, ImageCopy]]  # of an image's objects, or a function's globals
+
 
 class _Kept:
     """What one image has in this process."""
@@ -48,12 +50,15 @@ class _Kept:
         self.on_entry: list[Any] = []  # see ``handles``
         self.orders: lent_orders.Places = {}
         self.as_loaded: dict[str, AsLoaded] = {}  # by module
+        self.shared: _Loans = {}  # with the script's functions, or used by unnamed ones
+        self.graphs: set[int] = set()  # that have run since it has had any of those
 
 
 class Images:
     def __init__(self, pull: Pull) -> None:
         self._pull = pull
         self._key: object = None
+        self._graph = 0
         self.current: _Kept | None = None  # settings may hold its objects
         self._kept = weakref.WeakValueDictionary[object, _Kept]()  # an open graph holds its own
         self._recent = collections.deque[_Kept](maxlen=_KEPT)
@@ -67,6 +72,7 @@ class Images:
         self._searched: set[str] = set()  # modules, for those
         self._count = 0  # of all modules then
         self._lock = threading.Lock()
+        self.lent: _Loans = {}  # to the last task, as its inputs
         roll_calls.in_image, scripts.vet_module = self._held, self._vet
         own_definitions.running = self
 
@@ -82,6 +88,10 @@ class Images:
         if sys.meta_path[0] is not self:
             sys.meta_path[:] = [self, *(x for x in sys.meta_path if x is not self)]
         key = image and (image.digest, image.names, modules, image.is_per_graph and graph)
+        if (kept := self._kept.get(key)) and kept.shared and graph not in kept.graphs:
+            kept.graphs.add(graph)
+            _spoil_if_changed(kept.shared)  # the script may have put back what its own still has
+        self._graph = graph
         if (kept := self.current) and kept.copy and kept.copy.is_spoilt:
             self.leave()
         if key == self._key:
@@ -106,7 +116,10 @@ class Images:
         )
         self._entered = 0
 
-    def prepare(self) -> None:
+    def forget_set_ups(self) -> None:
+        self._set_up = None
+
+    def prepare(self, after_set_ups: Callable[[], None]) -> None:
         """Once the graph's settings are in force. A set-up bears on all tasks, as serially."""
         if (kept := self.current) is None:
             return
@@ -116,6 +129,7 @@ class Images:
             hooks = [vars(copy.loaded[name])[SET_UP] for name in names]
             module_generators.set_up(hooks, [x for k, x in copy.loaded.items() if k != SHARED_PART])
             self._set_up = copy
+            after_set_ups()
             kept.as_loaded.clear()
             _note_loaded(kept, copy)
         if kept.copy is not None:
@@ -242,10 +256,35 @@ class Images:
         as_loaded = self.current and self.current.as_loaded.get(module)
         return as_loaded.changed(names) if as_loaded else {}
 
+    def lend(self, obj: Any, is_input: bool) -> None:
+        assert self.current is not None
+        loans = self.lent if is_input else self.current.shared
+        key: object = id(obj)
+        named, names = {"": obj}, tuple[str, ...]([""])
+        if type(obj) is FunctionType:
+            named, names = obj.__globals__, unsent.names_in(obj.__code__).used
+            key = id(named), names
+        if key not in loans:
+            loans[key] = AsLoaded(named, names, only=True), self._copy()
+        if not is_input:
+            self.current.graphs.add(self._graph)
+
+    def drop_if_changed(self) -> bool:
+        """Whether a task has changed an input that it was lent. No other must see that."""
+        has_changed = _spoil_if_changed(self.lent)
+        self.lent.clear()
+        return has_changed
+
+    def _plan(self) -> Plan | None:
+        is_sent = self.current and self.current.image.digest and not self._states
+        return self._copy().plan if is_sent else None
+
+    def file_of(self, module: str) -> str:
+        plan = self._plan()
+        return plan.modules[module].version if plan and module in plan.modules else ""
+
     def class_with(self, tracker: str) -> type | None:
-        if not (self.current and self.current.image.digest) or self._states:
-            return None
-        if (place := (self._copy().plan.classes or {}).get(tracker)) is None:
+        if (plan := self._plan()) is None or (place := (plan.classes or {}).get(tracker)) is None:
             return None
         found = self._held(*place)
         if found is None:
@@ -256,9 +295,17 @@ class Images:
         return self.current and self.current.copy and self.current.copy.held(part, index)
 
 
+def _spoil_if_changed(loans: _Loans) -> bool:
+    changed = [copy for as_lent, copy in loans.values() if as_lent.has_changed()]
+    for copy in changed:
+        copy.is_spoilt = True
+    return bool(changed)
+
+
 def _note_loaded(kept: _Kept, copy: ImageCopy) -> None:
     for name in copy.loaded.keys() - kept.as_loaded.keys():
-        kept.as_loaded[name] = AsLoaded(ModuleType.__getattribute__(copy.loaded[name], "__dict__"))
+        named = ModuleType.__getattribute__(copy.loaded[name], "__dict__")
+        kept.as_loaded[name] = AsLoaded(named, copy.plan.modules[name].inner_names)
     for tracker, place in (copy.plan.classes or {}).items():
         if issubclass(type(kind := copy.held(*place)), type):
             classes.note_of_image(kind, tracker)

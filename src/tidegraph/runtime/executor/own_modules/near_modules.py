@@ -119,7 +119,7 @@ def _folders() -> list[str]:
 
 def take_refusal() -> str:
     """After a run: why it must not succeed, if the recorder has seen it miss something."""
-    return os.fsdecode(recording.ask(Missed()).misread) if told else ""
+    return os.fsdecode(recording.ask(Missed()).misread) if told or recording.has_targets else ""
 
 
 def is_within(path: str, folders: list[str]) -> bool:

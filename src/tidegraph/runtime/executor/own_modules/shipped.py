@@ -158,7 +158,7 @@ def can_read(path: Any) -> bool:
 def archive_of(path: str) -> str:
     """The zip file that it is in, if any."""
     with unwatched():
-        above = (str(x) for x in pathlib.Path(path).parents)
+        above = (str(x) for x in pathlib.Path(path).absolute().parents)
         return next(filter(os.path.isfile, above), "")
 
 

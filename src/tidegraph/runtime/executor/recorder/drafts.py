@@ -26,7 +26,8 @@ from tidegraph.filesystem import access
 from tidegraph.runtime.executor.files import half_files, programs
 from tidegraph.runtime.executor.files.owed_files import Payments
 from tidegraph.runtime.executor.files.veils import Veil, Veiled
-from tidegraph.runtime.executor.recorder.run_log import RunLog, Written
+from tidegraph.runtime.executor.recorder.plans import Written
+from tidegraph.runtime.executor.recorder.run_log import RunLog
 
 _RESTING_SECONDS: Final = 2.0  # after which a shorter draft was not cut short by an exception
 _BLOCK: Final = 1 << 20
@@ -41,6 +42,7 @@ class Draft:
     writes: int = 0
     calls: int = 0  # that are under way
     closed_at: float = 0.0
+    may_be_mapped: bool = False
     is_cut: bool = False  # a process was killed as it was written
 
 
@@ -88,13 +90,13 @@ class Drafts:
             if draft.calls or draft.is_cut or draft.writes < file.writes:
                 continue
             sight = half_files.sight_at(draft.place)
-            if not sight or opened.has(draft.place, may_be_mapped=True):
+            if not sight or opened.has(draft.place, may_be_mapped=draft.may_be_mapped):
                 draft.closed_at = 0.0
                 continue
             draft.closed_at = draft.closed_at or now
             if sight.size >= file.size or now > draft.closed_at + _RESTING_SECONDS:
                 with contextlib.suppress(OSError):  # it is tried again as the run ends
-                    self._publish(path)
+                    self._publish(path, opened)
 
     def reveal(self, path: bytes) -> None:
         """Make it and all that is in it for everybody as the run has them. Raises ``OSError``."""
@@ -150,14 +152,15 @@ class Drafts:
                     self.await_record()
                     self.veil.reveal(path)
 
-    def _publish(self, path: bytes) -> None:
+    def _publish(self, path: bytes, opened: programs.Outputs | None = None) -> None:
         veil, draft, log = self.veil, self.by_path[path], self.log()
         if path in veil.disputed or not os.path.lexists(place := draft.place):
             return
         self.await_record()
         self.touched.update(veil.open_the_way(path))
         file, base = veil.files.get(path) or Veiled(path), half_files.sight_at(veil.base(path))
-        is_open = programs.Outputs(self._processes).has(place, may_be_mapped=True)
+        opened = opened or programs.Outputs(self._processes)
+        is_open = opened.has(place, may_be_mapped=draft.may_be_mapped)
         adds, size = draft.only_appends and not is_open, os.lstat(place).st_size
         if is_shared := adds and _has_grown(file):  # so the lost run's lines stay
             if not (is_alike := _begin_alike(place, path, file.size)) and file.is_a_result:

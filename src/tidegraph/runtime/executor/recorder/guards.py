@@ -25,7 +25,10 @@ class Guards:
         earlier = (x for x in self._names if x != path and self._has_made(x))
         self._names = [*earlier, path][-_MOST_NAMES:]
 
-    def of(self, path: bytes) -> tuple[bytes, ...]:
+    def names(self, path: bytes) -> tuple[bytes, ...]:
+        """Those that cost nothing to find. A folder is no lock for what is in it."""
         names = (x + b"/" for x in self._names if self._has_made(x))
-        around = (x for x in names if not (path + b"/").startswith(x))
-        return tuple(sorted({*around, *programs.Outputs(self._processes).locked()} - {path}))
+        return tuple(x for x in names if not (path + b"/").startswith(x))
+
+    def of(self, path: bytes) -> tuple[bytes, ...]:
+        return tuple(sorted({*self.names(path), *programs.Outputs(self._processes).locked()}))

@@ -48,17 +48,24 @@ class Listings:
             self._tracer.answer(stop, len(data))
 
     def _hide(self, folder: bytes, data: bytearray) -> bytearray:
-        """Each name that the run is not to see becomes a dot."""
-        at = 0
+        """If it may see none of these names, one becomes a dot, since nothing would be the end."""
+        at, shown, entry = 0, bytearray(), bytearray()
         while at < len(data):
-            start, end = at + _HEAD.size - 1, at + _HEAD.unpack_from(data, at)[2]
-            path = folder + b"/" + bytes(data[start + 1 : end]).partition(b"\0")[0]
+            entry = data[at : at + _HEAD.unpack_from(data, at)[2]]
+            path = folder + b"/" + bytes(entry[_HEAD.size :]).partition(b"\0")[0]
             if path in self._veil.files:
                 self._drafts.check(path)
-            if path in self._veil.files and not os.path.lexists(self._veil.at(path)):
-                data[start : start + len(_DOT)] = _DOT
-            at = end
-        return data
+            file = self._veil.files.get(path)
+            if (
+                not file
+                or (file.is_superseded and file.is_in_place)
+                or os.path.lexists(self._veil.at(path))
+            ):
+                shown += entry
+            at += len(entry)
+        if entry:
+            entry[_HEAD.size - 1 : _HEAD.size - 1 + len(_DOT)] = _DOT
+        return shown or entry
 
     def _entry(self, path: bytes) -> bytes:
         if path not in self._veil.files or not os.path.lexists(place := self._veil.at(path)):

@@ -20,10 +20,11 @@ from tidegraph.runtime.executor.files.system_calls import Kind, Shape
 from tidegraph.runtime.executor.files.veils import Veiled
 from tidegraph.runtime.executor.recorder.drafts import Draft, Drafts, is_one_file
 from tidegraph.runtime.executor.recorder.listings import Listings
-from tidegraph.runtime.executor.recorder.run_log import Call
+from tidegraph.runtime.executor.recorder.plans import Call
 from tidegraph.runtime.executor.recorder.tracing import Stop, Tracer
 
 _STEPS: Final = 128  # calls that a thread is followed for, to see it close a draft
+_MOST_FOLLOWED: Final = 256  # drafts. Later ones are seen to be closed at the next change or look
 
 
 class Rerouting:
@@ -35,6 +36,8 @@ class Rerouting:
         self._listings = Listings(drafts, tracer)
         self._returns: dict[int, Callable[[int], None]] = {}  # by the thread that is in that call
         self._followed: dict[int, int] = {}  # threads, with how many more calls
+        self._openings = 0
+        self._emptied: set[bytes] = set()  # among the superseded
         self._entered: dict[bytes, Veiled] = {}  # the folders that it has made again
         for path, file in self.veil.files.items():
             if file.is_array or (stat.S_ISDIR(file.mode) and self.veil.top(path) == path):
@@ -52,6 +55,10 @@ class Rerouting:
             drafts.publish_ready()
         for path in filter(None, (call.path, call.source)):
             drafts.check(path, is_update=not (call.is_a_look or _appends(call)))
+        if veil.is_superseded(call.path) and veil.files[veil.top(call.path)].is_in_place:
+            if self._is_a_test_of_an_old_file(call):
+                return None
+            self._refuse_reading(call)
         if not call.is_a_look:
             if self._hides_again(call) or self._enters(call):
                 self._tracer.answer(stop, 0)
@@ -71,6 +78,16 @@ class Rerouting:
         if then := self._listings.begin(stop):
             self._returns[stop.thread] = then
 
+    def route_working_folder(self, stop: Stop) -> None:
+        def mend(size: int) -> None:
+            with contextlib.suppress(OSError):  # it has been killed
+                found = self._tracer.read(stop.thread, stop.arguments[0], max(size, 0))
+                if (meant := self.veil.meant(found)) != found:
+                    self._tracer.write(stop.thread, stop.arguments[0], meant)
+                    self._tracer.answer(stop, len(meant))
+
+        self._returns[stop.thread] = mend
+
     def follows(self, thread: int) -> bool:
         return thread in self._returns or thread in self._followed
 
@@ -87,6 +104,21 @@ class Rerouting:
             draft.is_cut |= was_killed
         self.returned(thread, -errno.EINTR, has_closed=False)
         self._followed.pop(thread, None)
+
+    def _is_a_test_of_an_old_file(self, call: Call) -> bool:
+        """The earlier run had found it there, and so does this one."""
+        is_a_test = call.kind is Kind.LOOK and call.path not in self._emptied
+        if is_a_test and not os.path.lexists(call.path):
+            self.veil.dispute(call.path)
+        return is_a_test
+
+    def _refuse_reading(self, call: Call) -> None:
+        """What the earlier run had found there has gone."""
+        if call.kind is Kind.RENAME or (call.kind is Kind.OPEN and call.flags & os.O_TRUNC):
+            self._emptied.add(call.path)
+        may_read = call.kind is Kind.OPEN and not (call.flags & os.O_WRONLY or call.is_a_trial)
+        if may_read and call.path not in self._emptied:
+            self.veil.dispute(call.path)
 
     def _enters(self, call: Call) -> bool:
         """True if the call makes a veiled folder again, and that is done."""
@@ -124,6 +156,9 @@ class Rerouting:
 
     def _change(self, stop: Stop, shape: Shape, call: Call) -> Call:
         veil, path = self.veil, call.path
+        if veil.is_superseded(path):
+            veil.prepare(path, is_written=False)
+            return call
         if call.kind in (Kind.UNLINK, Kind.RENAME):
             self.drafts.touched.update(filter(None, [veil.top(call.source or path)]))
         if call.source:
@@ -203,12 +238,14 @@ class Rerouting:
         if not (draft := self.drafts.by_path.get(path) or self._begin(call, is_afresh=is_afresh)):
             return
         draft.calls, draft.closed_at = draft.calls + 1, 0.0
+        draft.may_be_mapped |= not is_open or bool(call.flags & os.O_RDWR)
         draft.only_appends &= _appends(call)
 
         def done(result: int) -> None:
             draft.calls, draft.writes = draft.calls - 1, draft.writes + (result >= 0)
             if is_open and result >= 0:
-                self._followed[stop.thread] = _STEPS
+                self._openings += 1
+                self._followed |= {stop.thread: _STEPS} if self._openings <= _MOST_FOLLOWED else {}
             else:
                 self.drafts.publish_ready()
 
@@ -241,7 +278,7 @@ class Rerouting:
                 log.take_over(path, b"", stat.S_IFDIR | 0o777)
             else:
                 file = log.take_over(path, veil.base(path), stat.S_IFREG | 0o666, source=folder)
-                self.drafts.by_path[path] = Draft(file, own, only_appends=False)
+                self.drafts.by_path[path] = Draft(file, own, only_appends=False, may_be_mapped=True)
         with contextlib.suppress(OSError):  # it is tried again as the run ends
             self.drafts.await_record()
             self.drafts.touched.update(veil.open_the_way(folder + b"/."))

@@ -39,7 +39,7 @@ from tidegraph.runtime.executor.files.recording import (
     Watch,
 )
 from tidegraph.runtime.executor.files.shards import Cell
-from tidegraph.runtime.executor.files.system_calls import stop_at, stop_at_all
+from tidegraph.runtime.executor.files.system_calls import Kind, stop_at, stop_at_all, stop_at_kinds
 from tidegraph.runtime.executor.journal import NOTED, OUTLETS, RUNNING
 from tidegraph.runtime.executor.watching import blind_writes, file_uses, store_uses
 
@@ -180,7 +180,9 @@ class BegunFiles:
                 raise _contested(account)
             self.left.conclude()
             self._inheritance.conclude(account)
-            has_changed = account.has_log or bool(self._inheritance.debts)
+            has_changed = account.has_log or bool(
+                self._inheritance.debts or self._inheritance.veils
+            )
             self._end(Event.RETURNED)
         return has_changed
 
@@ -222,20 +224,20 @@ class BegunFiles:
     def _tell_recorder(self, run: Run) -> None:
         inherited, debts = [*self.left.watched - self._watched], self._inheritance.debts
         self._told = *_, filling = self._to_tell()
-        if veils := self._inheritance.veils:
+        veils, minds_local = self._inheritance.veils, any(x[:1] == "/" for x in self.left.watched)
+        if veils:
             stop_at_all()
-        if (
-            debts
-            or veils
-            or filling.folders
-            or any(path.startswith("/") for path in self.left.watched)
-        ):
+        elif minds_local and not self._is_known:
+            stop_at_kinds(Kind.LIST)
+        if debts or veils or filling.folders or minds_local:
             stop_at(looks=False)
             stop_at(looks=True)
             self._stops_at_looks = True
         cache = os.fsencode(os.path.realpath(_cache()))
         watched = [*map(os.fsencode, self._watched)], [*map(os.fsencode, inherited)]
-        if refusal := recording.ask(Watch(run, cache, *watched, debts, filling, veils)).unrevealed:
+        temporary = os.fsencode(os.path.realpath(os.getenv("TMPDIR") or "/tmp"))
+        watch = Watch(run, cache, *watched, debts, filling, veils, temporary)
+        if refusal := recording.ask(watch).unrevealed:
             raise UnfinishedFile(*map(os.fsdecode, refusal))
 
     def _take_account(self, *, has_returned: bool) -> Account:

@@ -21,6 +21,7 @@ from typing import Any, Final, TypeVar
 
 import msgspec
 
+from tidegraph.net.auth.credentials import Principal
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.reports import JobReport, JobSummary, Usage
 
@@ -64,6 +65,12 @@ class Unavailable(Exception):
     """Its text is for whoever asked. Another analyst's job looks like no job."""
 
 
+class _Owned(msgspec.Struct):
+    """A part of a ``JobReport``."""
+
+    owner: str
+
+
 class Archive:
     """Where a method takes a ``user``, None stands for everyone."""
 
@@ -95,10 +102,17 @@ class Archive:
         found = await self._read(query, (origin, graph), _decode_report)
         return found[0] if found else None
 
-    async def jobs(self, user: str | None, most: int) -> list[JobSummary]:
-        whose = "?1 IS NULL" if user is None else "user = ?1"
-        query = f"SELECT summary FROM jobs WHERE {whose} ORDER BY started DESC LIMIT ?2"
-        return await self._read(query, (user, most), _decode_summary)
+    async def jobs(self, user: Principal | None, most: int) -> list[JobSummary]:
+        if user is None:
+            query = "SELECT summary FROM jobs ORDER BY started DESC LIMIT ?"
+            return await self._read(query, (most,), _decode_summary)
+
+        def if_own(summary: bytes, report: bytes) -> JobSummary | None:
+            owner = msgspec.msgpack.decode(zlib.decompress(report), type=_Owned).owner
+            return None if user.succeeds(owner) else _decode_summary(summary)
+
+        query = "SELECT summary, report FROM jobs WHERE user = ? ORDER BY started DESC LIMIT ?"
+        return [*filter(None, await self._read(query, (user.name, most), if_own))]
 
     async def usage(self, user: str | None, days: int = _USAGE_DAYS) -> list[Usage]:
         query = """SELECT * FROM usage WHERE (?1 IS NULL OR user = ?1) AND day > ?2

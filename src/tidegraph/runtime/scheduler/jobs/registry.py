@@ -299,7 +299,7 @@ class Jobs:
         elif (report := await self._archive.report(origin, graph)) is not None:
             report.seconds_left = None
             _mark_if_lost(report.summary)
-        if report is None or not principal.may_watch(report.summary.user):
+        if report is None or not _may_see(principal, report.summary.user, report.owner):
             raise Unavailable(f"there is no record of job {job}, or it is not yours")
         if not principal.may_read(report.owner):  # what tasks wrote can be as secret as values
             report.log, report.profile = [], None
@@ -330,9 +330,12 @@ class Jobs:
         user = None if principal.role is Role.ADMIN else principal.name
         most = max(0, min(most_jobs, 2 * KEPT_JOBS))
         self._save([])
-        own = [r for r in self._records.values() if principal.may_watch(r.data.user)]
+        own = [
+            r for r in self._records.values() if _may_see(principal, r.data.user, r.data.owner.id)
+        ]
         recent = [record.summary() for record in own[::-1][:most]]
-        jobs = {job.job: _mark_if_lost(job) for job in await self._archive.jobs(user, most)}
+        saved = await self._archive.jobs(None if user is None else principal, most)
+        jobs = {job.job: _mark_if_lost(job) for job in saved}
         jobs.update((job.job, job) for job in recent)
         newest = sorted(jobs.values(), key=lambda job: -job.started)[:most]
         return History(newest, await self._archive.usage(user, days), await self._archive.warning())
@@ -360,6 +363,10 @@ class Jobs:
     def _visible(self, principal: Principal, origin: int, graph: int) -> JobRecord | None:
         record = self._records.get(graph) if origin == self._origin else None
         return record if record is not None and principal.may_watch(record.data.user) else None
+
+
+def _may_see(principal: Principal, user: str, owner: str) -> bool:
+    return principal.may_watch(user) and not principal.succeeds(owner)
 
 
 def _is_plausible(description: Description, submit: Submit) -> bool:

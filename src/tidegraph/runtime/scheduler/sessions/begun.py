@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.core.files import FilesCore
+from tidegraph.core.files import FilesCore, repeating
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.eventlog import LoggedCore, LogSettings
 from tidegraph.protocol.begun import (
@@ -16,6 +16,7 @@ from tidegraph.protocol.begun import (
     Aside,
     BegunFile,
     Changed,
+    Changes,
     Errand,
     Event,
     FileNews,
@@ -34,7 +35,7 @@ from tidegraph.protocol.begun import (
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.jobs import GraphFailed
 from tidegraph.protocol.names import Record, client_of
-from tidegraph.protocol.scheduler_io import FilesChanged
+from tidegraph.protocol.scheduler_io import FileDestroyed, FilesChanged
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -79,6 +80,11 @@ class BegunFiles:
         if news.call and not (g and g.submit.separate):
             news = replace(news, call=0)
         others = self._all_news() if news.event in _ABOUT_OTHERS else []
+        changes = news.about.changes if type(news.about) is Changes else []
+        if g and g.attempts.has_written and not g.attempts.has_destroyed:
+            began = time.time() - views.age(self._core, g.id)
+            if repeating.may_take_inputs(changes, began):
+                self._inbox.post(FileDestroyed(g.id))
         told = Told(worker.id, g.user.name if g else None, news)
         self._step([*others, *self._news([news.run], [worker.id]), told])
         if news.event is Event.RETURNED:
@@ -139,7 +145,8 @@ class BegunFiles:
         """The core hears this before the result, which waits for our answer."""
         logs = self._files.logs
         if any(x.id in logs.unreported for x in logs.of_task(run)) and logs.must_be_remembered(run):
-            self._inbox.post(FilesChanged(run.graph, run.task, logs.is_final(run)))
+            is_replay = any(log.is_superseded for log in logs.of_task(run))
+            self._inbox.post(FilesChanged(run.graph, run.task, logs.is_final(run), is_replay))
 
     def _filling_edition(self, user: str, graph: int) -> int:
         """As it was when this user's latest job began, so that runs seldom have to ask again."""
@@ -210,6 +217,7 @@ class BegunFiles:
             repeats=Repeats.ALL if is_harmless or (repeats and not retries) else repeats,
             is_finishing=not is_replaced and bool(g.repairs.stopping or g.repairs.stops),
             has_finished=views.has_finished(g, task, run.assignment),
+            has_new_inputs=bool(g.attempts.mismatches),
             is_safe=(is_safe := views.is_safe(self._core, g, task)),
             is_exposed=not (is_safe or is_over) and views.is_exposed(self._core, g, task),
         )

@@ -215,8 +215,10 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
                 raise _Refused(f"this cluster has no user {unknown[0][:200]!r}")
             return Datasets(sharing.open_to(context, client))
         case AskAside(forget=ids):
-            context.files.forget_aside(client.welcome.user, ids)
-            return AsideList(context.files.aside(client.welcome.user))
+            named = context.files.aside(user := client.welcome.user)
+            own = [x for x in named if not client.principal.succeeds(x.owner)]
+            context.files.forget_aside(user, [x.id for x in own if x.id in ids])
+            return AsideList([x for x in own if x.id not in ids])
         case AskSaved(graph=graph):
             return _obstacle_to_saving(context, client, graph)
         case AskWriters(folders=folders):

@@ -176,7 +176,7 @@ class Refuge:
             async for data in self._pieces(worker, names, sizes, missing):
                 await self._pool.run(partial(files.add, data))
             await self._pool.run(files.finish)
-            await self._kept.written(folder, packs)
+            await self._kept.written(folder, packs, is_hurried=True)
         finally:
             self._pool.run(files.close)
             for pack in packs:

@@ -26,6 +26,7 @@ from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import identity
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.state.files import results_name
+from tidegraph.runtime.scheduler.state.identities import drawn_name
 from tidegraph.runtime.scheduler.state.kept_files import KeptFiles, discard
 from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer, check_room
@@ -69,14 +70,16 @@ def _folder_of(place: str) -> Path:
 def _place_of(folder: Path) -> str:
     """It says which root this is, since a bare mount point can have another of the same name.
 
-    And which folder that is in, if that too proves that the storage is mounted.
+    And which folder that is in, if that too proves that the storage is mounted. And the name that
+    was drawn for that root, which a backup of it has too.
     """
     if (root := identity(str(folder.parent))) is None:
         raise OSError(f"{folder.parent} is not there")
     above = identity(str(folder.parent.parent))
     proofs = [root, above] if above and above[0] == root[0] and above[2] else [root]
     # The device's number may change with each mount.
-    return f"{folder}#" + ",".join(f"{number}-{birth.hex()}" for _, number, birth in proofs)
+    words = *(f"{number}-{birth.hex()}" for _, number, birth in proofs), drawn_name(folder.parent)
+    return f"{folder}#" + ",".join(filter(None, words))
 
 
 def _is_mounted(place: str) -> bool:
@@ -121,6 +124,7 @@ class Shelves:
         self.kept.resume([*map(results_name, own), *packs_with_state(core)])
 
     def close(self) -> None:
+        self.kept.close()
         for task in self._saving.values():
             task.cancel()
 
@@ -274,9 +278,14 @@ class Shelves:
         for candidate in paths:
             with contextlib.suppress(FileNotFoundError):
                 return Reader(candidate, self._keys, self._origin, graph)
-        if not _is_mounted(place):
+        if not (_is_mounted(place) or self._is_restored(place)):
             raise OSError(f"{path.parent.parent} is not the folder that it was. Is it mounted?")
         raise Damaged(f"{path} is missing")
+
+    def _is_restored(self, place: str) -> bool:
+        """This blocks. Whether the start accepted a backup of that root in its place."""
+        root, proofs = _folder_of(place).parent, place.rpartition("#")[2].split(",")
+        return bool(self._folders and self._folders.root == root and drawn_name(root) in proofs)
 
     async def read(self, pull: RelayPull) -> RelayPiece | RelayRefused:
         """The requester may have this graph's values."""

@@ -17,7 +17,7 @@ from tidegraph.net.failures import ProtocolError, Rejected
 from tidegraph.net.sockets import split_address
 from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
-from tidegraph.protocol.begun import FileNews, SetAside, Unwatched
+from tidegraph.protocol.begun import Aside, FileNews, SetAside, Unwatched
 from tidegraph.protocol.control import (
     Assign,
     Cancel,
@@ -224,7 +224,7 @@ class WorkerSession(Party):
             case CacheWrites():
                 self._note_caching(message)
             case FileNews():
-                self._context.files.heard(self, message)
+                self._context.files.heard(self, self._with_owner(message))
             case Unwatched():
                 self.unwatched = message.reason
             case SetAside():
@@ -381,6 +381,12 @@ class WorkerSession(Party):
                 self._context.turns.runs_cancelled(message.graph, self.id)
             outgoing.append(message)
         self._send_in_turn(outgoing)
+
+    def _with_owner(self, news: FileNews) -> FileNews:
+        if type(news.about) is Aside and (data := self._context.graphs.get(news.run.graph)):
+            about = msgspec.structs.replace(news.about, owner=data.owner.id)
+            return msgspec.structs.replace(news, about=about)
+        return news
 
     def _refuse(self, assign: Assign) -> None:
         """For want of its recipes. No run is left for the core to wait for."""

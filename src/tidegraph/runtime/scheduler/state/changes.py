@@ -18,6 +18,7 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.core.scheduler.model.graph import Trial
+from tidegraph.core.scheduler.model.plan import Control
 from tidegraph.eventlog import flat_pickle, snapshots
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
@@ -25,6 +26,10 @@ from tidegraph.version import VERSION
 
 ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
+    "Cluster.arrivals": lambda _: [],
+    "Cluster.heard_at": lambda old: old.now,
+    "Cluster.pinged_at": lambda old: old.now,
+    "Cluster.ticked_at": lambda old: old.now,
     "Attempts.writers": lambda _: {},
     "Cluster.working": lambda old: dict(old.graphs),
     "Copies.missing": lambda _: {},
@@ -37,9 +42,11 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Lending.remade": lambda _: [],
     "Lending.withdrawn": lambda _: set(),
     "Pool.chores": lambda _: {},
+    "Pool.control": lambda _: Control(),
     "Pool.exposed": lambda _: {},
     "Pool.handing": lambda _: {},
     "Pool.has_seats": lambda _: False,
+    "Pool.peak_rates": lambda _: {},
     "Pool.restoring": lambda _: {},
     "Pool.seats": lambda _: {},
     "Queues.apart": lambda _: {},
@@ -72,7 +79,9 @@ RECORDS: Final[dict[str, Callable[..., object]]] = {}
 It makes today's record. This covers the core's, and the ledger's entries.
 """
 
-_FENCES, _CONCEALED = 5, 8  # among the fields of an ``Environment``, and of its ``Fences``
+_FENCES, _STATES = 5, 19  # among the fields of an ``Environment``
+_CONCEALED = 8  # and of its ``Fences``
+_PLUGIN: Final = "tidegraph_dask_plugin"
 _T = TypeVar("_T")
 
 
@@ -114,7 +123,7 @@ def adopt(core: SchedulerCore, earlier: int) -> None:
 
 def _with_this_release(versions: dict[str, str]) -> dict[str, str]:
     """Earlier ones also listed their plugin for Dask."""
-    kept = (name for name in versions if name != "tidegraph_dask_plugin")
+    kept = (name for name in versions if name != _PLUGIN)
     return {name: VERSION if name == "tidegraph" else versions[name] for name in kept}
 
 
@@ -128,8 +137,21 @@ def user_data(
 
 def conceals_fences(preamble: bytes) -> bool:
     """Whether a graph's fences began as extended attributes, which no executor reads now."""
-    fences = msgspec.msgpack.decode(preamble.partition(b"\n")[2])[1][_FENCES]
+    fences = _environment_in(preamble)[_FENCES]
     return bool(fences and fences[_CONCEALED])
+
+
+def imports_again(preamble: bytes) -> bool:
+    """Whether a graph only describes its user's modules, as 0.3.0's did.
+
+    Nothing but a stored fingerprint can then show that a task finds them as they were.
+    """
+    states = next(iter(_environment_in(preamble)[_STATES:]), ())
+    return any(name != _PLUGIN for name, *_ in states)
+
+
+def _environment_in(preamble: bytes) -> Any:
+    return msgspec.msgpack.decode(preamble.partition(b"\n")[2])[1]
 
 
 def _with_records(old: Any) -> Any:

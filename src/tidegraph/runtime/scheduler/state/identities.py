@@ -96,6 +96,12 @@ async def look_at(given: Path, part: Path) -> Look:
         return Look(given, part, error=str(error) or f"no answer in {_LOOK_SECONDS:g} s")
 
 
+def drawn_name(folder: Path) -> str | None:
+    with contextlib.suppress(OSError, ValueError):
+        return msgspec.json.decode((folder / MARKER).read_bytes(), type=Identity).name
+    return None
+
+
 def was_restored(state: Look) -> bool:
     """Whether files have been put back into a state's folder. No copy can keep a file's ctime."""
     with contextlib.suppress(OSError):

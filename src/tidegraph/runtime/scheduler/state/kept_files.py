@@ -10,6 +10,7 @@ import logging
 import math
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -48,8 +49,14 @@ class KeptFiles:
         self._wanted: set[str] = set()
         self._unwritten: set[str] = set()  # of those, so that no old copy is put in their place
         self._checked_at: dict[str, float] = {}
+        self._unchecked: deque[str] = deque()
+        self._checking: asyncio.Task[None] | None = None
         self._lone: dict[str, int] = {}  # the bytes of each that only the mirror has
         self._is_failing = bool(mirror.problem)
+
+    def close(self) -> None:
+        if self._checking is not None:
+            self._checking.cancel()
 
     def __contains__(self, name: str) -> bool:
         return name in self._wanted
@@ -71,8 +78,11 @@ class KeptFiles:
         self._unwritten.discard(name)
         self._checked_at.pop(name, None)
         self._lone.pop(name, None)
-        self._pool.run(partial(discard, self._own(name)))
-        self._pool.run(partial(self._mirror.remove, name))
+        self._pool.run(partial(self._delete, name))
+
+    def _delete(self, name: str) -> None:
+        discard(self._own(name))
+        self._mirror.remove(name)
 
     def _own(self, name: str) -> Path:
         assert self._state is not None
@@ -96,15 +106,22 @@ class KeptFiles:
         may_serve = mirror.stands_in or (mirror.may_stand_in and not mirror.problem)
         return [x for x in (self._state, mirror.path if may_serve else None) if x]
 
-    async def written(self, folder: Path, names: Sequence[str]) -> None:
-        """Returns once the mirror has them too, unless that is failing."""
-        if folder == self._state:
-            await self._pool.run(partial(self._mirror.keep, [folder / name for name in names]))
-        else:
+    async def written(self, folder: Path, names: Sequence[str], is_hurried: bool = False) -> None:
+        """Returns once the mirror has them too, unless that is failing.
+
+        A drain is hurried. It does not wait for a mirror on the storage that was too slow for it.
+        """
+        is_put_off = is_hurried and bool(self._mirror.path) and not self._mirror.may_stand_in
+        if folder != self._state:
             self._lone |= await self._pool.run(partial(self._leave_to_mirror, folder, names))
+        elif not is_put_off:
+            await self._pool.run(partial(self._mirror.keep, [folder / name for name in names]))
         self._unwritten.difference_update(names)
-        for name in set(names) - self._wanted:  # it was removed meanwhile
-            self.remove(name)
+        for name in names:
+            if name not in self._wanted:  # it was removed meanwhile
+                self.remove(name)
+            elif is_put_off:
+                self._check_soon(name)
 
     def _leave_to_mirror(self, folder: Path, names: Sequence[str]) -> dict[str, int]:
         for own in filter(Path.exists, map(self._own, names)):
@@ -168,10 +185,10 @@ class KeptFiles:
         if was_failing and not self._is_failing:  # either may have missed a change
             self._checked_at.clear()
             self.check_copies()
-        for name, size in list(self._lone.items()):
-            with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError):  # nor is there room for any larger one
+            for name in sorted(filter(self._is_due, self._lone), key=self._lone.__getitem__):
                 if not (own := self._own(name)).exists():
-                    check_room(own.parent, size)
+                    check_room(own.parent, self._lone[name])
                 self._check_soon(name)
 
     def check_copies(self) -> None:
@@ -179,19 +196,28 @@ class KeptFiles:
         for name in sorted(self._wanted) if self._mirror.path else ():
             self._check_soon(name)
 
+    def _is_due(self, name: str) -> bool:
+        since = time.monotonic() - self._checked_at.get(name, -math.inf)
+        return since > _RECHECK_SECONDS and name not in self._unwritten
+
     def _check_soon(self, name: str) -> None:
-        def checked(mending: asyncio.Future[int]) -> None:
+        if self._is_due(name):
+            self._checked_at[name] = math.inf
+            self._unchecked.append(name)
+            self._checking = self._checking or asyncio.create_task(self._check_all())
+
+    async def _check_all(self) -> None:
+        while self._unchecked:
+            name = self._unchecked.popleft()
+            is_wanted = name in self._wanted and name not in self._unwritten
+            size = await self._checker.run(partial(self._mend, name)) if is_wanted else 0
             self._checked_at[name] = time.monotonic()
             self._lone.pop(name, None)
-            if not mending.cancelled() and (size := mending.result()):
+            if size:
                 self._lone[name] = size
             if name not in self._wanted:  # a copy may have outlived it
                 self.remove(name)
-
-        is_due = time.monotonic() > self._checked_at.get(name, -math.inf) + _RECHECK_SECONDS
-        if is_due and name not in self._unwritten:
-            self._checked_at[name] = math.inf
-            self._checker.run(partial(self._mend, name)).add_done_callback(checked)
+        self._checking = None
 
     def _mend(self, name: str) -> int:
         """This blocks. Gives the size of a copy that the state's own disk still lacks."""

@@ -135,25 +135,39 @@ def _require_readable(folder: StateFolder, mirror: NoMirror, ours: About) -> Non
     about = files.read_about(path, ours) if path else None
     if path and about and about.earlier and about.cluster == ours.cluster:
         with contextlib.suppress(LogError):
-            _refuse_stranded_writers(_read(path, about)[0])
+            _refuse_stranded_jobs(_read(path, about)[0])
 
 
-def _refuse_stranded_writers(state: Recovered) -> None:
-    """An earlier release's detached jobs that are still writing, and could not go on."""
-    ledger, jobs = state.ledger, stakes.detached_jobs(state.core)
-    graphs = {n: ledger.graphs[n] for n in jobs if stakes.is_unfinished(state.core, n)}
-    writing, concealing = set(), set()
+def _refuse_stranded_jobs(state: Recovered) -> None:
+    """An earlier release's unfinished detached jobs that could not go on as they were submitted."""
+    core, ledger = state.core, state.ledger
+    jobs = {n for n in stakes.detached_jobs(core) if stakes.is_unfinished(core, n)}
+    sources = {n: stakes.with_sources(core, [n]) for n in jobs}
+    graphs = {n: ledger.graphs[n] for n in set().union(*sources.values())}
+    writing, concealing, importing = set(), set(), set()
     for data in replace(state, ledger=msgspec.structs.replace(ledger, graphs=graphs)).user_data():
         if isinstance(data, Description) and data.turn in ledger.turns:
             writing.add(data.graph)
-        elif isinstance(data, Preamble) and not data.retried and changes.conceals_fences(data.data):
-            concealing.add(data.graph)
-    if names := ", ".join(format_job_id(ledger.origin, n) for n in sorted(writing & concealing)):
+        elif isinstance(data, Preamble) and not data.retried:
+            if changes.conceals_fences(data.data):
+                concealing.add(data.graph)
+            if changes.imports_again(data.data) and stakes.has_first_runs_left(core, data.graph):
+                importing.add(data.graph)
+    reasons = {
+        "are still writing, with fences that this release cannot use": jobs & writing & concealing,
+        "would import their users' own modules as those are now": {
+            n for n in jobs if sources[n] & importing
+        },
+    }
+    if why := ", and ".join(
+        f"some jobs {reason} ({', '.join(format_job_id(ledger.origin, n) for n in sorted(named))})"
+        for reason, named in reasons.items()
+        if named
+    ):
         raise StateError(
-            f"cannot upgrade the state in {state.path.parent}: some jobs are still writing, with "
-            f"fences that this release cannot use ({names}). Nothing has been changed. Run the "
-            "release that wrote it until those are done or cancelled, stop it with SIGTERM, and "
-            "then start this one"
+            f"cannot upgrade the state in {state.path.parent}: {why}. Nothing has been changed. "
+            "Run the release that wrote it until those are done or cancelled, stop it with "
+            "SIGTERM, and then start this one"
         )
 
 

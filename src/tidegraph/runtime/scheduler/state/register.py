@@ -23,8 +23,11 @@ class Register(msgspec.Struct):
     sites: list[Site] = []  # those, checkpoint storage, and earlier ones, the latest first
     is_idle: bool = False  # that scheduler stopped cleanly, with no detached job
     given_up: list[str] = []  # for the next start
-    home: Site | None = None  # the private folder: see ``relocation``
-    originals: list[str] = []  # the paths of the sites that it had before it was copied
+    home: str = ""  # the private folder: see ``relocation``
+    birth: str = ""  # which folder that was
+    bucket: str | None = None  # for checkpoints. Releases before 0.5.0 did not note it
+    original: str = ""  # the private folder of which this is a copy
+    originals: list[str] = []  # the real paths of that one's sites, and its bucket
 
     @classmethod
     def read(cls, cluster_file: Path) -> "Register":
@@ -40,6 +43,14 @@ class Register(msgspec.Struct):
                 return _from_earlier(notes, cluster_file)
         return cls()
 
+    @property
+    def last_home(self) -> str:
+        """Releases before 0.5.0 noted only the state, which is in there or has to stand for it."""
+        if self.home or self.state is None:
+            return self.home
+        state = Path(self.state.path)
+        return str(state.parent if state.parent.suffix == ".private" else state)
+
     def write(self, cluster_file: Path) -> None:
         write_private(path := private_folder(cluster_file) / _NAME, self)
         path.with_name(_EARLIER_NAME).unlink(missing_ok=True)
@@ -50,7 +61,8 @@ def give_up(cluster_file: Path, folder: Path) -> None:
     with as_owner(cluster_file):
         register, name = Register.read(cluster_file), os.path.abspath(folder)
         known = {site.given for site in register.sites}
-        if known and name not in {*known, os.path.abspath(cluster_file)}:
+        homes = register.last_home, register.original
+        if known and name not in {*known, os.path.abspath(cluster_file), *homes}:
             raise StateError(f"{name} is not one of this cluster's: {', '.join(sorted(known))}")
         register.given_up.append(name)
         register.write(cluster_file)

@@ -5,6 +5,7 @@ them to its original, as it does that one's port and storage, or it would take o
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 from collections.abc import Iterable
@@ -21,8 +22,8 @@ from tidegraph.net.auth.clusterfile import (
 )
 from tidegraph.net.auth.issuing import named_in
 from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.confinement.paths import identity
 from tidegraph.runtime.scheduler.state.folder import sync_path
-from tidegraph.runtime.scheduler.state.identities import Identity, Look, Site
 from tidegraph.runtime.scheduler.state.mirror import copy_file
 from tidegraph.runtime.scheduler.state.register import Register
 
@@ -33,52 +34,57 @@ _LOOK_SECONDS: Final = 10.0
 
 @dataclass
 class Whereabouts:
-    home: Site  # of the private folder
-    former: Path  # where that was
-    is_copy: bool = False
+    home: Path  # the private folder
+    birth: str
+    former: Path  # where that was at the last start
+    original: str = ""  # of which it is a copy, now or since an earlier start
+    is_copy: bool = False  # now
+    takes_over: bool = False  # from an original that has just been given up
 
 
-async def locate(cluster_file: Path) -> Whereabouts:
-    """In doubt it is a copy, which costs no more than issuing files again."""
-    here = private_folder(cluster_file).resolve()
-    home = Look(here, here, Identity("", 0, here.stat().st_ino)).site()
-    register = Register.read(cluster_file)
-    last = register.home or _home_of(register.state)
-    if last is None or (former := Path(last.path)) == here:
-        return Whereabouts(home, here)
+async def locate(cluster_file: Path, state_dir: Path | None) -> Whereabouts:
+    """At another path it is a copy, unless it is the very folder or the former is given up.
+
+    That the former is missing proves nothing, since this may be another machine.
+    """
+    here, last = private_folder(cluster_file).resolve(), Register.read(cluster_file)
+    _, inode, born = identity(str(here)) or (0, 0, b"")
+    found = Whereabouts(here, f"{inode}-{born.hex()}", here, last.original)
+    if last.original in last.given_up:
+        found.original, found.takes_over = "", True
+    state = state_dir and state_dir.resolve()
+    if not last.last_home or (former := Path(last.last_home)) in (here, state):
+        return found
+    noted = None if last.home or last.state is None else last.state.identity
+    is_very_state = bool(noted and state and noted.inode == state.stat().st_ino)
 
     def is_copy() -> bool:
-        if any(former.glob("*")):
-            return not former.samefile(here)
-        is_very_folder = last.identity is not None and last.identity == home.identity
-        return not (is_very_folder or last.is_mounted())
+        if any(former.glob("*")):  # a snapshot of a file system keeps its inodes
+            return not any(map(former.samefile, filter(None, (here, state))))
+        return not (is_very_state or last.birth == found.birth)
 
-    try:
-        answer = DaemonPool(1, "state-look").run(is_copy)
-        return Whereabouts(home, former, await asyncio.wait_for(answer, _LOOK_SECONDS))
-    except OSError:
-        return Whereabouts(home, former, is_copy=True)
-
-
-def _home_of(state: Site | None) -> Site | None:
-    """Releases before 0.5.0 noted only where the state was, which by default is in there."""
-    if state is None or (folder := Path(state.path).parent).suffix != ".private":
-        return None
-    return Site(str(folder), str(folder), state.mount, state.shown)
+    found.former, found.is_copy = former, str(former) not in last.given_up
+    with contextlib.suppress(OSError):
+        if found.is_copy:
+            answer = DaemonPool(1, "state-look").run(is_copy)
+            found.is_copy = await asyncio.wait_for(answer, _LOOK_SECONDS)
+    found.original = str(former) if found.is_copy else found.original
+    return found
 
 
 def settle(cluster_file: Path, found: Whereabouts) -> None:
     """Before anything is written in place. It may be repeated."""
-    here = Path(found.home.path)
-    if found.former == here:
+    if found.takes_over:
+        _add(issued_list(cluster_file), named_in(foreign_list(cluster_file)))
+    if found.former == (here := found.home):
         return
     issued, foreign, aliases = lists_of(cluster_file)
     own = _carried([*issued, *foreign], found.former, here)
     if found.is_copy:
         logger.warning(
-            "this is a copy of the cluster in %s, whose files are left alone. If it is to replace "
-            "that one, give it the same --listen, or issue the cluster files again",
-            found.former.parent,
+            "this is a copy of another cluster, whose files are left alone. If it is to replace "
+            "that one, run `tidegraph give-up %s`, and start it again",
+            found.former,
         )
         for file in (real_name(cluster_file), *here.iterdir(), *map(Path, own)):
             if not file.is_symlink() and file.is_file() and file.stat().st_nlink > 1:

@@ -43,9 +43,11 @@ class RollCall:
     def __init__(
         self, config: SchedulerConfig, cluster: ClusterFile, found: Whereabouts, has_run: bool
     ) -> None:
-        self._config, self._cluster, self._home = config, cluster, found.home
+        self._config, self._cluster, self._found = config, cluster, found
         self._last = last = Register.read(config.cluster_file)
-        self.originals = {*last.originals, *(site.path for site in last.sites if found.is_copy)}
+        self.originals = {*last.originals} if found.original else set()
+        if found.is_copy:
+            self.originals |= {site.path for site in last.sites} | {last.bucket or ""} - {""}
         self._private = os.path.realpath(private_folder(config.cluster_file))
         is_blank = self._last == Register() and not workers_file(config.cluster_file).exists()
         self._is_register_lost = has_run and is_blank
@@ -84,6 +86,7 @@ class RollCall:
 
     def before_reading(self) -> None:
         last, state, mirror = self._last, self._state, self._mirror
+        self._require_own_folders()
         if state and (site := self._unmounted(state)):
             other = "give a --state-dir on another disk to catch up from the mirror"
             raise self._missing(site, state, other if last.mirror else "")
@@ -149,6 +152,21 @@ class RollCall:
 
     def is_storage_given_up(self) -> bool:
         return self._storage is not None and str(self._storage.given) in self._last.given_up
+
+    def _require_own_folders(self) -> None:
+        """A copy would take over whatever it shared with its original."""
+        looks = filter(None, (self._state, self._mirror, self._storage))
+        shared = {str(look.given) for look in looks if str(look.path) in self.originals}
+        bucket, original = self._config.checkpoint_bucket, self._found.original
+        is_unknown = self._found.is_copy and self._last.bucket is None
+        if bucket and (is_unknown or bucket.rstrip("/") in self.originals):
+            shared.add(bucket)
+        if shared:
+            raise StateError(
+                f"this is a copy of the cluster in {original}, which may still need "
+                f"{' and '.join(sorted(shared))}. Give this one copies of its own. If it is to "
+                f"replace that cluster, run `tidegraph give-up {original}`"
+            )
 
     def _require_found(self, site: Site) -> None:
         if (look := self._left_out.get(site.path)) is None:
@@ -227,9 +245,10 @@ class RollCall:
         names = {name for site in sites for name in (site.given, site.path)}
         sites += [x for x in last.sites if names.isdisjoint((x.given, x.path))]
         is_default = self._config.state_mirror is None
-        self.originals -= names
-        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES], home=self._home)
-        now.originals = sorted(self.originals)
+        now = Register(state, self._mirror_site, is_default, sites[:_MOST_SITES])
+        now.home, now.birth = str(self._found.home), self._found.birth
+        now.original, now.originals = self._found.original, sorted(self.originals)
+        now.bucket = self._config.checkpoint_bucket.rstrip("/")
         with contextlib.suppress(OSError):  # the mirror may be standing in for this very disk
             if now != last:
                 now.write(self._config.cluster_file)

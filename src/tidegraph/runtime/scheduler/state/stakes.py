@@ -78,6 +78,12 @@ def may_fail_for_room(core: SchedulerCore, graph: int) -> bool:
     return g is not None and not (g.reported or g.submit.separate) and is_unfinished(core, graph)
 
 
+def has_first_runs_left(core: SchedulerCore, graph: int) -> bool:
+    """If only after a retry. Whatever has been reported is made again under its fingerprint."""
+    g = core.graphs.get(graph)
+    return g is not None and g.running and bool(g.tally.outputs_left) and not g.reported
+
+
 def is_unfinished(core: SchedulerCore, graph: int) -> bool:
     g = core.graphs.get(graph)
     return g is not None and (not g.running or bool(g.tally.outputs_left))

@@ -203,6 +203,7 @@ class StateWriter(NoState):
         self._file: int | None = None  # of the last of those; none while durability has lapsed
         self._resumable = recovered is not None  # a step that is synced now would be resumed
         self._left_behind = False  # the folder has a state that lacks the steps since a lapse
+        self._was_put_back = False  # since the last snapshot, so other files may have gone too
         self._precious = False  # that state has a confirmed job
         self._unrepeatable = False  # it also has work that a restart could not do again
         self._room = Room(self._path, core)
@@ -474,6 +475,7 @@ class StateWriter(NoState):
             files.require_unreplaced(file, path, length)
         except OSError:
             self._check()  # a successor may have renamed the folder
+            self._was_put_back = True
             raise
 
     def _release(self) -> None:
@@ -573,6 +575,9 @@ class StateWriter(NoState):
                 await self._slow.run(huge_pages.merge)
             self._check()
             self.ledger.prune(self._core)
+            if self._was_put_back:
+                self._was_put_back = False
+                self._forget_missing_files()
             if self.lapse and not self._left_behind:  # it may be these that fill the disk
                 unneeded = self._path, self._number + 1, dict(self.ledger.graphs)
                 await self._slow.run(partial(files.remove_unneeded, *unneeded))

@@ -28,7 +28,8 @@ from tidegraph.core.scheduler.tuning import BALANCE_SECONDS
 
 def offer(s: Cluster, g: Graph) -> None:
     """Whatever held back a graph's tasks may have passed."""
-    if g.running and g.tally.done < len(g.state):
+    has_ended = g.reported and not (g.tally.outputs_left or g.queues.count or g.queues.following)
+    if g.running and g.tally.done < len(g.state) and not has_ended:
         s.runnable[g.id] = g
         for worker in (*g.queues.homes, *g.queues.following):
             if worker in s.accepting:
@@ -225,7 +226,7 @@ def even_out(s: Cluster) -> None:
         for w in pool.loaded.values():
             if not wanted:
                 break
-            stalled = s.now - w.progress_at
+            stalled = s.stall_of(w)
             wait = max(stalled, w.load.micros / w.slots / 1e6 / 4) - w.round_trip
             # Backing off as the stall grows stops a task that nobody else wants from shuttling.
             rested = s.now >= w.retracted_at + min(1.0, (w.retracted_at - w.progress_at) / 4)
@@ -261,9 +262,9 @@ def _worth_moving(s: Cluster, w: Worker, wait: float) -> list[int]:
     Those that nobody would take would only come back, without their units.
     """
     near = next(iter(s.pool.idle.values())).peer.host == w.peer.host  # the likeliest taker
-    stalled, found = s.now - w.progress_at, []
+    stalled, found = s.stall_of(w), []
     lately = s.now - windows.window(s, w) / w.slots / 1e6 - s.tick_seconds
-    for g in s.graphs.values():
+    for g in s.working.values():
         if (load := g.loads.get(w.id)) and load.runs:
             size = g.profile.bulky * g.profile.root_bytes
             seconds = moving.micros_to_move(s, size, near) / 1e6

@@ -96,6 +96,8 @@ class Block:
         if self.g.barriers and heap:
             taken = len(self.tasks) - self._ahead
             most = min(most, merges.allowed(self.s, self.w, self.g, heap[0]) - taken)
+            if self.seeds > 0:  # however many idle workers there are to share with
+                self.seeds = max(self.seeds, merges.fewest(self.g, heap[0]) - taken)
         most -= self._grow(islice(self._pop_ready(heap), max(0, most)), [])
         if self.g.barriers and self.tasks and heap:
             self._take_more_merges(heap, most)

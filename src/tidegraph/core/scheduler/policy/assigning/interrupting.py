@@ -156,11 +156,11 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
         if needy.user in helped or (plain and kind in tried):
             continue
         tried.update([kind] * plain)
-        for (
-            worker
-        ) in needy.user.runs:  # they are queued behind long tasks, and must come back first
-            commands.retract(s, s.workers[worker], whole=True, sparing=True)
-        if not all(_is_gathering(s, needy.user, worker) for worker in needy.user.runs):
+        # Runs that are queued behind long tasks must come back first. No slot would help a fetch.
+        if queued := [x for x in needy.user.runs if not _is_gathering(s, needy.user, x)]:
+            own = [g.id for g in waiting if g.user is needy.user]
+            for worker in queued:
+                commands.retract(s, s.workers[worker], whole=True, sparing=True, graphs=own)
             helped.add(needy.user)
             continue
         idle = needy.user.runs and not (needy.queues.count or stretches.roots_left(needy))

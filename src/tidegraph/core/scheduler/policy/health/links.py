@@ -22,7 +22,7 @@ def observe(s: Cluster, w: Worker, pong: Pong) -> None:
         return
     for peer, reached in pong.links_tried.items():
         if (other := records.get(peer)) is not None and peer in s.workers and s.responsive[peer]:
-            if not reached and s.now < max(other.excused_until, s.pool.jammed_until):
+            if not reached and s.heard_at < max(other.excused_until, s.pool.jammed_until):
                 continue
             if reached or not s.workers[peer].isolated:
                 own.outward += tuning.LINK_WEIGHT * ((not reached) - own.outward)

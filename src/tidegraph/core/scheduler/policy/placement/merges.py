@@ -23,11 +23,35 @@ def allowed(s: Cluster, w: Worker, g: Graph, task: int) -> int:
     if directory is None or not g.profile.bulky:
         s.pool.merging.pop(g.id, None)
         return len(g.state)
-    splits = g.input_start[barriers[0] + 1] - g.input_start[barriers[0]]
-    ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * splits)
+    ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * _splits(g, barriers[0]))
     ample = max(ample, tuning.MERGE_BYTES_PER_HOLDER * len(directory.holders))
     s.pool.merging[g.id] = ample * directory.merges // max(1, sum(directory.sizes))
     return 0 if has_enough(s, w, g) else _most(s, w, g) - _queued(w, g)
+
+
+def fewest(g: Graph, task: int) -> int:
+    """How many ready tasks are to go to one worker together, if this is the first of them.
+
+    Each group of merges reads every split once. So a group has enough for long reads, or else for
+    the reads to cost the holders no more than its own work takes.
+    """
+    barriers = g.barriers_read_by(task) if g.barriers else []
+    if not barriers or (directory := g.barriers[barriers[0]].directory) is None:
+        return 1
+    by_length = tuning.SHARED_READ_BYTES * _splits(g, barriers[0]) * directory.merges
+    by_length //= max(1, sum(directory.sizes))
+    work = max(g.profile.per_seed, g.profile.estimates[g.group[task]], tuning.TASK_MICROS)
+    return max(1, min(by_length, read_micros(g, task) // work))
+
+
+def read_micros(g: Graph, task: int) -> int:
+    """What a group of merges costs the holders, besides its bytes. Nothing for other tasks."""
+    barriers = g.barriers_read_by(task) if g.barriers else []
+    return tuning.READ_MICROS * sum([_splits(g, barrier) for barrier in barriers])
+
+
+def _splits(g: Graph, barrier: int) -> int:
+    return g.input_start[barrier + 1] - g.input_start[barrier]
 
 
 def has_enough(s: Cluster, w: Worker, g: Graph) -> bool:

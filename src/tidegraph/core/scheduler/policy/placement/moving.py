@@ -63,14 +63,12 @@ def doubtful_stall(s: Cluster, w: Worker) -> float:
 
     But one that each of many queued runs may meet adds up, whatever its cause.
     """
-    return min(s.now - w.progress_at, s.tick_seconds / max(1, w.load.runs - w.slots))
+    return min(s.stall_of(w), s.tick_seconds / max(1, w.load.runs - w.slots))
 
 
 def is_pointless(s: Cluster, victim: Worker) -> bool:
     """While the scheduler sets the pace, moving work that is getting done only costs it more."""
-    return s.pool.is_behind and (
-        not victim.load.runs or s.now < victim.progress_at + s.tick_seconds
-    )
+    return s.pool.is_behind and (not victim.load.runs or s.stall_of(victim) < s.tick_seconds)
 
 
 def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]) -> int:
@@ -78,19 +76,21 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     other, half = s.accepting.get(victim), (len(heap) + 1) // 2
     if other is None or other.environment not in g.queues.environments:
         return half
+    group = min(half, merges.fewest(g, heap[0]))
     if fairness.is_neglected(s, g):
-        return 1
+        return group
     if victim in s.pool.unserved and windows.has_room(s, other):
         return 0  # its own turn comes in this step
     if is_pointless(s, other):
         return 0
-    task, stalled = heap[0], s.now - other.progress_at
+    task, stalled = heap[0], s.stall_of(other)
     wait = (len(heap) * estimate(g, task) + other.load.micros) / other.slots + stalled * 1e6
     if w.id not in s.pool.idle:
         wait -= (windows.window(s, w) + w.load.micros) / w.slots
-        wait -= (s.now - w.progress_at) * 1e6 * (bool(s.pool.idle) and windows.is_stalled(s, w))
+        wait -= s.stall_of(w) * 1e6 * (bool(s.pool.idle) and windows.is_stalled(s, w))
         if w.id in g.crew.members:  # its own part will probably keep it busy
             wait -= tuning.HOT_READERS * g.profile.typical
+    wait -= (reads := merges.read_micros(g, task))
     if wait < 0 or not g.profile.bulky:
         return half if wait >= 0 else 0
     extra, near = _bytes_to_move(s, g, task, victim, w.id), other.peer.host == w.peer.host
@@ -99,7 +99,8 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
         # That the first one's inputs are here already says little of the others'.
         sample = [] if near else nsmallest(min(half, 4 * tuning.FAMILY), heap)
         costly = (_bytes_to_move(s, g, x, victim, w.id) >= tuning.BULKY_BYTES for x in sample)
-        return next(compress(count(), costly), len(sample) or half) if wait >= cost else 0
+        cheap = next(compress(count(), costly), len(sample) or half)
+        return max(cheap, group) if cheap and wait >= cost else 0
     relief = tuning.THEFT_COST_RATIO * estimate(g, task)
     if s.pool.pace:
         relief = relief // other.slots - tuning.ORDER_MICROS_PER_SLOT * s.slots
@@ -109,10 +110,10 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     free_at = max(s.now, s.pool.booked_until.get(victim, 0.0))
     if wait < (free_at - s.now) * 1e6 + cost:
         return 0
-    seconds = tuning.MOVE_COST * extra / rate(s) / 1e6
+    seconds = (group * tuning.MOVE_COST * extra / rate(s) + reads) / 1e6
     s.pool.booked_until[victim] = free_at + seconds
     s.pool.longest_booking[victim] = max(seconds, s.pool.longest_booking.get(victim, 0.0))
-    return 1
+    return group
 
 
 def _bytes_to_move(s: Cluster, g: Graph, task: int, victim: int, thief: int) -> int:

@@ -15,28 +15,42 @@ from tidegraph.core.scheduler.policy.placement import affinity
 
 
 def loosen(s: Cluster) -> None:
-    """Parts grow if the workers that have room do not come for theirs."""
+    """Parts grow while the workers that have room do not come for theirs, and then shrink again."""
     for g in s.runnable.values():
         if g.barriers and g.profile.root_bytes and g.queues.roots_taken < len(g.roots):
             is_stalled = s.now > g.queues.rooted_at + tuning.SPLIT_STALL_SECONDS
-            if is_stalled:
+            if is_stalled and _are_comers_full(s, g, g.crew.slack):
                 g.crew.slack, g.queues.rooted_at = min(2 * g.crew.slack, s.slots), s.now
+            elif g.crew.slack > 1 and not _are_comers_full(s, g, g.crew.slack // 2):
+                g.crew.slack //= 2
+
+
+def _are_comers_full(s: Cluster, g: Graph, slack: int) -> bool:
+    """Otherwise it waits for its turn, or for the scheduler, and larger parts would not help."""
+    since = s.heard_at - tuning.SPLIT_STALL_SECONDS
+    comers = [w for w in s.accepting.values() if w.progress_at > since or w.id in s.pool.idle]
+    comers = [w for w in comers if w.environment in g.queues.environments]
+    return bool(comers) and not any(_room(s, w, g, slack) for w in comers)
 
 
 def room(s: Cluster, w: Worker, g: Graph) -> int:
     """The roots that are left of its part of this exchange, and of all of them together."""
+    return _room(s, w, g, g.crew.slack)
+
+
+def _room(s: Cluster, w: Worker, g: Graph, slack: int) -> int:
     if len(s.runnable) < 2 or not g.barriers or g.pin or g.needs:
         return len(g.roots)
     if not _is_spread(w, g):
         return 0 if _is_left_to_another(w, g) else len(g.roots)
     slots = len(affinity.ring(s, g.queues.environments))
-    even, each = g.crew.slack * w.slots / max(1, slots), g.profile.root_bytes
+    even, each = slack * w.slots / max(1, slots), g.profile.root_bytes
     own = max(tuning.SPLIT_BYTES, tuning.SPLITS_OVER_MEAN * even * _size(g)) - _loaded(w, g)
     if own <= 0:
         return 0
     left = sum(
         tuning.ALL_SPLITS_OVER_MEAN * even * _size(x) - _loaded(w, x)
-        for x in s.graphs.values()
+        for x in s.working.values()
         if x.barriers and _is_spread(w, x) and x.has_work
     )
     return max(0, math.ceil(min(own, left) / each))
@@ -61,7 +75,7 @@ def _may_be_uneven(s: Cluster, w: Worker, g: Graph) -> bool:
     if w.id in s.pool.idle:
         g.crew.refused_at = min(g.crew.refused_at, s.now)
         since = max(g.crew.refused_at, s.pool.idle_since)
-        g.crew.is_uneven |= s.now >= since + tuning.SPLIT_PATIENCE_SECONDS
+        g.crew.is_uneven |= s.heard_at >= since + tuning.SPLIT_PATIENCE_SECONDS
     s.pool.held_back |= not g.crew.is_uneven
     return g.crew.is_uneven
 

@@ -1,0 +1,152 @@
+# Leads for 0.5.0
+
+What the fixes for files, modules, writers and stored state have left. Most leads come from reading, and have no test. Those with an id are in the [known issues](../docs/known-issues.md).
+
+## Tasks' files
+
+The rule is core/files/repeating.py; reasons are in journal/when-a-writer-runs-again.md.
+
+### Open, listed, with expected failures
+- T311, T313, T240: NOT attempted (read only). T313: comparing the mount's source pauses both workers on an alias; a random mark needs I/O on mounts that may hang, and a tie-break. T311: logs already have each surviving file with Place.disk; keep those folders on record as a new Start, and raise in LeftFiles when another disk looks there.
+- V190's rest: an O_NOATIME reader; a file not yet seen closed (0.5 s) on a disk with no access times.
+- K401: appends 0.7 ms against 0.09 (not within 3x); temporary files still wait; filling one missing cache file is serial, and fails after 2 minutes with no fault. Idea: let the second writer write a draft, and drop it if the bytes are the same.
+- N605 (regression, loud): stage, load, clean + one death. Idea: pin the destroyer's inputs while they are needed.
+- N607's rest (regression, loud): a library that reads a large old output before replacing it (GDAL).
+
+### Leads, not listed and not reproduced (could be silent)
+- A given-up run's file that was open for APPENDING has no mark: after undoing, a thawed write doubles a line. Likewise a may_grow MADE file that a later task truncates in place.
+- A moved XFS or root volume: reruns are covered (by ctime), later jobs only on ext4, btrfs and zfs.
+- recorder/trials.py: h5py read fails, `except OSError` starts afresh, h5py "w" looks like netCDF's own trial.
+- A finished task's files are not synced, so a power cut can empty them.
+- `begun.suspect` still marks only the last 512 files of an unheeded exception.
+- A task that uses keep_files() and then loses its result runs again, as its author is taken to allow.
+- A rerun's listing has one extra dot if a whole getdents buffer is hidden; /proc/self/cwd shows the draft.
+- V524: a program that lists by itself misses targets that are not there yet.
+
+### Leads, loud
+- A lock file opened "w" with a pid written in it is held until its task ends.
+- N280 is now every killed cdo loop on NFS. A superseded old netCDF file raises DisputedFile.
+- A LocalCluster started inside a task is untraced, so needs TIDEGRAPH_ALLOW_UNTRACED=1.
+- test_a_file_that_a_frozen_run_may_yet_update...[freeze] failed once in 5 runs: the scheduler said that the frozen worker's "process has exited". Cause unknown.
+
+### Not done
+- The simulator never sends FilesChanged or FileDestroyed, and has no judge for them.
+- tests/outside's A31-A33 changes pass the checker's own tests; the closing set was not run. Unheard chores still have any worker's fault as an excuse.
+- fdatasync of lists on shared storage is unmeasured. run_log.py, recorder.py and undoing.py want splitting.
+- The generator ran 422 seeds, not 2,000: none wrong or stalled; ordinary kinds after a kill 173 of 179 (96.6%). Shared or noatime storage was not measured.
+- 4 of those 6 are ncatted (`built` differs, and has_heard is true for a reason not found; seeds 1054, 2090). The other 2 are a REGRESSION from T412: tar or gzip merely OPENING a folder counts as listing it, so they are refused for a neighbour's half-written file or folder (seeds 1098, 2106). That is mended (N540) on mend-files.
+- test_a_random_program_ends_as_a_serial_run_does[0] nears its 180 s on a slow host: each rerun imports dask.dataframe with every look stopped (21 s a seed, as on f2495060). Reruns' imports want a cheaper path.
+
+## One copy of a module
+
+Design: journal/one-copy-of-a-module.md. Tests: tests/client/test_one_copy.py.
+
+### Open, each listed with an expected failure
+- V550 pytest's rewritten test modules stay libraries. Imaging them would change every test in CI. Not tried.
+- V551 Datasets that 0.4.0 published for readers still take the reader's class. A refusal is possible (run `copying.needs_a_copy` on the chunks as it is opened), but would stop readers who share the owner's module.
+- V552 An unnamed class that is no global, nor an entry or attribute of one, is a copy in a later run. Needs a longer path in `_Images._path_to`.
+- V553 `clear()` of an empty set or deque that tasks have filled. The same holds for any reset to equal values (`X[:] = 0`) of a global that only NAMED functions change: "Shared state" in your-code.md, as in 0.4.0.
+- V554 A module's instance without `__eq__` is a copy as an argument (but for keys and markers) and as a result (but for markers). So is a module's lambda as a result. `Images.lend` could serve all arguments, at a reload of the modules after each task that changes one.
+- K632 `from inputs import OPTS` loads all of `inputs`.
+- V83 C code's `is`.
+
+### Known by reading, with no test or line
+- Futures that go in one batch share a from-imported table: submit, reset, submit without waiting accumulates. 0.4.0 gave each call a copy.
+- A table that is both a script function's global and its argument is the module's, so a change shows in that graph's later tasks.
+- A returned closure carries a global that a task changed, and misses the script's later change of that very global.
+- An object that holds a random generator, and anything in a part that holds futures or persisted chunks, still goes as a second copy. So does a bound method's object.
+- A lent key is not checked between the tasks of one unit (`held` in runner._run).
+- Two SQLite connections to one name, of which the older one's file was replaced, are not told apart.
+- A worker whose file system gives other inode numbers (sshfs) refuses a module's file that is written after it was opened.
+- `kernel.path_mapped_at` has never run on macOS.
+
+### Leads from others
+- V556, V557 and N558 are listed, and were not tried.
+- With 130,000 small containers and keys in a module, an independent tester saw a call take 350 ms for 150 ms (one run). `Part._contents_now` and `_rooms` are the likely cost.
+
+### Advice
+Never edit the tree while tests run: forked parents keep old modules. What goes into a result's pickle must stay behind `own_definitions.has_module`, which is false for graphs of 0.4.0.
+
+## Faithful copies
+
+### Open, with an expected failure (tests/bugs/test_scripts_changes.py)
+- **V418, script's changes to a library.** Spike: judging the script as a module caught 2 of 2 needed changes and refused 6 of 10 ordinary scripts. Next: refuse only graphs whose code names the changed library. Expect many tests/bugs scripts to patch libraries.
+- **V418, variables that programs read.** Only reasoned about; nothing built (journal/bug-v418).
+- **N636.** `np.random.seed(None)` + a draw in the script counts as a seed. Next: give the script's generator `shared_seeds._noticing` bits by a post-import hook. Do not wrap `np.random.seed`: numba keys on that object.
+- **N624.** After the script's `np.random.seed`, deterministic calls that draw and drop a number (LassoCV, HistGradientBoosting, logm, liblinear) are refused. This is the price of V418's rule, and a regression for such scripts. `unused_draws.py` can excuse them one by one.
+
+### Silent, by reading only, with no test
+- Draw-then-seed is seen only for the script's seed (streams.Scripts). A generator seeded by a module that only tasks import, or a module's own `Random`, still misses it (as in 0.4.0).
+- Two Clients in one script each get one task with the seed's numbers. The script's generator does not move on with a task's draws.
+- Python's `random` seeded before `import tidegraph` and then drawn from over 20,000 times is taken for unseeded, unless a module seeded it. `np.random.set_state` alone is no seed.
+- Tables keyed by `hash(x)`, or by `id` of something that no module holds; ids under 2**44 (non-PIE Pythons).
+- A kept hash with no recipe in an *argument or result* stays stale (refused only in images). Classes with pickling hooks get no recipe.
+- `Mapping.register(Own)` by the script after the first image, if nothing else in that part changes.
+- State that only C code has, in any library's pickle (only Shapely's grid is known).
+- Library markers that are empty lists or dicts, or class attributes; markers in the script's own functions and arguments.
+- V519: a task that imports a task-only module and sets an option in one graph; limits (csv, socket, recursion) that a task sets.
+- Stored 0.4.0 results in lossy_pickles' four kinds rely on `earlier_forms`; no fixture covers them.
+
+### Needless refusals seen
+- `@mock.patch(...)` on a function; transitions' `state[...] = x` taken for asyncio (all 1,382 tests); any call of an unknown compiled library at the top (rpds).
+- Still refused: `rich.traceback.install`, `cartopy.config`, `Image.MAX_IMAGE_PIXELS`, `locale.setlocale`, `tempfile.tempdir`, `set_start_method`, a lazy `duckdb.connect()`. Each is a few lines in usercode/common_set_ups.py.
+
+### Advice
+- `python -m tests.support.foreign_suites FOLDER` found six new kinds in ten minutes. Try packages with metaclasses (attrs, traitlets, param, lark, sympy).
+- Two tests depend on their order: test_settings' `cannot_be_applied` fails alone on 0.4.0 too, and test_module_values' `change_no_path` failed once when run mixed with other files (cause not found).
+- Speed lead from an independent tester: with 130,000 small containers a changed image took 8 s for 5 s. `ImagePickler.persistent_id` now scans each table's keys; not profiled.
+
+## Writers
+
+### Open
+- V570: a repeated store whose function opens its own target by name, in a bucket (xfail in tests/faults/test_ended_writes.py). On disk `zarr/rereads.py` notes digests in the fence. A bucket needs notes as objects, with cleanup. `job.retry()` has a new fence, so it forgets the notes on disk too (by reading).
+- V516: only `np.fromfile` (compiled; a wrapper breaks pickles of earlier references).
+- N517: not tried. Idea: `file_targets.close_handles`, send the manager with mode "r", and drop thread locks from its CombinedLock.
+- N230 is wider: after a doubtful sort, to_parquet, float sums and groupby without sort=True raise. The cure is fewer doubts. `arrow_tokens.keeping()` + `computed_text.forget` is exact (used for `categorize`), and could serve `unique`, `drop_duplicates`, `nlargest`, at the price of digesting sliced text.
+
+### Leads, by reading only
+- A doubtful frame that is carried into a task, or sorted there, is not guarded: `partition_ends` acts only in the client. Nor is a task's own persist named serially.
+- `errands` needs the context. Zarr's opt-in FusedCodecPipeline writes from a pool without it. A task that runs `to_zarr` on Dask's threaded scheduler and fails leaves its other threads to begin new writes.
+- Ctrl-C that comes just as Zarr's untimed wait begins is raised only when that write ends. It is safe, and is so without Tidegraph too.
+- J415's kin: xarray's eager steps (`where(drop=True)`, `sortby`, lazy times in `to_zarr`) compute a marked step and return something lazy. J521's kin: dask-expr pushes `partitions`, `head` and projections through a marked `map_partitions`, which makes a copy under another name. `whole_marks` acts only while a client is open.
+- `inferred_types` lists the kinds of step that may widen. Times parsed from text (unit us or ns) and a user's `rolling.apply` are not looked at.
+- A task that starts before its client has heard from a server, in a futures graph launched earlier, does not know that server.
+
+### Advice
+- `python -m tests.outside.savers` (no root; about 3 min for 6 rounds on 3 shared cores) was run only with seed 1, rounds 0-5, on both releases. The random rounds (6, 7) ran only in an earlier form. It does not yet show T422 or T425 on 0.4.0.
+- The scripts T421-T426, V422, N421, N422 keep `by_hand` (slow); pytest tests cover each.
+- Hooks' targets are named by library and function only: `dask.bag`'s `map_partitions` collided with the dataframes'. An inherited method cannot be hooked on the subclass.
+- Background jobs of a shell ignore SIGINT: use `env --default-signal=INT`.
+- bag_ends takes a dict's copy to be as large as the dict. One with deleted keys, or vars() of an object, can move a cut with no doubt.
+- Seen once, under load, not rerun: test_detached_sources.py::test_a_job_that_loses_a_source_before_it_is_confirmed_fails_without_running hung for 180 s in `first.cancel()` (finishing.after_cancelling). Cause unknown.
+- The tests of V570, N571, N572, V573, V516 and N609 all fail on 86caea2c. Those of the first landing were not run without their fixes; an independent testers' scripts show those bugs.
+
+## Stored state
+
+### Open
+- **J581** Code that travels by value (a namedtuple or dataclass made in a task) has its library's whole path, so a worker with Python elsewhere cannot remake it. `authors` needs that path, so shorten it only for the fingerprint.
+- **J634** 0.4.0's tracebacks through Tidegraph's hooks (`open`) cannot be reproduced. Only old data, and only if its chunks are lost.
+- **N580** (half of N433) `was_restored` takes `cp -al` for a restore. Birth times would tell most restores, but not one by `cp -al`. Not tried, since a missed restore repeats tasks.
+- I403: files set aside by an earlier release, or for a graph that has just gone, and daily usage, still go by the name.
+- I401: `status` reports no gap for a user with no known issued file. An earlier release's register with `--state-dir` does not say where the lab was, so a lab moved during that upgrade does not relist its files.
+- A copy at the SAME path on another machine counts as the cluster. A copy that is given workers runs its unfinished jobs, on the real outputs.
+
+### Leads
+- J503 is mended only for attribute names in a state that nothing else holds (`attribute_names`, by reference counts). Other strings' identity still shows in a pickle. 47 pandas, xarray, SciPy and scikit-learn results agreed over four histories. A digest of a canonical pickle would end the family, at a pass in Python per value.
+- `passing.offer` does not go through `as_stored`. The corpus's "passed on" cases pass, but an old graph's inner value whose encoding has changed may cost a rollback.
+- A killed earlier release's log must decide as it did, or is refused. New policies need a switch like `Pool.has_seats` (see `changes.py`).
+- J529's fix makes deterministic kept data wait too, if its workers were killed and the storage is away at the start. The simulator never sets `storage_away`.
+- Refuge batches check the disk's room one by one, and open up to 192 files a worker (an independent tester).
+- A backup of an earlier epoch that is unpacked over a live `--state-mirror` ages its `in-use`, so the next start asks for `give-up`. Stamp it again at each snapshot.
+
+### Making fixtures
+Use `tests/upgrade/make_states.py` with CI's own Python patch release (3.11.7, and not Debian's 3.11.2), from a venv under /tmp. From 0.4.0 on the scheduler needs `--no-compare-mounts`, or the jobs demand the maker's mounts. Any change to how a result is pickled needs `earlier_forms.is_undone`.
+- Not measured: a drain of thousands of futures with --state-mirror, which now waits for each batch's second copy. One try, on 3 busy cores, was cut off after 125 s with no verdict (J403's script with that flag).
+
+## The scheduler
+
+- With 10,000 kept futures, a drain does not save them all in its grace. [K415](bug-k415-kept-results-fill-the-scheduler.md) has what to try.
+- The simulator never sends `Backlog` or `Unread`, and no planted bug covers the new rules of drains.
+- The fixes for K411 to K414 and H411 to H414 have run on one machine only. With K413's, ten idle workers still made the merges 1.7 times as slow, on busy cores.
+- A worker that drains with no scheduler saves only kept graphs, and so not the results of other graphs' finished writers.
+- `test_a_job_that_loses_a_source_before_it_is_confirmed_fails_without_running` once hung in its last `cancel()`, under load. The cause is unknown.

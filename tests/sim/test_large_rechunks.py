@@ -1,0 +1,63 @@
+"""A rechunk stays spread over healthy workers, whatever holds it up."""
+
+from collections import Counter
+from dataclasses import replace
+
+from tidegraph.protocol.control import Assign
+from tidegraph.protocol.scheduler_io import ToWorker
+from tidegraph.sim.large import Scenario, run, simulate
+from tidegraph.sim.large.graphs import Graph
+from tidegraph.sim.large.scheduler import Scheduler
+
+MB = 1_000_000
+
+
+def watched(monkeypatch, stalls=()):
+    """The tasks of each order that the first graph's workers get. Each stall lasts 3.3 s."""
+    orders = []
+
+    class Watched(Scheduler):
+        def __init__(self, world):
+            super().__init__(world)
+            for when in stalls:
+                world.at(when, self.stall)
+
+        def stall(self):
+            self._free_at, self._turn_at = self.world.now + 3.3, float("inf")
+            self._turn_by(self._free_at)
+
+        def _carry_out(self, instructions, leisurely):
+            for order in (x for x in instructions if type(x) is ToWorker):
+                own = (x for x in order.messages if type(x) is Assign and x.graph >> 32 == 1)
+                orders.extend((order.worker, x.tasks) for x in own)
+            super()._carry_out(instructions, leisurely)
+
+    monkeypatch.setattr(run, "Scheduler", Watched)
+    return orders
+
+
+def test_the_schedulers_stalls_do_not_pile_the_splits_on_a_few_workers(monkeypatch):
+    chunks, workers = 640, 16
+    orders = watched(monkeypatch, stalls=[4.0, 7.8, 11.6, 15.4])
+    busy = Scenario("tree4", 8 * 1500, users=8, workers=workers, memory=1000 * MB, seconds=0.05)
+    own = replace(busy, shape="rechunk", tasks=4 * chunks, users=1, size=2 * MB, seconds=0.03)
+    report = simulate(busy, lambda _, user: Graph(busy if user else own, user))
+    placed = {task: worker for worker, tasks in orders for task in tasks if task < 2 * chunks}
+    assert report.outcome == "ok"
+    assert max(Counter(placed.values()).values()) < 2 * len(placed) / workers
+
+
+def test_links_that_are_all_alike_are_never_called_slow():
+    rechunk = Scenario("rechunk", 1000, workers=24, size=3 * MB, give_up=1000, seconds=0.01)
+    report = simulate(replace(rechunk, slow_links=24, slow_rate=MB / 2))
+    assert report.outcome == "ok"
+    assert not report.counters.get("workers isolated") and not report.counters.get("values lost")
+
+
+def test_idle_workers_take_merges_in_groups_that_share_their_reads(monkeypatch):
+    chunks = 1500
+    orders = watched(monkeypatch)
+    rechunk = Scenario("rechunk", 4 * chunks, workers=11, size=chunks * 256, seconds=0.004)
+    report = simulate(replace(rechunk, memory=8000 * MB, waves=((0.0, 0.9),), replace_after=12.5))
+    stolen = [tasks for worker, tasks in orders if worker > 11]  # merges, and a reader of each
+    assert report.outcome == "ok" and sum(map(len, stolen)) >= 6 * len(stolen) > 0
