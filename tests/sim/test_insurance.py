@@ -79,6 +79,36 @@ def test_a_loop_of_persists_outlives_all_workers(workers):
     assert sum([job.starts[-1] - 1 for job in jobs]) < 20
 
 
+def test_a_round_of_saving_that_deaths_cut_short_leaves_the_last_one_whole():
+    """The loop does not wait and its chunks differ in speed, so a step is in several rounds."""
+    world, chunks = cluster(2, storage=True), 6
+    client, graphs = world.add_client(), world.scheduler.core.graphs
+    firsts, lasts = range(chunks), range(chunks, 2 * chunks)
+    start = [[]] * chunks, [0.01] * chunks, [LARGE] * chunks, [0] * chunks
+    jobs = [client.submit(Plan("0", *start, persist=True))]
+    inputs, seconds = [[]] * chunks + [[x] for x in firsts], [0.02 * (1 + x) for x in firsts]
+    step = inputs, [0.0] * chunks + seconds, [LARGE] * 2 * chunks, [0] * chunks + [1] * chunks
+    for n in range(1, 60):
+        imports = {x: (jobs[-1].plan, lasts[x] if n > 1 else x) for x in firsts}
+        jobs.append(client.submit(Plan(str(n), *step, imports=imports, persist=True)))
+        client.retire(jobs[-2])
+
+    def is_saved_again(g):
+        return g.copies.saving and any(map(g.pack_of, g.outputs))
+
+    while not (all(jobs[20].starts[chunks:]) and any(map(is_saved_again, graphs.values()))):
+        assert jobs[-1].outcome != "persisted"
+        world.run_for(0.001)
+    g = next(filter(is_saved_again, graphs.values()))
+    (writer, *_), *_ = g.copies.saving.values()
+    next(w for w in world.living_workers() if w.id == writer).kill()
+    while g.cuts.storing:
+        world.run_for(0.001)
+    replace_all(world)
+    world.run_for(120.0)
+    assert jobs[-1].outcome == "persisted" and jobs[0].starts == [1] * chunks
+
+
 @pytest.mark.parametrize("options", [{}, {"keep_seconds": 1e3}, {"persist": True}])
 def test_persisted_inputs_are_kept_until_their_reader_is_safe(options):
     world = cluster(3)

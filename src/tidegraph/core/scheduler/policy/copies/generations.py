@@ -10,6 +10,8 @@ it once it is whole. The backups stay, since storage may be slow, full or hung.
 
 from typing import Final
 
+import numpy as np
+
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -89,8 +91,13 @@ def _store(s: Cluster, g: Graph) -> None:
 
 def _on_stored(s: Cluster, g: Graph) -> None:
     tasks, g.cuts.storing = columns.ints(g.cuts.storing), []
-    if not (g.copies.saved and columns.view(g.copies.saved).take(tasks).all()):
-        g.cuts.stored, g.cuts.superseded = False, True
+    saved = columns.view(g.copies.saved)
+    if not (len(saved) and saved.take(tasks).all()):
+        for members, obsolete in s.pool.store_rounds.values():
+            if g.id in members:  # that round is no cut, and replaces nothing
+                obsolete.clear()
+        if np.count_nonzero(saved) == np.count_nonzero(len(saved) and saved.take(tasks)):
+            g.cuts.stored, g.cuts.superseded = False, True  # no earlier round has a part here
         g.cuts.store_again_at = s.now + tuning.MEMORY_SECONDS
     commands.let_go(s, g, tasks)
     end_rounds(s)
@@ -101,7 +108,7 @@ def end_rounds(s: Cluster) -> None:
         members = [g for g in map(s.graphs.get, names) if g and g.failure is None]
         if not any(g.cuts.storing for g in members):
             del s.pool.store_rounds[starter]
-            for g in map(s.graphs.get, obsolete if all(g.cuts.stored for g in members) else ()):
+            for g in map(s.graphs.get, obsolete):
                 if g is not None:
                     g.cuts.stored, g.cuts.superseded = False, True
                     s.stirred[g.id] = g
