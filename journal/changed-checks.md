@@ -2209,3 +2209,9 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 | V273's expected failure in `test_old_imports.py` became that test | Such a job no longer runs |
 | `test_nobody_sees_anothers_keys_or_logs_while_it_runs_or_afterwards` demands that a new Ada is refused the old one's report, where it demanded an empty log | Stricter, for I403 |
 | The scripts of V432 and N431 accept a refusal that names every job. N431's then follows its advice, and demands the same results | They could not stage their case otherwise |
+
+## Harnesses (0.5.0)
+
+| Change | Why |
+|---|---|
+| C431's script removes the state's folder again if the running scheduler has just added a file to it | It once could not stage its case. What it demands is the same |

@@ -45,7 +45,7 @@ def until(condition, seconds: float) -> bool:
 
 class Machine:
     def __init__(self, folder: Path, name: str, number: int):
-        self.folder, self.name, self.ip = folder, name, f"10.77.0.{number}"
+        self.folder, self.name, self.ip = folder, name, f"10.91.0.{number}"
         self.output = folder / "output" / name
         self.busy = threading.Lock()  # held by the fault that is acting on it
         self.command, self.process, self.lives = [], None, 0
@@ -124,7 +124,7 @@ class Cluster:
         self._closed = threading.Event()
         shell(f"mount -t tmpfs none {OUT_OF_REACH}")
         shell("ip link set lo up; ip link add br0 type bridge")
-        shell("ip addr add 10.77.0.1/24 dev br0; ip link set br0 up")
+        shell("ip addr add 10.91.0.1/24 dev br0; ip link set br0 up")
         self.schedulers = [self._machine(x) for x in ["s", "standby"][: 1 + options.standby]]
         self.scheduler, self._starts = self.schedulers[0], Counter()  # the last one to listen
         self.disks: dict[str, list[Disk]] = defaultdict(list)

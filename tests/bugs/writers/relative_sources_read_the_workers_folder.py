@@ -20,7 +20,7 @@ import kit
 from kit.writers import Cluster, main
 import xarray as xr
 
-HOST = "10.77.0.1"
+HOST = "10.91.0.1"
 
 
 def write_and_read(value):
