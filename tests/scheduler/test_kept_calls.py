@@ -157,8 +157,8 @@ def test_many_kept_futures_are_saved_in_slices_and_then_left_alone(monkeypatch):
     play.wait(3)
     tended, tend = [], chores._tend
     monkeypatch.setattr(chores, "_tend", lambda s, g: tended.append(g.id) or tend(s, g))
-    play.wait(6)
-    assert len(tended) == len(set(tended)) == count  # each once, in six ticks
+    play.wait(5)
+    assert len(tended) == len(set(tended)) == count  # each once, in five ticks
     play.step(*(io.DrainOrdered(worker, 30.0) for worker in (1, 2, 3)))
     play.wait(2)
     assert play.core.counters["packs saved"] == count and play.most_saves <= 2 * GRAPHS_PER_SLICE

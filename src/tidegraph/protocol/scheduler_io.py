@@ -24,6 +24,7 @@ class SchedulerSettings(Record):
     storage_away: bool = False  # whether storage was asked for, and could not be used
     overtaking: bool = False  # whether the driver is to be given each ``SyncScope``
     refuge: int = 0  # bytes of packs that the driver's own disk takes, if no other place does
+    breadth: int = 100  # graphs: that may be runnable with none in line, or are roused in a tick
 
 
 # Stimuli.

@@ -30,6 +30,7 @@ from tidegraph.core.scheduler.safety import (
     repair,
     reports,
     restart,
+    resting,
     rollback,
     shelving,
     stopping,
@@ -48,7 +49,7 @@ _Reports = list[tuple[Worker, control.Finished]]
 class SchedulerCore(Cluster):
     def step(self, now: float, stimuli: Iterable[SchedulerStimulus]) -> list[SchedulerInstruction]:
         """Apply what has happened, and return what to do about it."""
-        self.now = now
+        self.now, self.settled = now, []
         self.budget = self.settings.slice_size
         if now > self.tick_at + self.tick_seconds:
             self.last_before_stall = self.last_assignment
@@ -180,6 +181,7 @@ class SchedulerCore(Cluster):
             return
         w = self.workers[worker]
         if isinstance(current, control.TaskReport):
+            self.rouse(self.graphs[current.graph])
             _TASK_REPORTS[type(current)](self, w, self.graphs[current.graph], current)
         else:
             _WORKER_REPORTS[type(current)](self, w, current)
@@ -228,11 +230,12 @@ class SchedulerCore(Cluster):
             membership.ping(self)
         if ticking:
             self.tick_at = NEVER
+            resting.tick(self)
             membership.tick(self)
             blindness.tick(self)
             lifecycle.tend_detached(self)
             self.admission_due |= bool(self.admitting)
-            for g in self.graphs.values():
+            for g in self.awake.values():
                 repair.look_again_at_lingering(self, g)
                 if g.resting:
                     g.resting -= 1
@@ -263,7 +266,7 @@ class SchedulerCore(Cluster):
             restart.go_on(self)
         if self.reachability_changed:
             self.reachability_changed = False
-            for g in self.graphs.values():
+            for g in self.awake.values():
                 repair.unpark(self, g)
         if self.changed:
             lifecycle.settle(self)
@@ -297,6 +300,7 @@ class SchedulerCore(Cluster):
         budget = self.settings.slice_size
         while self.repairing and budget > 0:
             g = self.repairing.pop(next(iter(self.repairing)))
+            self.rouse(g)
             repairs = g.repairs
             while budget > 0 and g.failure is None and repairs.pending:
                 if repairs.rollback:

@@ -22,6 +22,7 @@ from tidegraph.core.scheduler.model.tasks import (
     UNCHECKED,
     WAITING,
 )
+from tidegraph.core.scheduler.safety import resting
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
 from tidegraph.protocol.resources import cores_in
@@ -52,6 +53,7 @@ def audit_scheduler(s: Cluster, ledgers: dict[int, Ledger], wake_at: float) -> N
             raise Violation(f"worker {worker} was told otherwise about runs and values {names}")
     _audit_workers(s)
     _audit_users(s)
+    _audit_dormant(s)
     sheltered = sum([sum(g.copies.sheltered.values()) for g in s.graphs.values()])
     check(s.sheltered_bytes == sheltered, "the bytes in the refuge are miscounted")
     check(s.footprint == sum([g.footprint for g in s.graphs.values() if g.admitted]), "footprint")
@@ -98,6 +100,19 @@ def _audit_workers(s: Cluster) -> None:
     check(slots == s.slots, "the count of slots is wrong")
     listed = {*s.accepting, *pool.idle, *pool.roomy, *pool.loaded, *pool.positions, *s.silent}
     check(listed <= s.workers.keys(), "a dead worker is still listed")
+
+
+def _audit_dormant(s: Cluster) -> None:
+    check(sorted([*s.awake, *s.dormant]) == sorted(s.graphs), "a graph is not listed once")
+    check(s.dormant_bytes == sum(s.dormant.values()), "the dormant graphs' bytes are miscounted")
+    lines = s.pool.lines.values()
+    check(sorted(chain(*lines)) == sorted(s.pool.in_line.values()), "the lines are out of step")
+    check(s.graphs.keys() >= s.pool.in_line.keys(), "a graph that has gone is in line")
+    news = s.changed | s.repairing | s.stirred | s.unblocked | s.pool.chores
+    for graph in s.dormant.keys() - news.keys():
+        g = s.graphs[graph]
+        awaits_chores = g.copies.short and s.pool.tended_at != s.roster
+        check(awaits_chores or resting.is_at_rest(s, g), "nobody will rouse graph", graph)
 
 
 def _audit_users(s: Cluster) -> None:
@@ -257,6 +272,7 @@ def _audit_queues(s: Cluster, g: Graph, ready: list[int], roots: list[int]) -> N
     check(len(roots) == len(g.roots) - queues.roots_taken, "the roots left are miscounted")
     if (ready or roots) and not g.halted:
         offered = g.id in s.runnable or g.id in s.stirred or g.id in s.unblocked
+        offered |= g.id in s.pool.in_line
         check(offered, "a graph with ready tasks is not offered:", g.id)
     if g.repairs.pending or g.repairs.unneeded:
         check(g.id in s.repairing, "nobody will repair graph", g.id)

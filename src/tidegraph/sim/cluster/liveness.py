@@ -296,6 +296,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
 def _leftovers(world: World) -> list[str]:
     scheduler, s = world.scheduler, world.scheduler.core
     tables = "graphs detached clients admitting building repairing runnable changed silent"
+    tables += " awake dormant"
     found = [f"scheduler.{name}" for name in tables.split() if getattr(s, name)]
     if scheduler.spools or s.footprint:
         found.append("scheduler's spools")

@@ -175,6 +175,7 @@ class Workload:
             durable=self._durable,
             shelves=storage or self._durable,
             refuge=(0, 10 * self._size, 4 << 30)[self._tasks % 3],  # not drawn, so seeds stay
+            breadth=(1, 2, 100, 1)[self._tasks % 4],  # likewise
             large_frontier=1 if self._durable and self.theme != "shares" else 30_000,
             relay_rate=1e-6,  # or tasks would be too slow ever to be worth making again
         )

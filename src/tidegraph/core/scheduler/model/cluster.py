@@ -52,6 +52,8 @@ class Cluster:
     bequests_unread_at = -NEVER  # the time of the latest step that had a ``BequestsUnread``
     restart_assignment = 0  # values up to this may be in packs that workers wrote unasked
     sheltered_bytes = 0  # of all graphs' packs in the refuge
+    active_ticks = 0  # at which some worker was accepting work
+    dormant_bytes = 0
     begun: tuple[int, ...] = ()  # in this step: see ``SyncScope.graphs``
 
     def __init__(self, settings: SchedulerSettings) -> None:
@@ -104,6 +106,10 @@ class Cluster:
         self.repairing: dict[int, Graph] = {}
         self.changed: dict[int, Graph] = {}  # may be complete, failed or closed
 
+        # Each graph is in one of these. See ``safety.resting``.
+        self.awake: dict[int, Graph] = {}
+        self.dormant: dict[int, int] = {}  # with the bytes that it held then; the longest first
+
         self.working: dict[int, Graph] = {}  # have work, or had at the last tick; only a guide
 
         # News for policy.
@@ -120,6 +126,7 @@ class Cluster:
         self.budget = 0
         self.must_sync = False  # a restart could not undo it
         self.blank_orders: dict[int, list[tuple[Worker, Assign]]] = {}  # by graph
+        self.settled: list[int] = []  # graphs that may have ended, or been announced
         self.gone: list[int] = []
         self.reachability_changed = False
         self.admission_due = False
@@ -133,6 +140,15 @@ class Cluster:
     def is_on_hold(self) -> bool:
         """Whether workers are still coming back after a restart, so that nothing is decided."""
         return bool(self.returning) and self.now < self.resume_at
+
+    def rouse(self, g: Graph) -> None:
+        if g.id in self.dormant:
+            self.dormant_bytes -= self.dormant.pop(g.id)
+            self.awake[g.id] = g
+
+    def absence(self, g: Graph) -> int:
+        """The ticks left for a worker that was given up to bring its values back."""
+        return max(0, g.copies.absence_until - self.active_ticks)
 
     def note_backlog(self, backlog: Backlog) -> None:
         self.arrivals.append((backlog.arrived, self.now))

@@ -64,7 +64,7 @@ class Copies:
     # See ``safety.reinstating``.
     missing: "dict[int, Missing]" = field(default_factory=dict)  # by task
     offered_until: dict[int, float] = field(default_factory=dict)  # so its pack is not tried
-    absence: int = 0  # ticks left for a worker that was given up to come back, while others work
+    absence_until: int = 0  # see ``Cluster.absence``
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
@@ -289,6 +289,7 @@ class Tally:
 
 
 class Graph:
+    number = 0  # in the order of submission
     unsynced = 0  # how many of its start and retries have yet to reach the disk
     resting = 0  # ticks until it tries again to remake values for which there was no room
 

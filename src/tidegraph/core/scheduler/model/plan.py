@@ -1,6 +1,7 @@
 """Policy's notes. They can be stale or wrong, and safety never reads them."""
 
 from array import array
+from bisect import bisect_left
 from dataclasses import dataclass, field
 
 from tidegraph.core.scheduler.model.parties import NEVER, Share, User, Worker
@@ -216,6 +217,10 @@ class Control:
     follows_a_trickle: bool = False
 
 
+Place = tuple[int, bool, float, int, int]
+"""A graph's rank among its user's, and last its id."""
+
+
 @dataclass(eq=False)
 class Pool:
     """The workers as policy sees them. See ``policy.assigning.balance``."""
@@ -229,7 +234,7 @@ class Pool:
     # By worker and user: the runs beside which they have extra slots. See ``sharing.extra_slots``.
     guests: dict[tuple[int, str], list[int]] = field(default_factory=dict)
     seats: dict[int, dict[int, Seat]] = field(default_factory=dict)  # by worker and graph
-    has_seats: bool = True  # not while a log from before ``policy.assigning.seats`` is replayed
+    has_seats: bool = True  # and lines: not while a log from before those is replayed
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
     overload: int | None = None  # bytes beyond half of all memory, when second copies were given up
@@ -282,6 +287,10 @@ class Pool:
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.assigning.crews``
     lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
+    lines: dict[User, list[Place]] = field(default_factory=dict)  # see ``policy.sharing.lines``
+    in_line: dict[int, Place] = field(default_factory=dict)  # the same, by graph
+    widening: int = 0  # doublings of the graphs that are offered
+    widened_at: float = -NEVER
     largest: list[int] = field(default_factory=list)  # a few of them, by the work that is left
     lumpy_until: float = 0.0  # for so long, the slots that users hold count before their clocks
     idle_since: float = 0.0  # every step since then has left some worker idle
@@ -304,8 +313,16 @@ class Pool:
     restoring: dict[int, int] = field(default_factory=dict)  # bytes, by worker, since the last tick
     chores: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.chores``
     ticks: int = 0
+    tended_at: int = -1  # ``Cluster.roster`` when the dormant graphs last had their chores
     held_back: bool = False  # in this step, a worker was refused a task that it may get later
     full_ticks: int = 0
     vain_endings: int = 0  # of graphs that held nothing, since every worker became full
     share: Share = field(default_factory=Share)  # the front of the users' queue
     relief: int = 0  # slot time that may yet be given out of turn
+
+    def leave_line(self, user: User, graph: int) -> None:
+        if place := self.in_line.pop(graph, None):
+            line = self.lines[user]
+            del line[bisect_left(line, place)]
+            if not line:
+                del self.lines[user]

@@ -1,7 +1,7 @@
 """What policy does for each graph once a tick.
 
-Thousands of graphs may only keep results. While the workers stay as they are, those take turns, a
-few in each tick. A tick's chores go on over several steps if they are many.
+Dormant graphs have theirs only in turn, unless the workers have changed or some are silent.
+A tick's chores go on over several steps if they are many.
 """
 
 from itertools import islice
@@ -10,12 +10,13 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.policy.copies import cuts, early_copies, generations, replication
 from tidegraph.core.scheduler.policy.placement import environments, retention
+from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import GRAPHS_PER_SLICE
 
 
 def begin_round(s: Cluster) -> None:
     pool = s.pool
-    graphs = [g for g in s.graphs.values() if g.running and g.failure is None]
+    graphs = [g for g in s.awake.values() if g.running and g.failure is None]
     pool.ticks, pool.restoring = pool.ticks + 1, {}
     s.working = {g.id: g for g in graphs if g.tally.outputs_left or g.deferred}
     turns = 1 + len(graphs) // GRAPHS_PER_SLICE
@@ -24,6 +25,9 @@ def begin_round(s: Cluster) -> None:
         for number, g in enumerate(graphs, pool.ticks)
         if not (number % turns and _is_at_rest(s, g))
     )
+    if pool.tended_at != s.roster or (s.silent and s.accepting):
+        pool.tended_at = s.roster
+        pool.chores.update(dict.fromkeys(s.dormant))
     go_on(s)
 
 
@@ -32,6 +36,8 @@ def go_on(s: Cluster) -> None:
         del s.pool.chores[name]
         if (g := s.graphs.get(name)) and g.failure is None:
             _tend(s, g)
+            if not commands.is_at_rest(s, g):
+                s.rouse(g)
 
 
 def note_news(s: Cluster, g: Graph) -> None:
@@ -41,6 +47,7 @@ def note_news(s: Cluster, g: Graph) -> None:
     g.cuts.tended_at = g.cuts.handed_at = -1
     for source in g.lending.sources.values():
         source.cuts.tended_at = -1
+        s.rouse(source)
 
 
 def _is_at_rest(s: Cluster, g: Graph) -> bool:

@@ -24,7 +24,7 @@ from tidegraph.core.scheduler.policy.placement import (
     retention,
     windows,
 )
-from tidegraph.core.scheduler.policy.sharing import cores, fairness, reserving
+from tidegraph.core.scheduler.policy.sharing import cores, fairness, lines, reserving
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import LOOKS_PER_STEP, SIZING_SECONDS
 from tidegraph.protocol.control import Pong
@@ -79,13 +79,19 @@ def choose(s: Cluster, ticking: bool) -> None:
         balance.offer(s, s.unblocked.popitem()[1])
     for g in list(s.stirred.values()):
         del s.stirred[g.id]
+        s.rouse(g)
         if g.running and g.failure is None:
             _take_news(s, g)
     if s.pool.exposed or s.pool.handing:
         draining.go_on(s)
     for _ in range(min(len(s.cutting), LOOKS_PER_STEP if s.pool.pace else 1)):
         cuts.look(s, s.cutting.pop(next(iter(s.cutting))))
+    for g in lines.reconsider(s):
+        s.working[g.id] = g
+        balance.offer(s, g)
+    last_assignment = s.last_assignment
     balance.dispatch(s)
+    lines.after_dispatch(s, s.last_assignment > last_assignment)
     balance.even_out(s)
     if s.silent:
         interrupting.speculate(s)
@@ -108,6 +114,7 @@ def _take_news(s: Cluster, g: Graph) -> None:
 
 
 def _tick(s: Cluster) -> None:
+    lines.tick(s)
     moving.tick(s)
     lateness.reconsider(s)
     crews.tick(s)

@@ -48,6 +48,7 @@ from tidegraph.core.scheduler.safety.orders import (
     may_be_followed,
 )
 from tidegraph.core.scheduler.safety.reports import on_too_big
+from tidegraph.core.scheduler.safety.resting import is_at_rest
 from tidegraph.core.scheduler.safety.rollback import begin_again, unrepeatable
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs, is_only_kept
@@ -72,6 +73,7 @@ __all__ = [
     "has_sources",
     "has_units",
     "irreplaceable",
+    "is_at_rest",
     "is_confirmed",
     "is_fresh",
     "is_kept",

@@ -78,7 +78,7 @@ def on_client_joined(s: Cluster, joined: ClientJoined) -> None:
 def on_user_changed(s: Cluster, change: UserChanged) -> None:
     if (user := s.users.get(change.user)) is not None:
         user.weight, user.slot_cap, user.memory_cap = change.weight, change.slots, change.memory
-        s.unblocked.update((g.id, g) for g in s.graphs.values() if g.user is user and g.running)
+        s.unblocked.update((g.id, g) for g in s.awake.values() if g.user is user and g.running)
 
 
 def remove_client(s: Cluster, client: Client) -> None:
@@ -116,6 +116,7 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
     client.last_graph = submit.graph
     g = s.graphs[submit.graph] = Graph(submit, client.user, client.id, s.state_column())
     g.submitted_at = g.started_at = s.now
+    g.number, s.awake[g.id] = s.counters["graphs submitted"], g
     g.installed = client.environment
     g.copies.doubled = submit.persist and bool(s.settings.checkpoint_seconds)
     s.counters["graphs submitted"] += 1
@@ -349,6 +350,8 @@ def settle(s: Cluster) -> None:
         g = s.changed.pop(next(iter(s.changed)))
         if g.id not in s.graphs:
             continue
+        s.rouse(g)
+        s.settled.append(g.id)
         if g.trial.unread and g.failure is None:
             trials.settle(s, g)
         if g.copies.missing and g.failure is None and not s.is_on_hold:
@@ -442,10 +445,11 @@ def _is_at_risk(s: Cluster, g: Graph) -> bool:
 
 
 def _remove(s: Cluster, g: Graph) -> None:
-    for table in (s.graphs, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
+    for table in (s.graphs, s.awake, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
         table.pop(g.id, None)
     for table in (s.runnable, s.cutting, s.working):  # policy's
         table.pop(g.id, None)
+    s.pool.leave_line(g.user, g.id)
     s.detached.pop(g.id, None)
     if g.admitted:
         s.footprint -= g.footprint
@@ -526,9 +530,9 @@ def excuse_stall(s: Cluster, seconds: float) -> None:
 
 def tend_detached(s: Cluster) -> None:
     """Once a tick."""
-    unannounced = [g for g in s.graphs.values() if g.announce and not g.tally.outputs_left]
+    unannounced = [g for g in s.awake.values() if g.announce and not g.tally.outputs_left]
     s.changed.update((g.id, g) for g in unannounced if g.submit.keep_seconds)
-    for done in [g for g in s.graphs.values() if g.reported and g.failure is None]:
+    for done in [g for g in s.awake.values() if g.reported and g.failure is None]:
         shelving.begin(s, done)
     for graph in [graph for graph, record in s.detached.items() if record.expires <= s.now]:
         g = s.graphs.get(graph)

@@ -35,7 +35,7 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
     w.resources, w.joined_at = joined.resources, s.now
     for g in () if s.accepting else s.graphs.values():  # nobody has been trying their packs
         g.attempts.wait_anew_for_packs()
-    s.changed.update((g.id, g) for g in s.graphs.values() if g.copies.missing)
+    s.changed.update((g.id, g) for g in s.awake.values() if g.copies.missing)
     s.workers[w.id] = w
     s.note_arrival()
     s.responsive.append(1)
@@ -123,7 +123,7 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
         w.full_at, s.filled = s.now, True
     if change.status == Status.DRAINING:
         s.counters["drains"] += 1
-        for g in [g for g in s.graphs.values() if w.id in g.loads and g.copies.refusals]:
+        for g in [g for g in s.awake.values() if w.id in g.loads and g.copies.refusals]:
             doubling.copy_again(g)  # or it would leave on the strength of old refusals
         _evacuate(s, w)
     _reassess(s, w)
@@ -145,7 +145,7 @@ def _evacuate(s: Cluster, w: Worker) -> None:
 
 def _expect_values_back(s: Cluster, w: Worker) -> None:
     for g in [g for g in s.graphs.values() if w.id in g.loads]:
-        g.copies.absence = ABSENCE_TICKS
+        g.copies.absence_until = s.active_ticks + ABSENCE_TICKS
 
 
 def dismiss(s: Cluster, w: Worker, reason: str) -> None:
@@ -214,8 +214,7 @@ def ping(s: Cluster) -> None:
 
 def tick(s: Cluster) -> None:
     s.ticked_at = s.pinged_at = s.now
-    for g in s.graphs.values() if s.accepting else ():
-        g.copies.absence -= g.copies.absence > 0
+    s.active_ticks += bool(s.accepting)
     for w in list(s.workers.values()):
         w.silent_ticks, w.is_unread = w.silent_ticks + (not w.is_unread), False
         # The first tick may come just after the worker spoke, so it does not count.

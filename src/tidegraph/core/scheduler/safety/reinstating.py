@@ -148,7 +148,7 @@ def tend(s: Cluster, g: Graph) -> None:
 
 
 def _is_overdue(s: Cluster, g: Graph, task: int, *, is_lazy: bool) -> bool:
-    missing, waited = g.copies.missing[task], ABSENCE_TICKS - g.copies.absence
+    missing, waited = g.copies.missing[task], ABSENCE_TICKS - s.absence(g)
     is_bequeathed = g.submit.persist or g.any_flags & AT_MOST_ONCE  # see ``storage.on_bequeathed``
     if is_bequeathed and s.settings.storage_away and missing.old.assignment <= s.restart_assignment:
         return False  # its worker may have saved it there, so it waits as a known pack does

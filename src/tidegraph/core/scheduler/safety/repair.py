@@ -304,7 +304,7 @@ def lose(s: Cluster, g: Graph, task: int) -> None:
     Those may have fetched it already. Any that has not will be handed back, and ask again.
     """
     s.counters["values lost"] += 1
-    if g.copies.absence and keeping.is_worth_taking_back(g, task) and not g.pack_of(task):
+    if s.absence(g) and keeping.is_worth_taking_back(g, task) and not g.pack_of(task):
         g.copies.missing[task] = Missing(g.as_unread(task), is_awaited=True)
     do_without(s, g, task)
 

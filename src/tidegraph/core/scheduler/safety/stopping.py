@@ -234,7 +234,7 @@ def on_stopped(s: Cluster, g: Graph, w: Worker, report: Stopped) -> None:
 
 def _wake_capped(s: Cluster, user: User) -> None:
     if user.slot_cap:
-        s.unblocked.update((g.id, g) for g in s.graphs.values() if g.user is user and g.running)
+        s.unblocked.update((g.id, g) for g in s.awake.values() if g.user is user and g.running)
 
 
 def end_stop(s: Cluster, g: Graph, w: Worker) -> None:
@@ -243,7 +243,7 @@ def end_stop(s: Cluster, g: Graph, w: Worker) -> None:
         _wake_capped(s, g.user)
     if g.repairs.stops.pop(w.id, None) and not g.repairs.stops:
         since, s.changed[g.id] = g.user.stopping.pop(g.id).since, g
-        later = (x for x in s.graphs.values() if x.user is g.user and x.started_at >= since)
+        later = (x for x in s.awake.values() if x.user is g.user and x.started_at >= since)
         s.unblocked.update((x.id, x) for x in later if x.running)
 
 
@@ -251,7 +251,7 @@ def on_client_left(s: Cluster, client: Client) -> None:
     for graph, stopping in client.user.stopping.items():
         if stopping.client == client.id:
             client.user.stopping[graph] = Stopping(0, s.now)
-    own = (g for g in s.graphs.values() if g.client == client.id and client.user.stopping)
+    own = (g for g in s.awake.values() if g.client == client.id and client.user.stopping)
     s.unblocked.update((g.id, g) for g in own if g.running)
 
 

@@ -164,7 +164,7 @@ def tick(s: Cluster, g: Graph) -> None:
 
 
 def suspended(s: Cluster) -> list[Graph]:
-    return [g for g in s.graphs.values() if g.setback.report and g.failure is None]
+    return [g for g in s.awake.values() if g.setback.report and g.failure is None]
 
 
 def give_up(s: Cluster, g: Graph) -> None:

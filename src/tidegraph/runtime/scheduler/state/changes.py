@@ -27,11 +27,15 @@ from tidegraph.version import VERSION
 ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Attempts.own_faults": lambda _: {},
     "Cluster.arrivals": lambda _: [],
+    "Cluster.awake": lambda old: dict(old.graphs),
+    "Cluster.dormant": lambda _: {},
     "Cluster.heard_at": lambda old: old.now,
     "Cluster.pinged_at": lambda old: old.now,
+    "Cluster.settled": lambda _: [],
     "Cluster.ticked_at": lambda old: old.now,
     "Attempts.writers": lambda _: {},
     "Cluster.working": lambda old: dict(old.graphs),
+    "Copies.absence_until": lambda old: getattr(old, "absence", 0),
     "Copies.missing": lambda _: {},
     "Copies.offered_until": lambda _: {},
     "Copies.sheltered": lambda _: {},
@@ -46,6 +50,8 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Pool.exposed": lambda _: {},
     "Pool.handing": lambda _: {},
     "Pool.has_seats": lambda _: False,
+    "Pool.in_line": lambda _: {},
+    "Pool.lines": lambda _: {},
     "Pool.peak_rates": lambda _: {},
     "Pool.restoring": lambda _: {},
     "Pool.seats": lambda _: {},
@@ -64,6 +70,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
 
 DROPPED: Final[set[str]] = {
     "Attempts.refusers",
+    "Copies.absence",
     "Pool.handing_over",
     "Queues.wary_ticks",
     "Setback.lacked_library",

@@ -28,6 +28,7 @@ from tidegraph.core.scheduler.tuning import BALANCE_SECONDS
 
 def offer(s: Cluster, g: Graph) -> None:
     """Whatever held back a graph's tasks may have passed."""
+    s.rouse(g)
     has_ended = g.reported and not (g.tally.outputs_left or g.queues.count or g.queues.following)
     if g.running and g.tally.done < len(g.state) and not has_ended:
         s.runnable[g.id] = g
@@ -247,7 +248,7 @@ def _may_be_indispensable(s: Cluster, w: Worker) -> bool:
     """Then the part of its queue that it gives back may be just what must return to it."""
     if len(w.running) < w.slots:
         return False  # the rest of its queue is fetching for a free slot, which would be in vain
-    needing = (g for g in s.graphs.values() if g.attempts.needs_memory and w.id in g.loads)
+    needing = (g for g in s.awake.values() if g.attempts.needs_memory and w.id in g.loads)
     queued = (
         g.state[x] == ASSIGNED and g.holder[x] == w.id
         for g in needing

@@ -33,7 +33,7 @@ _TIER: Final = 1e14  # more than any two clocks differ by
 def tick(s: Cluster) -> None:
     """A worker in a long task is no use to its crews for now, and long tasks are cheap to move."""
     moving = {w.id for w in s.accepting.values() if s.now < w.progress_at + 2 * s.tick_seconds}
-    for g in s.graphs.values():
+    for g in s.awake.values():
         g.crew.members &= moving
     runs = (run for _, _, run in s.running()) if len(s.runnable) > 1 else ()
     if any(run.seconds > tuning.LUMPY_SECONDS for run in runs):

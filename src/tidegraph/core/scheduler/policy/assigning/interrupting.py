@@ -45,7 +45,7 @@ def preempt(s: Cluster) -> None:
         if worker in s.workers:
             s.touched[worker] = s.workers[worker]
     _note_false_alarms(s)
-    for g in s.graphs.values():
+    for g in s.awake.values():
         g.queues.deserted = set()  # what could not be superseded then may be now
     running = s.running(or_finishing=True)
     slots = cores.by_user(running)
@@ -82,7 +82,7 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
     front = max([s.pool.share.front, *(g.user.share.clock for _, g, _ in running)])
     wanting = _by_user(
         g
-        for g in s.graphs.values()
+        for g in s.awake.values()
         if (g.id in s.runnable or any(load.runs for load in g.loads.values())) and not g.halted
         if _may_use_a_slot(s, g)
     )
@@ -375,7 +375,7 @@ def speculate(s: Cluster) -> None:
     if fresh := suspects - s.pool.suspects:
         commands.stop_waiting_for(s, sorted(fresh))
     s.pool.suspects |= suspects
-    for g in s.graphs.values() if suspects and s.pool.idle else ():
+    for g in s.awake.values() if suspects and s.pool.idle else ():
         if g.submit.speculate and g.running and not g.halted:
             if not suspects <= g.queues.deserted:  # a look at every task, so only once for each
                 g.queues.deserted = suspects

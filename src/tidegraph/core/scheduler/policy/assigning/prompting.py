@@ -6,11 +6,12 @@ That is only while its user is within their share, so it is no way to get more.
 """
 
 from collections.abc import Iterator
+from operator import attrgetter
 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.policy.assigning import blocks
 from tidegraph.core.scheduler.policy.capacity import limits
 from tidegraph.core.scheduler.policy.placement import environments, stretches, windows
@@ -21,21 +22,27 @@ def serve(s: Cluster) -> Iterator[Worker]:
     pool = s.pool
     if not pool.unit_micros and pool.window_micros <= 2 * tuning.WINDOW_MICROS:
         return
+    top: dict[User, int] = {}
     for g in s.runnable.values():
         if g.queues.count <= tuning.PROMPT_TASKS and s.now >= g.queues.prompt_at and _is_due(s, g):
-            served = [w for w in _workers_for(s, g) if _give(s, w, g)]
-            g.queues.prompt_at = s.now + tuning.BALANCE_SECONDS * (not served)
-            yield from served
+            top = top or _top_priorities(s)
+            if g.submit.priority == top[g.user]:
+                served = [w for w in _workers_for(s, g) if _give(s, w, g)]
+                g.queues.prompt_at = s.now + tuning.BALANCE_SECONDS * (not served)
+                yield from served
+
+
+def _top_priorities(s: Cluster) -> dict[User, int]:
+    graphs = sorted(s.runnable.values(), key=attrgetter("submit.priority"))
+    return {g.user: g.submit.priority for g in graphs}
 
 
 def _is_due(s: Cluster, g: Graph) -> bool:
     if not 0 < g.queues.count + stretches.roots_left(g) <= tuning.PROMPT_TASKS or g.halted:
         return False
-    own = (x for x in s.runnable.values() if x.user is g.user)
     is_ending = len(g.state) - g.tally.done <= tuning.PROMPT_TASKS
     credit = tuning.HEAD_START_MICROS * s.slots * is_ending
-    is_in_debt = g.user.share.clock > s.pool.share.front + credit
-    return not (is_in_debt or any(x.submit.priority > g.submit.priority for x in own))
+    return g.user.share.clock <= s.pool.share.front + credit
 
 
 def _workers_for(s: Cluster, g: Graph) -> list[Worker]:

@@ -74,7 +74,7 @@ def _bill(s: Cluster, w: Worker, g: Graph, seat: Seat) -> None:
 
 def tick(s: Cluster) -> None:
     s.pool.seats = {
-        worker: {graph: seat for graph, seat in seats.items() if graph in s.graphs}
+        worker: {graph: seat for graph, seat in seats.items() if graph in s.awake}
         for worker, seats in s.pool.seats.items()
         if worker in s.accepting
     }

@@ -18,7 +18,7 @@ def make_way(s: Cluster, graphs: list[Graph]) -> bool:
     users = {g.user for g in graphs}
     freed = [
         commands.free_room(s, g)
-        for g in s.graphs.values()
+        for g in s.awake.values()
         if g.setback.is_suspended and g.failure is None  # even while its last runs finish
         if any(x.user in users for x in (g, *g.lending.sources.values()))
     ]

@@ -106,7 +106,7 @@ def is_unstoppable(g: Graph, task: int) -> bool:
 def unstoppable_allowed(s: Cluster, user: User) -> int:
     """How many more such tasks a user may have. On a shared cluster, they leave some slots."""
     count = own = 0
-    for g in s.graphs.values():
+    for g in s.awake.values():
         if runs := g.queues.unstoppable:
             g.queues.unstoppable = runs = {
                 task: name
@@ -126,9 +126,8 @@ def unstoppable_allowed(s: Cluster, user: User) -> int:
 def enforce(s: Cluster) -> None:
     """Once a tick."""
     leftovers.tick(s)
-    held: Counter[User] = Counter(dict.fromkeys(s.users.values(), 0))
-    for g in s.graphs.values():
-        held[g.user] += g.tally.held_bytes
+    held = _held_by_user(s)
+    for g in s.awake.values():
         for task in [*g.queues.oversized, *(heap[0] for heap in g.queues.needy.values())]:
             size = g.attempts.needs_memory.get(task, 0)
             suited = [w for w in s.workers.values() if w.environment in g.environments_of(task)]
@@ -159,9 +158,19 @@ def enforce(s: Cluster) -> None:
     _relieve_full_cluster(s, held)
 
 
+def _held_by_user(s: Cluster) -> Counter[User]:
+    """It is counted only if a cap or a full worker makes it matter."""
+    held = Counter(dict.fromkeys(s.users.values(), 0))
+    is_capped = any(user.memory_cap for user in held)
+    if is_capped or any(w.status == Status.FULL for w in s.workers.values()):
+        for g in s.graphs.values():
+            held[g.user] += g.tally.held_bytes
+    return held
+
+
 def _take_back(s: Cluster, w: Worker, user: User) -> None:
     """Only this user's queue. Another's run would lose what it has fetched."""
-    own = [g.id for g in s.graphs.values() if g.user is user and w.id in g.loads]
+    own = [g.id for g in s.awake.values() if g.user is user and w.id in g.loads]
     commands.retract(s, w, whole=True, graphs=own)
 
 
@@ -191,13 +200,13 @@ def _enforce_cap(s: Cluster, user: User) -> None:
         user.share.over_cap_ticks = 0
 
 
-def _doubled(s: Cluster) -> list[Graph]:
-    return [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
+def _doubled(graphs: dict[int, Graph]) -> list[Graph]:
+    return [g for g in graphs.values() if g.copies.doubled and g.running and not g.failure]
 
 
 def _make_room(s: Cluster, full: list[int]) -> bool:
     """Free what is also on disk, or on another worker. False if there is nothing."""
-    freed = commands.make_room(s, [g for g in _doubled(s) if g.copies.backed_up], full)
+    freed = commands.make_room(s, [g for g in _doubled(s.graphs) if g.copies.backed_up], full)
     return _spare_workers(s, s.graphs.values()) or freed
 
 
@@ -210,7 +219,7 @@ def _try_copies_again(s: Cluster) -> None:
     """Nothing tells us that a disk has been emptied. So we try, less often while that fails."""
     pool = s.pool
     lacking = [
-        g for g in _doubled(s) if max(g.copies.refusals.values(), default=0) >= PATIENT_TICKS
+        g for g in _doubled(s.awake) if max(g.copies.refusals.values(), default=0) >= PATIENT_TICKS
     ]
     if lacking and any(w.joined_at > s.now - s.tick_seconds for w in s.workers.values()):
         pool.copy_at, pool.copy_pause = s.now, 0.0
@@ -233,11 +242,10 @@ def _restore_copies(s: Cluster, is_full: bool) -> None:
     if is_full:
         s.pool.overload = max(s.pool.overload or 0, load)
         return
-    doubled = _doubled(s)
-    lacking = sum([g.size[task] for g in doubled for task in g.copies.refusals])
+    lacking = sum([g.size[task] for g in _doubled(s.awake) for task in g.copies.refusals])
     if not lacking or load + lacking <= (s.pool.overload or 0) // 2:
         s.pool.overload = None
-        for g in doubled:
+        for g in _doubled(s.graphs):
             commands.copy_again(g)
 
 
@@ -245,7 +253,7 @@ def _end_those_with_only_full_workers(s: Cluster, held: Counter[User], judging: 
     """Others are active, but are of another environment, or could not run its next task."""
     full = [w for w in s.workers.values() if w.status == Status.FULL]
     others = [w for w in s.workers.values() if w.status != Status.FULL] if full else []
-    for g in s.graphs.values():
+    for g in s.awake.values():
         stuck = False
         if full and judging and g.tally.outputs_left and not g.halted:
             tasks = [x for x in suiting.particular(g) if _suits_any(full, g, x)]

@@ -16,7 +16,7 @@ def reconsider(s: Cluster) -> None:
     """Once a tick."""
     since = s.now - tuning.MEMORY_SECONDS
     deaths = sum([death.time > since for death in s.deaths.values()])
-    large = [g for g in s.graphs.values() if g.has_work and _is_large(s, g)]
+    large = [g for g in s.awake.values() if g.has_work and _is_large(s, g)]
     share = deaths / max(1, len(s.workers)) * tuning.THRASHING_SECONDS / tuning.MEMORY_SECONDS
     thrashing = share * sum([g.cuts.frontier for g in large]) >= s.settings.large_frontier
     # Once they queue they hold less, which must not end the queue.

@@ -30,8 +30,8 @@ def reconsider(s: Cluster) -> None:
     if not any(g.profile.bulky or g.deferred for g in s.working.values()):
         return
     capacity = _capacity(s)
-    live = [g for g in s.graphs.values() if not g.setback.is_suspended]  # the others make way
-    free = capacity - sum([g.tally.held_bytes for g in live])
+    live = [g for g in s.awake.values() if not g.setback.is_suspended]  # the others make way
+    free = capacity - s.dormant_bytes - sum([g.tally.held_bytes for g in live])
     unfinished = [g for g in live if g.tally.outputs_left and g.failure is None]
     is_tight = sum([_most_growth(g) for g in unfinished]) > free
     needs = {g: _growth(s, g) for g in unfinished if is_tight and g.profile.bulky}
@@ -47,7 +47,7 @@ def reconsider(s: Cluster) -> None:
             waiting.add(g)
         elif g.deferred or _is_advancing(s, g):
             free, is_first = free - needs[g], False
-    for g in s.graphs.values():
+    for g in s.awake.values():
         if g.deferred != (g in waiting):
             g.room.changed_at = s.now
             commands.defer(s, g, g in waiting)

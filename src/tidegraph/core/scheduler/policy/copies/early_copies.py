@@ -74,7 +74,7 @@ def _weigh(s: Cluster, g: Graph, tasks: list[int]) -> None:
         return
     guarded = g.cuts.guarded
     room = 0 if g.user.share.over_cap_ticks else _MEMORY_SHARE * s.memory_limit
-    room -= sum([x.cuts.guarded_bytes for x in s.graphs.values() if x is not g])
+    room -= sum([x.cuts.guarded_bytes for x in s.awake.values() if x is not g])
     for task in tasks:
         g.cuts.guarded_bytes -= guarded.pop(task)
         if g.cuts.guarded_bytes + g.size[task] <= room:

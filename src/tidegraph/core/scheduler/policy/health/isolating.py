@@ -49,7 +49,7 @@ def _choose(s: Cluster, able: list[Worker]) -> set[int]:
     slow = [w for w in able if w.peer.host in pool.slow]
     if walled or slow:
         # Small values cost less to move than the slots would. A new graph's may prove large.
-        graphs = [g for g in s.graphs.values() if g.running and g.has_work]
+        graphs = [g for g in s.awake.values() if g.running and g.has_work]
         if any(g.profile.typical for g in graphs):
             heaviest = max([_bytes_a_second(g) for g in graphs if g.profile.bulky], default=-1.0)
             walled *= heaviest >= 0

@@ -236,7 +236,7 @@ def pace_drains(s: Cluster) -> None:
     kinds = {w.environment for w in staying}
     bound = [
         (g, index)
-        for g in s.graphs.values()
+        for g in s.awake.values()
         if g.has_work and not (commands.is_confirmed(g) or g.failure)
         if (own := [i for i, x in _lists(g).items() if any(_used(s, g, y) != x for y in kinds)])
         if commands.unrepeatable(g) >= 0

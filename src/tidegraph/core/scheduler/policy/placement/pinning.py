@@ -60,5 +60,5 @@ def _tell_apart(s: Cluster, w: Worker, amounts: dict[str, float]) -> bool:
 def is_alone_with_its_work(s: Cluster, w: Worker) -> bool:
     """Whether no idle worker could take any of its queue, so that asking for that is no use."""
     idle = {other.environment for other in s.pool.idle.values()}
-    own = (g for g in s.graphs.values() if (load := g.loads.get(w.id)) and load.runs)
+    own = (g for g in s.awake.values() if (load := g.loads.get(w.id)) and load.runs)
     return all(g.pin and idle.isdisjoint(g.queues.environments) for g in own)

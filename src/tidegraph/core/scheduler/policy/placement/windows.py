@@ -112,7 +112,7 @@ def load_of(s: Cluster, w: Worker, asking: User | None = None) -> Load:
     load = replace(w.load)
     load.add(0, min(s.pool.unreported.get(w.id, 0), load.runs - load.ahead), 0)
     load.add(sum([x.allotted[w.id] for x in users]) + cores.rest_on(s, w), 0, 0)
-    for g in s.graphs.values():
+    for g in s.awake.values():
         if g.user in users and (own := g.loads.get(w.id)):
             load.add(-own.runs, -own.ahead, -own.micros)
     return load

@@ -35,12 +35,12 @@ def _rest(g: Graph, worker: int) -> int:
 def rest_on(s: Cluster, w: Worker) -> int:
     if w.id not in s.pool.widened:
         return 0
-    return sum([_rest(g, w.id) for g in s.graphs.values() if g.needs])
+    return sum([_rest(g, w.id) for g in s.awake.values() if g.needs])
 
 
 def rest_of(s: Cluster, user: User) -> int:
     """With all the slots of their cancelled runs that are left to finish."""
-    own = [g for g in s.graphs.values() if g.needs and g.user is user] if s.pool.widened else []
+    own = [g for g in s.awake.values() if g.needs and g.user is user] if s.pool.widened else []
     finishing = sum([x.slots for x in user.finishing.values()])
     return finishing + sum([_rest(g, worker) for g in own for worker in g.queues.equipped])
 
@@ -139,7 +139,7 @@ def tick(s: Cluster) -> None:
     """Forget the workers that have no such task now, and fail tasks that are over a cap."""
     s.pool.widened = {x for x in s.pool.widened if x in s.workers and rest_on(s, s.workers[x])}
     _choose_collectors(s)
-    for g in s.graphs.values():
+    for g in s.awake.values():
         if _is_starved(s, g):
             resources.wake(s, g)
         for index, heap in g.queues.needy.items():

@@ -68,7 +68,7 @@ def dismiss(s: Cluster, running: Container[int], wanting: Container[User]) -> No
 def load(s: Cluster, w: Worker, user: User) -> Load:
     """What is ahead of a guest's next task: only their own."""
     total = Load()
-    for g in s.graphs.values():
+    for g in s.awake.values():
         if g.user is user and (own := g.loads.get(w.id)):
             total.add(own.runs, own.ahead, own.micros)
     return total

@@ -112,7 +112,7 @@ def _is_large(g: Graph) -> bool:
 
 def count_newcomers(s: Cluster) -> None:
     since = s.now - YOUTH_SECONDS
-    young = (g for g in s.graphs.values() if g.submitted_at > since and g.has_work)
+    young = (g for g in s.awake.values() if g.submitted_at > since and g.has_work)
     counts = Counter(g.user for g in young if not _is_large(g))
     for user in s.users.values():
         user.share.newcomers = counts[user]

@@ -19,7 +19,7 @@ def tick(s: Cluster) -> None:
     before, s.pool.reserved = s.pool.reserved, {}
     blockers, s.pool.blockers = s.pool.blockers, {}
     waiting = []
-    for g in s.graphs.values():
+    for g in s.awake.values():
         if g.queues.needy and not g.halted:
             g.queues.needy_since = min(g.queues.needy_since, s.now)
             waiting.append(g)
@@ -47,7 +47,7 @@ def _equipped_runs(s: Cluster, w: Worker) -> set[int]:
     """The assignments that have some of a worker's resources."""
     return {
         g.assignment[task]
-        for g in s.graphs.values()
+        for g in s.awake.values()
         for task in g.queues.equipped.get(w.id, ())
         if g.holder[task] == w.id and AHEAD <= g.state[task] <= ASSIGNED
     }

@@ -35,7 +35,7 @@ def wake(s: Cluster, g: Graph) -> None:
 def spare(s: Cluster, w: Worker) -> dict[str, float]:
     """What a worker has, less what its unfinished tasks need."""
     left = dict(w.resources)
-    for g in s.graphs.values():
+    for g in s.awake.values():
         if runs := g.queues.equipped.pop(w.id, None):
             runs = {x for x in runs if g.holder[x] == w.id and AHEAD <= g.state[x] <= ASSIGNED}
             g.queues.equipped[w.id] = runs
