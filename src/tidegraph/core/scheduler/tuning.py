@@ -291,6 +291,8 @@ LINEUP_FROM: Final = 2000
 """Graphs times slots. With fewer, ranking every graph for every worker costs little."""
 OFFERS: Final = 4
 """Graphs from the lineup that a worker is offered at a time."""
+WIDENING_SECONDS: Final = 0.05
+"""Workers idle for so long before twice as many of a backlog's graphs are offered."""
 STOPGAPS: Final = 2
 """The largest graphs, offered after those. During merges, the first in line wait for links."""
 CUT_WORTHY_SECONDS: Final = 10.0

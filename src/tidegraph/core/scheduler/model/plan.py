@@ -217,8 +217,10 @@ class Control:
     follows_a_trickle: bool = False
 
 
-Place = tuple[int, bool, float, int, int]
-"""A graph's rank among its user's, and last its id."""
+Line = tuple[str, bool]
+"""A user's name, and which of their two lines of graphs. See ``policy.sharing.lines``."""
+Place = tuple[Line, int, bool, float, int, int]
+"""A graph's line, its rank there, and last its id."""
 
 
 @dataclass(eq=False)
@@ -287,10 +289,10 @@ class Pool:
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.assigning.crews``
     lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
-    lines: dict[User, list[Place]] = field(default_factory=dict)  # see ``policy.sharing.lines``
+    lines: dict[Line, list[Place]] = field(default_factory=dict)
     in_line: dict[int, Place] = field(default_factory=dict)  # the same, by graph
     widening: int = 0  # doublings of the graphs that are offered
-    widened_at: float = -NEVER
+    widened_at: float = -NEVER  # or since then, when a task was last assigned
     largest: list[int] = field(default_factory=list)  # a few of them, by the work that is left
     lumpy_until: float = 0.0  # for so long, the slots that users hold count before their clocks
     idle_since: float = 0.0  # every step since then has left some worker idle
@@ -320,9 +322,9 @@ class Pool:
     share: Share = field(default_factory=Share)  # the front of the users' queue
     relief: int = 0  # slot time that may yet be given out of turn
 
-    def leave_line(self, user: User, graph: int) -> None:
+    def leave_line(self, graph: int) -> None:
         if place := self.in_line.pop(graph, None):
-            line = self.lines[user]
+            line = self.lines[place[0]]
             del line[bisect_left(line, place)]
             if not line:
-                del self.lines[user]
+                del self.lines[place[0]]

@@ -87,7 +87,6 @@ def choose(s: Cluster, ticking: bool) -> None:
     for _ in range(min(len(s.cutting), LOOKS_PER_STEP if s.pool.pace else 1)):
         cuts.look(s, s.cutting.pop(next(iter(s.cutting))))
     for g in lines.reconsider(s):
-        s.working[g.id] = g
         balance.offer(s, g)
     last_assignment = s.last_assignment
     balance.dispatch(s)

@@ -449,7 +449,7 @@ def _remove(s: Cluster, g: Graph) -> None:
         table.pop(g.id, None)
     for table in (s.runnable, s.cutting, s.working):  # policy's
         table.pop(g.id, None)
-    s.pool.leave_line(g.user, g.id)
+    s.pool.leave_line(g.id)
     s.detached.pop(g.id, None)
     if g.admitted:
         s.footprint -= g.footprint

@@ -25,6 +25,9 @@ def allowed(s: Cluster, w: Worker, g: Graph, task: int) -> int:
         return len(g.state)
     ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * _splits(g, barriers[0]))
     ample = max(ample, tuning.MERGE_BYTES_PER_HOLDER * len(directory.holders))
+    # The first workers to ask would otherwise have them all, and the others' links would idle.
+    half_part = sum(directory.sizes) // (2 * len(directory.holders))
+    ample = min(ample, max(tuning.MERGE_BYTES, half_part))
     s.pool.merging[g.id] = ample * directory.merges // max(1, sum(directory.sizes))
     return 0 if has_enough(s, w, g) else _most(s, w, g) - _queued(w, g)
 
