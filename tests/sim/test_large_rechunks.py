@@ -1,11 +1,13 @@
 """A rechunk stays spread over healthy workers, whatever holds it up."""
 
 from collections import Counter
+from copy import deepcopy
 from dataclasses import replace
 
-from tidegraph.protocol.control import Assign
-from tidegraph.protocol.scheduler_io import ToWorker
-from tidegraph.sim.large import Scenario, run, simulate
+from tidegraph.core.scheduler.safety import reports
+from tidegraph.protocol.control import Assign, Returned, Unreachable
+from tidegraph.protocol.scheduler_io import FromWorker, ToWorker
+from tidegraph.sim.large import SCENARIOS, Scenario, run, simulate
 from tidegraph.sim.large.graphs import Graph
 from tidegraph.sim.large.scheduler import Scheduler
 
@@ -61,3 +63,43 @@ def test_idle_workers_take_merges_in_groups_that_share_their_reads(monkeypatch):
     report = simulate(replace(rechunk, memory=8000 * MB, waves=((0.0, 0.9),), replace_after=12.5))
     stolen = [tasks for worker, tasks in orders if worker > 11]  # merges, and a reader of each
     assert report.outcome == "ok" and sum(map(len, stolen)) >= 6 * len(stolen) > 0
+
+
+def test_every_link_carries_its_part_of_the_merges_of_small_chunks(monkeypatch):
+    chunks, workers = 8000, 16
+    orders = watched(monkeypatch)
+    rechunk = Scenario("rechunk", 4 * chunks, workers=workers, slots=4, size=MB, seconds=0.004)
+    report = simulate(replace(rechunk, memory=30_000 * MB, link_rate=2.5e8))
+    placed = {task: worker for worker, tasks in orders for task in tasks if task > 2 * chunks}
+    assert report.outcome == "ok"
+    assert max(Counter(placed.values()).values()) < 1.3 * len(placed) / workers
+
+
+def test_merges_that_come_back_together_cost_one_look_at_the_splits(monkeypatch):
+    moments = []
+
+    class Copied(Scheduler):
+        def _carry_out(self, instructions, leisurely):
+            for order in (x for x in instructions if type(x) is ToWorker):
+                for x in order.messages:
+                    if type(x) is Assign and len(x.parts) > 3 and not moments:
+                        moments.append((deepcopy(self.core), order.worker, x))
+            super()._carry_out(instructions, leisurely)
+
+    monkeypatch.setattr(run, "Scheduler", Copied)
+    simulate(Scenario("rechunk", 800, workers=4, size=MB, seconds=0.004))
+    ((core, worker, order),) = moments
+    g, looks, find = core.graphs[order.graph], [], reports._find_useless
+    merges = [task for task in order.tasks if g.barriers_read_by(task)]
+    returned = Returned(g.id, merges, [g.assignment[task] for task in merges])
+    monkeypatch.setattr(reports, "_find_useless", lambda *x: looks.append(x) or find(*x))
+    core.step(core.now, [FromWorker(worker, [Unreachable([worker % 4 + 1], [returned])])])
+    assert len(looks) == 1 and core.counters["tasks handed back"] == len(merges)
+
+
+def test_a_slow_scheduler_slows_a_night_by_no_more_than_it_must():
+    night = replace(SCENARIOS["machines"], tasks=12_000, users=12, workers=16, task_cost=2e-4)
+    usual, slow = (simulate(replace(night, scheduler_share=share)) for share in (1.0, 0.1))
+    assert usual.outcome == slow.outcome == "ok"
+    assert not slow.counters.get("workers isolated") and not slow.counters.get("values lost")
+    assert 2 * usual.seconds < slow.seconds < 10 * usual.seconds

@@ -173,6 +173,8 @@ THEFT_COST_RATIO: Final = 6
 """A task whose move takes this many times its run would relieve its worker too little to pay."""
 VICTIMS_TRIED: Final = 4
 """Queues that a thief looks at. More would make each idle worker cost as much as the cluster."""
+VAIN_THEFTS: Final = 8
+"""From one graph in a paced step. The thieves after those would fail too, at the cost of an order."""
 
 # Links between workers.
 
@@ -229,6 +231,8 @@ UNSTEADY_RATE: Final = 1e6
 
 LOSS_INTERVAL: Final = 200
 """Until deaths show otherwise, one is expected every so many ``checkpoint_seconds``."""
+WAVE_TICKS: Final = 1.5
+"""Workers that fall silent together are given up at one tick or the next."""
 WORKERS_PER_LOSS: Final = 100
 """And it is expected to take one worker in this many."""
 LOOK_SECONDS: Final = 0.04

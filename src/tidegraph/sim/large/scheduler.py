@@ -55,7 +55,7 @@ class Scheduler:
         now, totals = self.world.now, self.world.totals
         if now != self._turn_at:
             return
-        self._turn_at, self._free_at = math.inf, now + _STEP
+        self._turn_at, self._free_at = math.inf, now + _STEP / self.world.scenario.scheduler_share
         if now >= self._wake_at:
             self._wake_at = math.inf
         stimuli, cost = [], 0
@@ -81,7 +81,8 @@ class Scheduler:
     def _charge(self, messages: list[Any], frames: str, counted: str) -> int:
         """Take the time for one frame. Returns how many tasks it is about."""
         tasks = sum([len(getattr(message, "tasks", ())) for message in messages])
-        self._free_at += _FRAME + _MESSAGE * len(messages) + self.world.scenario.task_cost * tasks
+        seconds = _FRAME + _MESSAGE * len(messages) + self.world.scenario.task_cost * tasks
+        self._free_at += seconds / self.world.scenario.scheduler_share
         self.world.totals[frames] += 1
         self.world.totals[counted] += len(messages)
         return tasks

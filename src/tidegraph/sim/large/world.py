@@ -34,6 +34,7 @@ class Scenario:
     slots: int = 1
     memory: int = 2 << 30
     task_cost: float = 2e-6  # to the scheduler, for each task that a message lists
+    scheduler_share: float = 1.0  # of a core
     latency: float = 2e-4  # one way
     handshake: float = 3e-3  # on the first fetch from a peer
     meeting: float = 0.0  # for which that also keeps both ends from carrying anything

@@ -317,6 +317,7 @@ class Pool:
     ticks: int = 0
     tended_at: int = -1  # ``Cluster.roster`` when the dormant graphs last had their chores
     held_back: bool = False  # in this step, a worker was refused a task that it may get later
+    vain_thefts: dict[int, int] = field(default_factory=dict)  # in this step, by graph
     full_ticks: int = 0
     vain_endings: int = 0  # of graphs that held nothing, since every worker became full
     share: Share = field(default_factory=Share)  # the front of the users' queue

@@ -55,6 +55,7 @@ ADDED: Final[dict[str, Callable[[Any], object]]] = {
     "Pool.peak_rates": lambda _: {},
     "Pool.restoring": lambda _: {},
     "Pool.seats": lambda _: {},
+    "Pool.vain_thefts": lambda _: {},
     "Queues.apart": lambda _: {},
     "Queues.is_inherited": lambda old: not hasattr(old, "apart"),
     "Queues.versions_for": lambda _: {},

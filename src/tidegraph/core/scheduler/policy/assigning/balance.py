@@ -64,7 +64,7 @@ def _classify(s: Cluster, w: Worker) -> None:
 
 def dispatch(s: Cluster) -> None:
     pool = s.pool
-    pool.held_back = False
+    pool.held_back, pool.vain_thefts = False, {}
     for w in s.touched.values():
         _classify(s, w)
     pool.is_behind = bool(pool.pace) and 4 * len(pool.unserved) > len(s.workers)
@@ -267,6 +267,8 @@ def _worth_moving(s: Cluster, w: Worker, wait: float) -> list[int]:
     lately = s.now - windows.window(s, w) / w.slots / 1e6 - s.tick_seconds
     for g in s.working.values():
         if (load := g.loads.get(w.id)) and load.runs:
+            if s.pool.vain_thefts.get(g.id, 0) >= tuning.VAIN_THEFTS and stalled < s.tick_seconds:
+                continue  # idle workers have not even taken what is ready
             size = g.profile.bulky * g.profile.root_bytes
             seconds = moving.micros_to_move(s, size, near) / 1e6
             if size and not near:

@@ -378,6 +378,8 @@ def fill(
     s: Cluster, w: Worker, g: Graph, seeds: int, most: int, stealing: bool, prompt: bool = False
 ) -> bool:
     """Give a worker a block, if the graph has anything for it."""
+    if _is_in_vain(s, w, g, stealing):
+        return False
     block, queues = Block(s, w, g, seeds, most, prompt), g.queues
     if (collector := g.user.share.collector) and cores.must_stand_back(s, g):
         s.pool.held_back = True
@@ -419,6 +421,19 @@ def fill(
     if block.tasks:
         block.send()
     return bool(block.tasks)
+
+
+def _is_in_vain(s: Cluster, w: Worker, g: Graph, stealing: bool) -> bool:
+    """Whether all that the graph has is other workers', and this one will get none of that."""
+    queues, me = g.queues, w.id
+    if me in queues.homes or me in queues.following or me in queues.joins or queues.shared:
+        return False
+    if queues.needy or queues.oversized or queues.roots_taken < len(g.roots):
+        return False
+    if stealing and s.pool.vain_thefts.get(g.id, 0) < tuning.VAIN_THEFTS:
+        return False
+    s.pool.held_back |= stealing and bool(queues.homes)
+    return not g.user.share.collector
 
 
 def _take_needy(block: Block) -> None:
@@ -474,3 +489,5 @@ def _steal(block: Block) -> None:
             s.counters["thefts"] += 1
             return
     s.pool.held_back = True
+    if s.pool.pace:
+        s.pool.vain_thefts[g.id] = s.pool.vain_thefts.get(g.id, 0) + 1

@@ -179,12 +179,14 @@ def _room(s: Cluster) -> int:
     return int(tuning.CUT_MEMORY_SHARE * s.memory_limit / max(1, sharers))
 
 
-def _loss_interval(s: Cluster) -> float:
-    """The seconds to expect between one death and the next."""
-    since = s.now - tuning.MEMORY_SECONDS
-    deaths = sum([death.time > since and not death.drained for death in s.deaths.values()])
+def _loss_interval(s: Cluster, wave: float = 0.0) -> float:
+    """The seconds to expect between losses. Deaths within ``wave`` seconds of one are part of it."""
+    since, losses = s.now - tuning.MEMORY_SECONDS, 0
+    for death in s.deaths.values():
+        if death.time >= since and not death.drained:
+            since, losses = death.time + wave, losses + 1
     usual = tuning.LOSS_INTERVAL * s.settings.checkpoint_seconds
-    return min(usual, tuning.MEMORY_SECONDS / deaths) if deaths else usual
+    return min(usual, tuning.MEMORY_SECONDS / losses) if losses else usual
 
 
 def _consider(s: Cluster, g: Graph) -> None:
@@ -200,7 +202,8 @@ def _consider(s: Cluster, g: Graph) -> None:
     if not storing and len(s.accepting) < 2:
         return
 
-    interval = _loss_interval(s)
+    # A wave sets the graph back once, to the same cut as any of its deaths would.
+    interval = _loss_interval(s, tuning.WAVE_TICKS * s.tick_seconds)
     most = min(max(tuning.CUT_SHARE, 3 / interval), tuning.STORMY_CUT_SHARE)
     budget = min(
         stake * min(most, (s.now - cuts.taken_at) / interval / 2), most * work - cuts.spent
@@ -214,7 +217,7 @@ def _consider(s: Cluster, g: Graph) -> None:
     count = 1 if storing or len(s.accepting) < tuning.WAVE_WORKERS else 2
     left_out = 0
     if g.profile.bulky:
-        tasks, left_out = _worth_copying(s, g, tasks, count, interval, storing)
+        tasks, left_out = _worth_copying(s, g, tasks, count, _loss_interval(s), storing)
     elif 2 * count * price(g, tasks).sum() > most * work:
         count = 1
 
