@@ -65,14 +65,15 @@ def test_idle_workers_take_merges_in_groups_that_share_their_reads(monkeypatch):
     assert report.outcome == "ok" and sum(map(len, stolen)) >= 6 * len(stolen) > 0
 
 
-def test_every_link_carries_its_part_of_the_merges_of_small_chunks(monkeypatch):
+def test_the_first_workers_to_come_free_do_not_take_all_the_merges(monkeypatch):
     chunks, workers = 8000, 16
     orders = watched(monkeypatch)
-    rechunk = Scenario("rechunk", 4 * chunks, workers=workers, slots=4, size=MB, seconds=0.004)
-    report = simulate(replace(rechunk, memory=30_000 * MB, link_rate=2.5e8))
-    placed = {task: worker for worker, tasks in orders for task in tasks if task > 2 * chunks}
-    assert report.outcome == "ok"
-    assert max(Counter(placed.values()).values()) < 1.3 * len(placed) / workers
+    busy = Scenario("tree4", 1200, users=3, workers=workers, slots=4, seconds=0.5, link_rate=2.5e8)
+    own = replace(busy, shape="rechunk", tasks=4 * chunks, users=1, size=MB, seconds=0.001)
+    busy = replace(busy, memory=30_000 * MB)
+    report = simulate(busy, lambda _, user: Graph(busy if user else own, user))
+    late = [tasks for _, tasks in orders if tasks[0] > 2 * chunks]  # merges, and a reader of each
+    assert report.outcome == "ok" and max(map(len, late)) < 1.2 * chunks / workers
 
 
 def test_merges_that_come_back_together_cost_one_look_at_the_splits(monkeypatch):

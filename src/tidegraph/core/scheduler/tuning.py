@@ -174,7 +174,7 @@ THEFT_COST_RATIO: Final = 6
 VICTIMS_TRIED: Final = 4
 """Queues that a thief looks at. More would make each idle worker cost as much as the cluster."""
 VAIN_THEFTS: Final = 8
-"""From one graph in a paced step. The thieves after those would fail too, at the cost of an order."""
+"""From one graph in a paced step. Later thieves would fail too, each at the cost of an order."""
 
 # Links between workers.
 
