@@ -73,7 +73,11 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         # Near its end, the part of a machine that a graph is still due is not worth a cut.
         ending = g.profile.bulky and crew + 1 > _due(s, g) and backlog < tuning.CUT_WORTHY_SECONDS
         is_local = crew and g.barriers and splits.can_stay_local(w, g)
-        if ((ending or is_local) and not _is_crowded_out(s, g)) or stretches.has_piled_up(s, w, g):
+        if stretches.has_piled_up(s, w, g):
+            last_resorts[g] = -backlog
+        elif splits.is_being_spread(w, g):  # so it is to be cut anyway, and the sooner the better
+            tolls[g] = 0.0
+        elif (ending or is_local) and not _is_crowded_out(s, g):
             last_resorts[g] = -backlog
         else:
             tolls[g] = _toll(s, g, crew)

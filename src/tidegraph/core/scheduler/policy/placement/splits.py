@@ -86,6 +86,10 @@ def can_stay_local(w: Worker, g: Graph) -> bool:
     return g.profile.bulky and is_brief and not _is_spread(w, g)
 
 
+def is_being_spread(w: Worker, g: Graph) -> bool:
+    return _is_spread(w, g) and g.queues.roots_taken < len(g.roots)
+
+
 def _is_spread(w: Worker, g: Graph) -> bool:
     return bool(g.barriers) and _size(g) > tuning.LOCAL_SHARE * w.memory_limit
 
