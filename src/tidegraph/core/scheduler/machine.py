@@ -229,8 +229,8 @@ class SchedulerCore(Cluster):
         if not ticking and self.now >= max(self.tick_at, self.pinged_at + self.tick_seconds):
             membership.ping(self)
         if ticking:
-            self.tick_at = NEVER
             resting.tick(self)
+            self.tick_at = NEVER
             membership.tick(self)
             blindness.tick(self)
             lifecycle.tend_detached(self)

@@ -9,13 +9,12 @@ graph that gets its share therefore stays where it is, and one that does not gai
 A worker that would otherwise idle joins whatever it can, so a lone graph fills the cluster.
 
 Among many graphs, those that a worker might join are put in a *lineup* now and then, and it is
-offered only the first few. So serving a worker costs about the same however many graphs there are.
+offered only the first few that it may join. So few graphs are ranked, however many there are.
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from heapq import nlargest
-from itertools import islice
 from typing import Final
 
 from tidegraph.core.scheduler import tuning
@@ -67,20 +66,15 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     own = [g for g in known if _has_part(w, g)]
     tolls, last_resorts = dict.fromkeys(own, 0.0), {}
     handicaps = _handicaps(s, w)
+    most = len(own) + (tuning.OFFERS if has_lineup(s) else len(s.runnable))
     for g in _others(s, w, own, handicaps):
         crew = len(g.crew.members) - (me in g.crew.members)
-        backlog = g.crew.seconds_left / (crew + 1) / w.slots
-        # Near its end, the part of a machine that a graph is still due is not worth a cut.
-        ending = g.profile.bulky and crew + 1 > _due(s, g) and backlog < tuning.CUT_WORTHY_SECONDS
-        is_local = crew and g.barriers and splits.can_stay_local(w, g)
-        if stretches.has_piled_up(s, w, g):
-            last_resorts[g] = -backlog
-        elif splits.is_being_spread(w, g):  # so it is to be cut anyway, and the sooner the better
-            tolls[g] = 0.0
-        elif (ending or is_local) and not _is_crowded_out(s, g):
-            last_resorts[g] = -backlog
-        else:
-            tolls[g] = _toll(s, g, crew)
+        if (toll := _toll_to_join(s, w, g, crew)) is not None:
+            tolls[g] = toll
+            if len(tolls) == most:
+                break
+        elif len(own) + len(last_resorts) < most:
+            last_resorts[g] = -_backlog(w, g, crew)
     ranks = _ranks(tolls, handicaps)
     graphs = sorted(ranks, key=ranks.__getitem__)
     if idle := windows.has_idle_slot(s, w):
@@ -96,6 +90,23 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     second = [g for g in own if g in tolls]
     second += filter(None, map(s.runnable.get, s.pool.largest))
     return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
+
+
+def _toll_to_join(s: Cluster, w: Worker, g: Graph, crew: int) -> float | None:
+    """None if it should join only rather than idle."""
+    if stretches.has_piled_up(s, w, g):
+        return None
+    if splits.is_being_spread(w, g):  # so it is to be cut anyway, and the sooner the better
+        return 0.0
+    # Near its end, the part of a machine that a graph is still due is not worth a cut.
+    ending = g.profile.bulky and crew + 1 > _due(s, g)
+    ending = ending and _backlog(w, g, crew) < tuning.CUT_WORTHY_SECONDS
+    is_local = crew and g.barriers and splits.can_stay_local(w, g)
+    return None if (ending or is_local) and not _is_crowded_out(s, g) else _toll(s, g, crew)
+
+
+def _backlog(w: Worker, g: Graph, crew: int) -> float:
+    return g.crew.seconds_left / (crew + 1) / w.slots
 
 
 def _is_crowded_out(s: Cluster, g: Graph) -> bool:
@@ -118,7 +129,9 @@ def has_lineup(s: Cluster) -> bool:
     return len(s.runnable) > tuning.OFFERS and len(s.runnable) * s.slots > tuning.LINEUP_FROM
 
 
-def _others(s: Cluster, w: Worker, own: list[Graph], handicaps: dict[User, float]) -> list[Graph]:
+def _others(
+    s: Cluster, w: Worker, own: list[Graph], handicaps: dict[User, float]
+) -> Iterable[Graph]:
     """The graphs that a worker might join."""
     if not has_lineup(s):
         return [g for g in s.runnable.values() if g not in own]
@@ -126,8 +139,7 @@ def _others(s: Cluster, w: Worker, own: list[Graph], handicaps: dict[User, float
     lineup: Iterator[Graph] = filter(None, map(s.runnable.get, s.pool.lineup))
     if handicaps:
         lineup = iter(sorted(lineup, key=lambda g: handicaps[g.user]))
-    others = (g for g in lineup if g not in own and not merges.has_enough(s, w, g))
-    return list(islice(others, tuning.OFFERS))
+    return (g for g in lineup if g not in own and not merges.has_enough(s, w, g))
 
 
 def note_offer(s: Cluster, g: Graph, has_more: bool) -> None:
