@@ -19,7 +19,7 @@ from collections.abc import Callable, Hashable
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph import once
-from tidegraph.graph.recipes import blobs
+from tidegraph.graph.recipes import blobs, deferring
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.values import origins, randomness, streams
 from tidegraph.values.codec import ATOMS, decode, recode
@@ -70,7 +70,8 @@ class Interpreter:
         self._constants: dict[int, Any] = {}  # by reference
         self._blobs: OrderedDict[int, tuple[Any, int]] = OrderedDict()  # parsed, and their sizes
         self._cached_bytes = 0
-        self._trail: list[Hashable] = []  # the fused steps that an exception has passed through
+        self._trail: deferring.Trail = []  # the fused steps that are running, or that have raised
+        self._deferrer = deferring.make(self._trail)
         self._step: tuple[bytes, int] | None = None  # of a chain: its names, and which is running
         self._fused: Any = None  # the latest task and step to have run what Dask had fused
         self._groups: list[Any] = []  # of the running call's entangled literals
@@ -84,6 +85,18 @@ class Interpreter:
         An import is given its one external input. Raises the task's own exception, or
         ``RecipeError``, whose cause should be reported with ``Stage.LOADING_RECIPE``.
         """
+        deferrer = self._deferrer
+        try:
+            result = self._run(recipe, inputs)
+            if deferrer.is_used:
+                inputs.clear()  # or each would be made whole
+                return deferrer.value(result)
+            return result
+        finally:
+            if deferrer.is_used:
+                deferrer.forget()
+
+    def _run(self, recipe: Blob, inputs: list[Any]) -> Any:
         call = marshal.loads(recipe)
         if type(call) is not list:
             return self._run_form(call, inputs)
@@ -93,11 +106,11 @@ class Interpreter:
                 inputs.insert(place, call[at + 1])
             else:
                 gathered = slice(~place, ~place + call[at + 1])
-                inputs[gathered] = (inputs[gathered],)
+                inputs[gathered] = (self._deferrer.listed(inputs[gathered]),)
         function = self._constants.get(call[0])
         if function is None:
             function = self.shared(call[0])
-        return function(*inputs)
+        return self._deferrer.defer(function, inputs) or function(*inputs)
 
     def selection(self, recipe: Blob) -> Selection | None:
         """Look at a recipe that has one input. Its function is known only once it has been run."""
@@ -162,7 +175,8 @@ class Interpreter:
 
     def take_trail(self) -> bytes:
         """After ``run`` has raised: the keys of the fused steps that did, outermost first."""
-        trail, self._trail = self._trail[::-1], []
+        trail = [blobs.decode_names(names)[step] for names, step in self._trail]
+        self._trail.clear()
         return blobs.encode_names(trail) if trail else b""
 
     def _run_form(self, recipe: tuple[int, Any], inputs: list[Any]) -> Any:
@@ -171,38 +185,37 @@ class Interpreter:
             self._running = body, len(inputs)
             return self._evaluate(body, inputs) if type(body) is list else body
         if form == op.REPEATING:
-            return self.run(body[1], [inputs[index] for index in body[0]])
+            return self._run(body[1], [inputs[index] for index in body[0]])
         if form == op.PROTECTED:
             with once.permitted():
-                return self.run(body, inputs)
+                return self._run(body, inputs)
         if form == op.CHAIN:
             return self._run_chain(body[0], body[1], inputs)
         if form == op.SIDES:
             for step, (place, side) in enumerate(body[1]):
                 inputs[place] = self._run_step(body[0], step, side, [inputs[place]])
-            return self.run(body[2], inputs)
+            return self._run(body[2], inputs)
         if form == op.BRANCHES:
             names, (*branches, last) = marshal.loads(zlib.decompress(body))
             inputs[:] = [self._run_step(names, *step, inputs[:]) for step in enumerate(branches)]
-            return self.run(last, inputs)
-        return self.run(self.copy(body), inputs)
+            return self._run(last, inputs)
+        return self._run(self.copy(body), inputs)
 
     def _run_chain(self, names: bytes, recipes: list[bytes], inputs: list[Any]) -> Any:
         for step, recipe in enumerate(recipes[:-1]):
             inputs[:] = [self._run_step(names, step, recipe, inputs)]
-        return self.run(recipes[-1], inputs)
+        return self._run(recipes[-1], inputs)
 
     def _run_step(self, names: bytes, step: int, recipe: bytes, inputs: list[Any]) -> Any:
         outer, self._step = self._step, (names, step)
+        self._trail.append(self._step)
         try:
-            result = self.run(recipe, inputs)
+            result = self._run(recipe, inputs)
             if randomness.opened or streams.watched:
                 streams.settle()
-        except BaseException:
-            self._trail.append(blobs.decode_names(names)[step])
-            raise
         finally:
             self._step = outer
+        self._trail.pop()
         self._running = [], 0  # the next may be a flat call
         return result
 
@@ -228,25 +241,27 @@ class Interpreter:
             self._origins.join(items, recode)
         self._calling = expression
         if operation == op.CALL:
-            return items.pop(0)(*items)
+            function = items.pop(0)
+            return self._deferrer.defer(function, items) or function(*items)
         if operation == op.ROUTINE:
             routine = items.pop(0)
             names, steps = self._routine(routine) if type(routine) is int else routine
-            parameters = len(items)
             self._fused = self._task(), self._step
-            try:
-                for step in steps:
-                    items.append(evaluate(step, items) if type(step) is list else step)
-            except BaseException:
-                self._trail.append(blobs.decode_names(names)[len(items) - parameters])
-                raise
+            for number, step in enumerate(steps):
+                self._trail.append((names, number))
+                items.append(evaluate(step, items) if type(step) is list else step)
+                self._trail.pop()
             return items[-1]
         if operation == op.CALL_NAMED:
-            names, function = items[:2]
+            names, function, *items = items
             split = len(items) - len(names)
-            return function(*items[2:split], **dict(zip(names, items[split:], strict=True)))
+            return self._deferrer.defer(function, items, names) or function(
+                *items[:split], **dict(zip(names, items[split:], strict=True))
+            )
         if operation == op.LIST:
-            return items
+            return self._deferrer.listed(items)
+        if self._deferrer.is_used:
+            items = list(map(self._deferrer.value, items))
         if operation == op.TUPLE:
             return tuple(items)
         if operation == op.SLICE:

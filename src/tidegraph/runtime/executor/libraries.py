@@ -62,6 +62,7 @@ preloaded: Final[set[str]] = set()
 _ARROW_ALLOCATOR: Final = "JE_ARROW_MALLOC_CONF"  # pandas imports Arrow, which would start a thread
 
 _OURS: Final = {  # what tasks on these libraries' data import of this package
+    "numpy": ("integrations.in_executor.tiles.rules",),
     "dask.array": ("graph.rewrites.rechunk", "integrations.dask.layers.overlaps", "values.pieces"),
     "zarr": ("integrations.writers.zarr.zarr_fences", "integrations.writers.zarr_arrays"),
 }

@@ -1,0 +1,187 @@
+"""Calls that are made in tiles give what whole arrays would: bits, strides, warnings and errors."""
+
+import operator
+import os
+import random
+import tracemalloc
+import warnings
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+import xarray as xr
+
+import tidegraph
+from tests.graph.serial_runner import Run
+from tidegraph.client.compile.compiler import compile_graph
+from tidegraph.graph.recipes import deferring
+from tidegraph.integrations.in_executor.tiles import groups, promises, tiling
+
+SEEDS = range(*map(int, os.environ.get("TILE_SEEDS", "0:300").split(":")))
+
+
+@pytest.fixture
+def tiled(monkeypatch):
+    """Makes tiles tiny. Gives the functions' names in each series that was made in tiles."""
+    monkeypatch.setattr(promises, "LEAST_BYTES", 512)
+    monkeypatch.setattr(tiling, "TILE_BYTES", 1024)
+    monkeypatch.setattr(tiling, "_SHORTEST_RUN", 8)
+    made, original = [], tiling._in_tiles
+
+    def noting(calls, *rest):
+        wholes = original(calls, *rest)
+        made.append([call.function.__name__ for call in calls])
+        return wholes
+
+    monkeypatch.setattr(tiling, "_in_tiles", noting)
+    return made
+
+
+def laid_out(value):
+    if isinstance(value, dict | tuple | list):
+        return [laid_out(x) for x in (value.items() if type(value) is dict else value)]
+    if not isinstance(value, np.ndarray):
+        return repr(value)
+    return type(value), value.dtype, value.shape, value.strides, value.flags.writeable
+
+
+def outcome(collections, deferrer, monkeypatch):
+    """Each task's encoded value and its layout, or else the error. And the warnings."""
+    (graph,) = {id(x): x for x in [dask.base.collections_to_expr(collections)]}.values()
+    layouts, interpreters = [], []
+    run = Run.__init__.__globals__["Interpreter"].run
+
+    def noting(interpreter, *given):
+        interpreters[:] = [interpreter]
+        layouts.append(laid_out(result := run(interpreter, *given)))
+        return result
+
+    with monkeypatch.context() as patch, warnings.catch_warnings(record=True) as warned:
+        warnings.simplefilter("always")
+        patch.setattr(deferring, "make", deferrer)
+        patch.setattr("tidegraph.graph.recipes.interpreter.Interpreter.run", noting)
+        try:
+            values = Run(compile_graph(graph, [x.__dask_keys__() for x in collections])).values
+        except (ArithmeticError, ValueError) as error:
+            values = repr(error), interpreters[0].take_trail()
+    return values, layouts, sorted(str(x.message) for x in warned)
+
+
+def same_in_tiles(monkeypatch, *collections):
+    whole = outcome(collections, deferring.Deferrer, monkeypatch)
+    cut = outcome(collections, promises.Promises, monkeypatch)
+    assert cut[1:] == whole[1:]
+    is_same = cut[0] == whole[0]  # too long to show
+    assert is_same
+    return whole
+
+
+def numbers(seed, shape, dtype="f8", odd=(), order=None, step=1):
+    """Of many sizes, so that the order of a sum shows."""
+    draw, order = np.random.default_rng(seed), order or range(len(shape))
+    stored = [shape[axis] for axis in order]
+    stored[-1] *= abs(step)
+    values = (draw.random(stored) * 10.0 ** draw.integers(-2, 2, stored) + 0.01).astype(dtype)
+    if values.dtype.kind == "b":
+        values = draw.random(stored) < 0.5
+    for number in odd if values.dtype.kind == "f" else ():
+        values[draw.random(stored) < 0.2] = number
+    return values[..., ::step].transpose(np.argsort(order))
+
+
+def field(seed, shape, count=2, **kind):
+    """Of ``count`` chunks of this shape, which tasks make."""
+    chunks = ((shape[0],) * count, *((n,) for n in shape[1:]))
+    meta = np.empty((0,) * len(shape), kind.get("dtype", "f8"))
+
+    def chunk(block_id):
+        return numbers([seed, block_id[0]], shape, **kind)
+
+    return da.map_blocks(chunk, chunks=chunks, meta=meta)
+
+
+UNARY = [
+    *(getattr(np, x) for x in "negative absolute fabs sqrt square floor ceil rint trunc".split()),
+    *(getattr(np, x) for x in "isnan isinf isfinite signbit deg2rad rad2deg logical_not".split()),
+    *(getattr(np, x) for x in "exp exp2 expm1 log log2 log10 log1p cbrt sin cos tan".split()),
+    *(getattr(np, x) for x in "arcsin arccos arctan sinh cosh tanh positive invert sign".split()),
+    operator.neg,
+    abs,
+]
+BINARY = [
+    *[operator.add, operator.mul, operator.sub, operator.truediv] * 4,
+    *(getattr(operator, x) for x in "pow lt le gt ge eq ne and_ or_ xor mod".split()),
+    *(getattr(np, x) for x in "add multiply power hypot arctan2 logical_and maximum".split()),
+]
+REDUCTIONS = [da.sum, da.nansum, da.mean, da.nanmean, da.var, da.nanvar, da.nanstd, da.max]
+ODD = [(), (), (np.nan,), (np.nan,), (np.nan, -np.nan), (0.0, -0.0), (np.inf, np.nan, -1.0)]
+
+
+def drawn_program(seed):
+    draw = random.Random(seed)
+    lengths = [1, 2, 3, 5, 8, 9, 16, 17, 33, 70]
+    shape = draw.choice([(3000,), (9, 700), (5, 9000), (20, 150), (4, 33, 70), (12, 9, 130)])
+    if draw.random() < 0.6:
+        shape = tuple(draw.choices(lengths, k=draw.choice([2, 3, 3]))) + (draw.choice([1, 4]),) * (
+            draw.random() < 0.2
+        )
+    count, usual = draw.choice([1, 1, 2, 5]), draw.choice(["f4", "f8"])
+
+    def source():
+        kind = {"dtype": draw.choice([usual] * 6 + ["f4", "f8", "i2", "i8", "?", ">f8", "f2"])}
+        if draw.random() < 0.25:
+            kind["order"] = draw.sample(range(len(shape)), len(shape))
+        step = draw.choice([1] * 8 + [2, -1])
+        return field(draw.randrange(99), shape, count, odd=draw.choice(ODD), step=step, **kind)
+
+    def other(x):
+        part = [draw.choice([1, n]) for n in x.shape[draw.randrange(x.ndim) :]]
+        array = numbers(seed, part, usual, draw.choice(ODD))
+        scalars = [2, 0.5, -1.5, np.float32(3), np.nan, da.from_array(np.array(2.5))]
+        return draw.choice([*made[-3:], source(), array, draw.choice(scalars), draw.choice(scalars)])
+
+    def reduced(x):
+        axes = tuple(sorted(draw.sample(range(x.ndim), draw.randint(1, max(1, x.ndim - 1)))))
+        named = {"dtype": "f8"} if draw.random() < 0.1 else {}
+        axes = draw.choice([axes, (0,)])
+        return draw.choice(REDUCTIONS)(x, axes, keepdims=draw.random() < 0.5, **named)
+
+    def rolled(x):
+        axis = draw.randrange(x.ndim)
+        return da.roll(x, draw.choice([1, -2]), axis).rechunk(x.chunks)
+
+    def windowed(x):
+        windows = da.lib.stride_tricks.sliding_window_view(x, 3, draw.randrange(x.ndim), False)
+        return draw.choice([windows, da.where(da.isnan(windows), 0, windows)]).sum(-1)
+
+    changes = [
+        *[lambda x: draw.choice(UNARY)(x)] * 3,
+        *[lambda x: draw.choice(BINARY)(*draw.sample([x, other(x)], 2))] * 7,
+        lambda x: da.where(x > 0.5, other(x), x),
+        lambda x: x.astype(draw.choice(["f4", "f8", "i4", "u1", "?"]), copy=draw.random() < 0.5),
+        lambda x: x[draw.choice([np.s_[1:], np.s_[..., ::2], np.s_[..., None], np.s_[..., :2]])],
+        lambda x: x.T,
+        rolled,
+        windowed,
+        reduced,
+    ]
+    made = [source()]
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        for change in [*draw.choices(changes, k=draw.randint(1, 6)), *[reduced] * (seed % 2)]:
+            try:
+                if (result := change(made[-1])).ndim and 0 < result.size < 1e6:
+                    made.append(result)
+            except (TypeError, ValueError, IndexError):
+                pass  # Dask or NumPy refuses it
+    return [made[-1], *draw.sample(made, draw.random() < 0.2)]
+
+
+def test_drawn_programs_give_the_same(tiled, monkeypatch):
+    for seed in SEEDS:
+        print(seed)
+        with np.errstate(all=["warn", "ignore", "ignore", "raise"][seed // 2 % 4], under="ignore"):
+            same_in_tiles(monkeypatch, *drawn_program(seed))
+    assert len(tiled) > len(SEEDS) / 4
+    print(len(tiled), __import__("collections").Counter(x for y in tiled for x in y))
