@@ -173,7 +173,7 @@ def drawn_program(seed):
             try:
                 if (result := change(made[-1])).ndim and 0 < result.size < 1e6:
                     made.append(result)
-            except (TypeError, ValueError, IndexError):
+            except (AttributeError, TypeError, ValueError, IndexError):
                 pass  # Dask or NumPy refuses it
     return [made[-1], *draw.sample(made, draw.random() < 0.2)]
 

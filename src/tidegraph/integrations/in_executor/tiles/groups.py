@@ -13,6 +13,7 @@ from tidegraph.library_hooks import Hooks
 LEAST_CELLS = 4096
 TILE_VALUES = 32 << 10
 _FEWEST_CELLS: Final = 16  # in a tile
+_SHORT_SERIES: Final = 12  # a longer one that lies together is as quick by itself
 _BY_VALUES_ALONE: Final = frozenset(
     f"group_nan{name}"
     for name in "sum count mean max min prod sum_of_squares var std first last any all".split()
@@ -43,6 +44,7 @@ def _in_tiles(
     cells, width = math.prod(values.shape[:-1]), TILE_VALUES // len(labels)
     require(cells >= LEAST_CELLS and width >= _FEWEST_CELLS and labels.max() < num_labels)
     series = values.reshape(cells, len(labels), copy=False).T
+    require(len(labels) <= _SHORT_SERIES or series.strides[0] > series.strides[1])
     whole = None
     for start in range(0, cells, width):
         tile = series[:, start : start + width]

@@ -21,7 +21,6 @@ import numpy as np
 
 from tidegraph.integrations.in_executor.tiles.tiling import (
     Call,
-    Index,
     Shape,
     is_usual,
     leaves,
@@ -308,7 +307,10 @@ def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
     _only(named, "")
     pieces, counts = (*arguments, ())[:2]
     require(type(pieces) is list and (len(arguments) == 1 or (counts and _is_plain(counts))))
-    if not counts:
+    if function.__name__ == "concatenate_axes":
+        (axis,) = counts
+        counts = [len(pieces) if at == axis else 1 for at in range(len(_shape(pieces[0])))]
+    elif not counts:
         pieces = [pieces]
         while type(pieces[0]) is list:
             (count,) = set(map(len, pieces))
@@ -324,8 +326,7 @@ def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
     starts = [[0, *itertools.accumulate(known.values())] for known in lengths]
     shape = tuple(x[-1] for x in starts)
     corners = [(list(map(operator.getitem, starts, place)), piece) for place, piece in places]
-    call = Call(function, arguments, named, shape)
-    call.make_tile = functools.partial(_lay, shape, corners)
+    call = Call(function, arguments, named, shape, pieces=corners)
     if not all(map(_is_ordered, pieces)):
         require(_gives_c_order())
         call.gains_alone = True  # since it crosses the whole chunk for each row
@@ -336,22 +337,6 @@ def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
 def _gives_c_order() -> bool:
     concatenate = sys.modules["dask.array.core"].concatenate3
     return bool(concatenate([[np.ones((2, 2), order="F")] * 2]).flags.c_contiguous)
-
-
-def _lay(shape: Shape, corners: list[tuple[list[int], Any]], index: Index) -> Any:
-    spans = [part.indices(n)[:2] for part, n in zip(index, shape, strict=False)]
-    tile = np.empty([high - low for low, high in spans] + [*shape[len(spans) :]], corners[0][1].dtype)
-    spans += [(0, n) for n in shape[len(spans) :]]
-    for corner, piece in corners:
-        target, source = [], []
-        for (low, high), at, length in zip(spans, corner, piece.shape, strict=True):
-            if (start := max(low, at)) >= (stop := min(high, at + length)):
-                break
-            target.append(slice(start - low, stop - low))
-            source.append(slice(start - at, stop - at))
-        else:
-            tile[tuple(target)] = piece[tuple(source)]
-    return tile
 
 
 def _each(module: str, rule: Rule, names: str) -> dict[str, tuple[str, Rule]]:
@@ -373,7 +358,7 @@ _RULES: Final = {
     **_each("dask.array.chunk", _index, "getitem"),
     **_each("dask.array.core", _enforced, "_enforce_dtype"),
     **_each("dask.array.core", _joined, "_concatenate2"),
-    **_each("dask.array.core", _blocks, "concatenate3 concatenate_shaped"),
+    **_each("dask.array.core", _blocks, "concatenate3 concatenate_shaped concatenate_axes"),
     **_each("dask.array.reductions", _sum, "mean_chunk moment_chunk"),
     **_each("dask.array.reductions", _combine, "mean_combine moment_combine"),
 }

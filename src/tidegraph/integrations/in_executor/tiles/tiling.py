@@ -57,7 +57,8 @@ class Call:
     # These are given a tile's arguments and value, and may raise ``UnfitError``.
     check_first: Callable[[list[Any], Any], None] | None = None
     check_each: Callable[[list[Any], Any], None] | None = None
-    make_tile: Callable[[Index], Any] | None = None  # if its arguments are not cut alike
+    # Of a concatenation in C's order: its pieces, each with its first cell's place.
+    pieces: list[tuple[list[int], Any]] = field(default_factory=list)
 
     trail: Trail = field(default_factory=list)
     is_wanted: Callable[[], object] = bool  # by anything but later calls
@@ -71,6 +72,10 @@ class Call:
         self.sources = [x for x in leaves(self.arguments) if type(x) in (np.ndarray, Call)]
         self.cells = max(math.prod(x.shape) for x in (self, *self.sources))
         self.itemsize = max((x.itemsize for x in self.sources if x.shape), default=0)
+
+    def finish(self, value: Any) -> None:
+        self.value, self.is_made = value, True
+        self.arguments, self.sources, self.pieces = [], [], []
 
 
 def leaves(item: Any) -> Iterator[Any]:
@@ -118,8 +123,7 @@ class Calls:
         if any(x.gains_alone or not (x.is_view or x in wanted) for x in calls):
             if self._make_in_tiles(wanted.difference(rest)):
                 for call in set(calls).difference(rest):
-                    call.arguments = call.sources = []
-                    call.is_made, call.make_tile = True, None
+                    call.finish(call.value)
                 calls[:] = rest
         del call, wanted, rest
         self._arrays.clear()
@@ -141,6 +145,10 @@ class Calls:
         """From the outermost axis in memory. Each part has two cells at least, to keep the order."""
         model = max(self._arrays.values(), key=lambda x: (x.ndim, 0 not in x.strides, x.nbytes))
         strides = dict(enumerate(model.strides))
+        for call in self._calls:
+            if call.pieces:  # which may be transposed as they are copied
+                own = _strides(call.shape, list(range(len(call.shape))), call.itemsize)
+                strides = {x: min(strides.get(x) or n, n) for x, n in enumerate(own)}
         cuts, excess = {}, self._bytes / TILE_BYTES
         for axis in sorted(self._lengths, key=lambda axis: -strides.get(axis, 0)):
             length = self._lengths[axis]
@@ -154,10 +162,8 @@ class Calls:
 
 
 def _make_whole(call: Call, trail: Trail) -> None:
-    arguments, call.arguments, call.sources = _values(call.arguments), [], []
-    call.make_tile = None
     outer, trail[:] = trail.copy(), call.trail
-    call.value, call.is_made = call.function(*arguments, **call.named), True
+    call.finish(call.function(*_values(call.arguments), **call.named))
     trail[:] = outer
 
 
@@ -172,21 +178,21 @@ def _in_tiles(calls: list[Call], wanted: set[Call], cuts: dict[int, list[slice]]
     steps = [
         (
             call,
-            [] if call.make_tile else [_cutter(x, call, cuts) for x in call.arguments],
+            [] if call.pieces else [_cutter(x, call, cuts) for x in call.arguments],
             [x for x, reader in last_readers.items() if reader is call],
         )
         for call in calls
     ]
-    wholes: dict[Call, Any] = {}
+    wholes = {x: np.empty(x.shape, x.pieces[0][1].dtype) for x in wanted if x.pieces}
     is_first = True
     for index in itertools.product(*(cuts.get(axis, [_ALL]) for axis in range(max(cuts) + 1))):
         padded = *index, _ALL
         for call, cutters, spent in steps:
+            if call.pieces:
+                call.value = _laid(call, index, wholes.get(call))
+                continue
             arguments = [cut(padded) for cut in cutters]
-            if call.make_tile:
-                tile = call.make_tile(index)
-            else:
-                tile = call.function(*arguments, **call.named)
+            tile = call.function(*arguments, **call.named)
             if is_first:
                 _check_shape(tile, call.shape, index)
                 if call.check_first:
@@ -202,6 +208,24 @@ def _in_tiles(calls: list[Call], wanted: set[Call], cuts: dict[int, list[slice]]
                 source.value = None
         is_first = False
     return wholes
+
+
+def _laid(call: Call, index: Index, whole: Any) -> Any:
+    """A tile of a concatenation, which lies in the whole one if that is wanted."""
+    parts = itertools.zip_longest(index, call.shape, fillvalue=_ALL)
+    spans = [part.indices(n)[:2] for part, n in parts]
+    dtype = call.pieces[0][1].dtype
+    tile = np.empty([high - low for low, high in spans], dtype) if whole is None else whole[index]
+    for corner, piece in call.pieces:
+        target, source = [], []
+        for (low, high), at, length in zip(spans, corner, piece.shape, strict=True):
+            if (start := max(low, at)) >= (stop := min(high, at + length)):
+                break
+            target.append(slice(start - low, stop - low))
+            source.append(slice(start - at, stop - at))
+        else:
+            tile[tuple(target)] = piece[tuple(source)]
+    return tile
 
 
 def _cutter(item: Any, call: Call, axes: Collection[int]) -> Callable[[Index], Any]:
