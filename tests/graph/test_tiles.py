@@ -16,9 +16,10 @@ import tidegraph
 from tests.graph.serial_runner import Run
 from tidegraph.client.compile.compiler import compile_graph
 from tidegraph.graph.recipes import deferring
+from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.integrations.in_executor.tiles import groups, promises, tiling
 
-SEEDS = range(*map(int, os.environ.get("TILE_SEEDS", "0:300").split(":")))
+SEEDS = range(*map(int, os.environ.get("TILE_SEEDS", "0:400").split(":")))
 
 
 @pytest.fixture
@@ -48,9 +49,9 @@ def laid_out(value):
 
 def outcome(collections, deferrer, monkeypatch):
     """Each task's encoded value and its layout, or else the error. And the warnings."""
-    (graph,) = {id(x): x for x in [dask.base.collections_to_expr(collections)]}.values()
+    graph = dask.base.collections_to_expr(collections)
     layouts, interpreters = [], []
-    run = Run.__init__.__globals__["Interpreter"].run
+    run = Interpreter.run
 
     def noting(interpreter, *given):
         interpreters[:] = [interpreter]
@@ -60,7 +61,7 @@ def outcome(collections, deferrer, monkeypatch):
     with monkeypatch.context() as patch, warnings.catch_warnings(record=True) as warned:
         warnings.simplefilter("always")
         patch.setattr(deferring, "make", deferrer)
-        patch.setattr("tidegraph.graph.recipes.interpreter.Interpreter.run", noting)
+        patch.setattr(Interpreter, "run", noting)
         try:
             values = Run(compile_graph(graph, [x.__dask_keys__() for x in collections])).values
         except (ArithmeticError, ValueError) as error:
@@ -101,18 +102,21 @@ def field(seed, shape, count=2, **kind):
     return da.map_blocks(chunk, chunks=chunks, meta=meta)
 
 
+def named(module, names):
+    return [getattr(module, name) for name in names.split()]
+
+
 UNARY = [
-    *(getattr(np, x) for x in "negative absolute fabs sqrt square floor ceil rint trunc".split()),
-    *(getattr(np, x) for x in "isnan isinf isfinite signbit deg2rad rad2deg logical_not".split()),
-    *(getattr(np, x) for x in "exp exp2 expm1 log log2 log10 log1p cbrt sin cos tan".split()),
-    *(getattr(np, x) for x in "arcsin arccos arctan sinh cosh tanh positive invert sign".split()),
-    operator.neg,
-    abs,
+    *named(np, "negative absolute fabs sqrt square floor ceil rint trunc positive invert sign"),
+    *named(np, "isnan isinf isfinite signbit deg2rad rad2deg logical_not cbrt"),
+    *named(np, "exp exp2 expm1 log log2 log10 log1p"),
+    *named(np, "sin cos tan arcsin arccos arctan sinh cosh tanh"),
+    *named(operator, "neg abs"),
 ]
 BINARY = [
-    *[operator.add, operator.mul, operator.sub, operator.truediv] * 4,
-    *(getattr(operator, x) for x in "pow lt le gt ge eq ne and_ or_ xor mod".split()),
-    *(getattr(np, x) for x in "add multiply power hypot arctan2 logical_and maximum".split()),
+    *named(operator, "add mul sub truediv") * 4,
+    *named(operator, "pow lt le gt ge eq ne and_ or_ xor mod"),
+    *named(np, "add multiply power hypot arctan2 logical_and maximum"),
 ]
 REDUCTIONS = [da.sum, da.nansum, da.mean, da.nanmean, da.var, da.nanvar, da.nanstd, da.max]
 ODD = [(), (), (np.nan,), (np.nan,), (np.nan, -np.nan), (0.0, -0.0), (np.inf, np.nan, -1.0)]
@@ -121,7 +125,9 @@ ODD = [(), (), (np.nan,), (np.nan,), (np.nan, -np.nan), (0.0, -0.0), (np.inf, np
 def drawn_program(seed):
     draw = random.Random(seed)
     lengths = [1, 2, 3, 5, 8, 9, 16, 17, 33, 70]
-    shape = draw.choice([(3000,), (9, 700), (5, 9000), (20, 150), (4, 33, 70), (12, 9, 130)])
+    shape = draw.choice(
+        [(3000,), (9, 700), (9, 9001), (8, 40, 501), (20, 150), (4, 33, 70), (12, 9, 130)]
+    )
     if draw.random() < 0.6:
         shape = tuple(draw.choices(lengths, k=draw.choice([2, 3, 3]))) + (draw.choice([1, 4]),) * (
             draw.random() < 0.2
@@ -139,13 +145,15 @@ def drawn_program(seed):
         part = [draw.choice([1, n]) for n in x.shape[draw.randrange(x.ndim) :]]
         array = numbers(seed, part, usual, draw.choice(ODD))
         scalars = [2, 0.5, -1.5, np.float32(3), np.nan, da.from_array(np.array(2.5))]
-        return draw.choice([*made[-3:], source(), array, draw.choice(scalars), draw.choice(scalars)])
+        return draw.choice(
+            [*made[-3:], source(), array, draw.choice(scalars), draw.choice(scalars)]
+        )
 
     def reduced(x):
         axes = tuple(sorted(draw.sample(range(x.ndim), draw.randint(1, max(1, x.ndim - 1)))))
-        named = {"dtype": "f8"} if draw.random() < 0.1 else {}
+        wider = {"dtype": "f8"} if draw.random() < 0.1 else {}
         axes = draw.choice([axes, (0,)])
-        return draw.choice(REDUCTIONS)(x, axes, keepdims=draw.random() < 0.5, **named)
+        return draw.choice(REDUCTIONS)(x, axes, keepdims=draw.random() < 0.5, **wider)
 
     def rolled(x):
         axis = draw.randrange(x.ndim)
@@ -181,7 +189,118 @@ def drawn_program(seed):
 def test_drawn_programs_give_the_same(tiled, monkeypatch):
     for seed in SEEDS:
         print(seed)
+        collections = drawn_program(seed)
+        size = np.prod(collections[-1].chunksize) * random.Random(seed).choice([0.05, 0.5, 2])
+        monkeypatch.setattr(tiling, "TILE_BYTES", max(size, 1024))  # some fill NumPy's buffers
         with np.errstate(all=["warn", "ignore", "ignore", "raise"][seed // 2 % 4], under="ignore"):
-            same_in_tiles(monkeypatch, *drawn_program(seed))
+            same_in_tiles(monkeypatch, *collections)
     assert len(tiled) > len(SEEDS) / 4
-    print(len(tiled), __import__("collections").Counter(x for y in tiled for x in y))
+
+
+def sst(**kind):
+    return xr.DataArray(field(1, (6, 24, 50), odd=[np.nan], **kind), dims=["time", "lat", "lon"])
+
+
+@pytest.mark.parametrize("kind", [{"dtype": "f4"}, {"dtype": "f8", "order": (0, 2, 1)}])
+@pytest.mark.parametrize(
+    ("analysis", "last"),
+    [
+        (lambda x: xr.where(x > 2, x * 1.8 + (x - 3) * 1.2, x), "where"),
+        (lambda x: np.exp(-x) / (x + 1), "truediv"),
+        (lambda x: abs(x - x.mean("time")).sum("time"), "sum"),
+        (lambda x: x.rolling(time=3).sum(), "sum"),
+    ],
+)
+def test_analyses_are_made_in_tiles(tiled, monkeypatch, kind, analysis, last):
+    same_in_tiles(monkeypatch, analysis(sst(**kind)).data)
+    assert any(len(names) > 2 and names[-1] == last for names in tiled)
+
+
+@pytest.mark.parametrize("reduction", [da.nanmean, da.nanvar])
+def test_means_and_their_combining_are_made_in_tiles(tiled, monkeypatch, reduction):
+    same_in_tiles(monkeypatch, reduction(field(1, (3, 24, 50), 9, odd=[np.nan]), 0))
+    assert {name.partition("_")[2] for names in tiled for name in names} == {"chunk", "combine"}
+
+
+@pytest.mark.parametrize("function", [operator.add, operator.mul])
+@pytest.mark.parametrize("shape", [(6, 24, 51), (24, 1), ()])
+def test_a_sum_of_two_kinds_of_nan_is_left_whole(tiled, monkeypatch, function, shape):
+    x = field(1, (6, 24, 51), odd=[np.nan])
+    same_in_tiles(monkeypatch, function(x - 1, np.full(shape, -np.nan)) - 1)
+    assert not tiled
+    same_in_tiles(monkeypatch, function(x - 1, np.full(shape, np.nan)) - 1)
+    assert tiled
+
+
+def test_each_call_warns_once_though_only_its_last_tile_has_cause(tiled, monkeypatch):
+    values = np.arange(4000.0)[::-1].reshape(8, 500).copy()
+    *_, warned = same_in_tiles(monkeypatch, np.sqrt(1 / da.from_array(values) - 1e-9) + 1)
+    assert warned == ["divide by zero encountered in divide"]
+    with np.errstate(divide="ignore"):
+        assert not same_in_tiles(monkeypatch, 1 / da.from_array(values) + 1)[2]
+    assert len(tiled) == 1
+
+
+def test_later_code_cannot_change_what_a_waiting_call_reads(tiled, monkeypatch):
+    def spoil(chunk):
+        chunk[...] = 0
+        return chunk
+
+    x = field(1, (6, 24, 50))
+    for spoiled in (x + 1) * 2 - x.map_blocks(spoil), x.map_blocks(spoil) - (x + 1) * 2:
+        same_in_tiles(monkeypatch, spoiled)
+    assert tiled
+
+
+@pytest.mark.parametrize("wrap", [lambda x: np.ma.masked_less(x, 1), lambda x: x * 1j])
+def test_other_kinds_of_array_are_left_whole(tiled, monkeypatch, wrap):
+    x = field(1, (6, 24, 50)).map_blocks(wrap)
+    same_in_tiles(monkeypatch, da.nanvar(x * x + 1, 0))
+    assert not any(names[0] in ("mul", "moment_chunk") for names in tiled)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", os.environ.get("TILE_GROUPS", "sum max var").split())
+def test_groups_give_the_same(name):
+    import numbagg
+
+    reduction, calls = getattr(numbagg, f"group_nan{name}"), []
+
+    def original(reduction, values, *rest, **named):
+        calls.append(values.shape)
+        return reduction(values, *rest, **named)
+
+    labels = np.array([2, 0, -1, 2, 2, 0, 2, 2, 2, 2, 0])
+    for order in (2, 0, 1), (0, 1, 2):
+        values = numbers(1, (70, 131, 11), "f8", (np.nan, -0.0, 0.0), order)
+        whole = reduction(values, labels, axis=-1, num_labels=4)
+        cut = groups._reduce(original, reduction, values, labels, axis=-1, num_labels=4)
+        assert (laid_out(cut), cut.tobytes()) == (laid_out(whole), whole.tobytes())
+    assert {len(shape) for shape in calls} == {1}
+    with pytest.raises(ValueError, match="num_labels"):
+        groups._reduce(original, reduction, values, labels, axis=-1, num_labels=2)
+
+
+def test_a_cluster_makes_no_large_temporaries_and_names_the_step_that_raised():
+    def start(chunk):
+        tracemalloc.start()
+        return chunk
+
+    def peak(chunk):
+        most = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        return np.full(chunk.shape, most)
+
+    x, meta = field(1, (32, 200, 320), 1, odd=[np.nan]), np.empty((0, 0, 0))
+    traced = x.map_blocks(start, meta=meta)
+    with tidegraph.LocalCluster(workers=1) as cluster, tidegraph.Client(cluster):
+        mask = (traced * 1.8 + 32) * (traced - 1) > 40
+        assert mask.map_blocks(peak, meta=meta).max().compute() < x.nbytes / 2
+
+        spread = da.nanvar(np.hypot(x, x + 1), 0)
+        assert spread.compute().tobytes() == spread.compute(scheduler="sync").tobytes()
+
+        roots = np.sqrt(x - 1)
+        with np.errstate(invalid="raise"), pytest.raises(FloatingPointError) as raised:
+            da.nanmean(roots + 1, 0).compute()
+        assert raised.value.key == (roots.name, 0, 0, 0)

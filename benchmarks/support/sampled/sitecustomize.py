@@ -20,7 +20,7 @@ _ACTIVITIES = {
     "workloads/fields.py": "making data",
     "zarr/": "Zarr",
 }
-_CALLS_TASKS = "tidegraph/graph/recipes/"
+_CALL_TASKS = ("tidegraph/graph/recipes/", "in_executor/tiles/")
 _PORT = int(os.environ["BENCHMARK_STACKS"])  # read now, since a task has its script's variables
 _used = [0.0, 0.0]
 
@@ -39,7 +39,7 @@ def _describe(frame: FrameType | None) -> tuple[str, str]:
     )
     file, name = next(inner, stack[0])
     files = " ".join(file for file, _ in stack)
-    is_ours = "/tidegraph/" in file and _CALLS_TASKS not in file
+    is_ours = "/tidegraph/" in file and not any(place in file for place in _CALL_TASKS)
     usual = "executor" if is_ours else "arithmetic"
     activity = next((found for sign, found in _ACTIVITIES.items() if sign in files), usual)
     return activity, f"{'/'.join(file.removesuffix('.py').split('/')[-2:])}:{name}"

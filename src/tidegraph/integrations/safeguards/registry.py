@@ -400,6 +400,7 @@ SPEEDUPS: Final = (
         "sharing compiled kernels",
         _each("numbagg.", "NumbaBase.gufunc groupndreduce.gufunc ndreduce.gufunc"),
     ),
+    Speedup("reducing groups in tiles", ("numbagg.groupndreduce.__call__",)),
     Speedup("warming executors", ("numba._DispatcherBase.add_overload",)),
     Speedup(
         "waiting out errors of S3",

@@ -5,18 +5,18 @@ allocate memory each time. Every group still meets the same kernel, and its valu
 """
 
 import math
+import re
 import sys
 from typing import Any, Final
 
 from tidegraph.library_hooks import Hooks
 
-LEAST_CELLS = 4096
-TILE_VALUES = 32 << 10
+_LEAST_CELLS: Final = 4096
+_TILE_VALUES: Final = 32 << 10
 _FEWEST_CELLS: Final = 16  # in a tile
 _SHORT_SERIES: Final = 12  # a longer one that lies together is as quick by itself
-_BY_VALUES_ALONE: Final = frozenset(
-    f"group_nan{name}"
-    for name in "sum count mean max min prod sum_of_squares var std first last any all".split()
+_BY_VALUES_ALONE: Final = re.compile(  # and not by their places, as ``argmax`` is
+    r"group_nan(sum|count|mean|max|min|prod|sum_of_squares|var|std|first|last|any|all)"
 )
 
 
@@ -32,17 +32,26 @@ def _reduce(original: Any, reduction: Any, *arguments: Any, **named: Any) -> Any
 
 
 def _in_tiles(
-    original: Any, reduction: Any, values: Any, labels: Any, axis: int, num_labels: int, **rest: Any
+    original: Any,
+    reduction: Any,
+    values: Any,
+    labels: Any,
+    *,
+    axis: int,
+    num_labels: int,
+    **rest: Any,
 ) -> Any:
     import numpy as np
 
     from tidegraph.integrations.in_executor.tiles.tiling import is_usual, require
 
-    require(reduction.__name__ in _BY_VALUES_ALONE and is_usual(values) and is_usual(labels))
+    require(
+        _BY_VALUES_ALONE.fullmatch(reduction.__name__) and is_usual(values) and is_usual(labels)
+    )
     require(not sys.modules["numbagg.decorators"]._FASTMATH and labels.dtype == np.int64)
     require(axis in (-1, values.ndim - 1) and labels.shape == values.shape[-1:])
-    cells, width = math.prod(values.shape[:-1]), TILE_VALUES // len(labels)
-    require(cells >= LEAST_CELLS and width >= _FEWEST_CELLS and labels.max() < num_labels)
+    cells, width = math.prod(values.shape[:-1]), _TILE_VALUES // len(labels)
+    require(cells >= _LEAST_CELLS and width >= _FEWEST_CELLS and labels.max() < num_labels)
     series = values.reshape(cells, len(labels), copy=False).T
     require(len(labels) <= _SHORT_SERIES or series.strides[0] > series.strides[1])
     whole = None

@@ -7,14 +7,14 @@ been dropped by then is never made whole. NumPy is imported only once a task has
 import functools
 import sys
 import weakref
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, Any, Final, NoReturn
 
 from tidegraph.graph.recipes.deferring import Deferrer, Trail
 
 if TYPE_CHECKING:
     from tidegraph.integrations.in_executor.tiles.tiling import Calls
 
-LEAST_BYTES = 1_000_000
+LEAST_BYTES: Final = 1_000_000
 
 
 class _Promise:

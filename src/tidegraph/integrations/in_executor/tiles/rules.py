@@ -40,8 +40,8 @@ Rule = Callable[[Any, list[Any], Named], Call | None]
 class Step(NamedTuple):
     rule: Rule
     function: Any
-    arguments: tuple[Any, ...] = ()
-    named: Named = {}
+    arguments: tuple[Any, ...]
+    named: Named
 
 
 def steps_of(function: Any) -> list[Step] | None:
@@ -49,9 +49,9 @@ def steps_of(function: Any) -> list[Step] | None:
     kind = type(function)
     if kind in _CODE:
         module, rule = _RULES.get(function.__name__, ("", None))
-        if rule and getattr(sys.modules.get(module), function.__name__, None) is function:
-            return [Step(rule, function)]
-        return [Step(rule, function)] if (rule := _OPERATORS.get(function)) else None
+        if getattr(sys.modules.get(module), function.__name__, None) is not function:
+            rule = _OPERATORS.get(function)
+        return [Step(rule, function, (), {})] if rule else None
     if kind is functools.partial:
         match steps_of(function.func):
             case [Step(rule, inner, arguments, named)]:
@@ -60,17 +60,17 @@ def steps_of(function: Any) -> list[Step] | None:
         parts = [steps_of(part) for part in (function.first, *function.funcs)]
         return [step for part in parts for step in part or ()] if all(parts) else None
     elif kind is getattr(sys.modules.get("dask.array.wrap"), "_BroadcastTrick", None):
-        return [Step(_constant, function)]
+        return [Step(_constant, function, (), {})]
     return None
 
 
-def bytes_in(item: Any) -> int:
+def bytes_in(item: Any, depth: int = 8) -> int:
     """Of the arrays in it, unless they are too many for any rule."""
     if type(item) is np.ndarray:
         return item.nbytes
-    if type(item) not in (list, dict) or len(item) > _MOST_PIECES:
+    if type(item) not in (list, dict) or len(item) > _MOST_PIECES or not depth:
         return 0
-    return sum(map(bytes_in, item.values() if type(item) is dict else item))
+    return sum(bytes_in(x, depth - 1) for x in (item.values() if type(item) is dict else item))
 
 
 def plan(steps: list[Step], arguments: list[Any], named: Named, least: int) -> list[Call] | None:
@@ -134,14 +134,15 @@ def _exact(function: Any, arguments: list[Any], named: Named) -> Call:
 def _commuting(function: Any, arguments: list[Any], named: Named) -> Call:
     call = _exact(function, arguments, named)
     if all(type(x) in (Call, np.ndarray) or x != x for x in arguments):
-        call.check_each = functools.partial(_check_order, function)
+        call.check_each = _check_nans_agree
     return call
 
 
-def _check_order(function: Any, arguments: list[Any], tile: Any) -> None:
-    if tile.dtype.kind == "f" and np.isnan(min(arguments, key=np.size)).any():
-        bits = f"u{tile.itemsize}"
-        require((function(*arguments[::-1]).view(bits) == tile.view(bits)).all())
+def _check_nans_agree(arguments: list[Any], tile: Any) -> None:
+    small, large = sorted(arguments, key=np.size)
+    if tile.dtype.kind == "f" and (nans := np.isnan(small)).any():
+        bits = [np.asarray(x, tile.dtype).view(f"u{tile.itemsize}") for x in arguments]
+        require(not (nans & np.isnan(large) & (bits[0] != bits[1])).any())
 
 
 def _rounding(function: Any, arguments: list[Any], named: Named) -> Call:
@@ -202,7 +203,11 @@ def _index(function: Any, arguments: list[Any], named: Named) -> Call | None:
     require(all(x is None or (type(x) in (int, slice) and _is_plain(x)) for x in index))
     shape, parts = np.broadcast_to(0, array.shape)[index].shape, (*index, *[slice(None)] * 64)
     slices = itertools.takewhile(lambda x: type(x) is slice, parts)
-    whole = {at for at, (x, n) in enumerate(zip(slices, array.shape)) if range(n)[x] == range(n)}
+    whole = {
+        at
+        for at, (x, n) in enumerate(zip(slices, array.shape, strict=False))
+        if range(n)[x] == range(n)
+    }
     return Call(function, arguments, named, shape, set(range(len(shape))) - whole, is_view=True)
 
 
@@ -211,7 +216,11 @@ def _windows(function: Any, arguments: list[Any], named: Named) -> Call | None:
     (array,) = arguments
     shape = function(np.broadcast_to(0, _shape(array)), **named).shape
     uncut = {x % len(array.shape) for x in named["axis"]} | set(range(len(array.shape), len(shape)))
-    return Call(function, arguments, named, shape, uncut, is_view=True) if type(array) is Call else None
+    return (
+        Call(function, arguments, named, shape, uncut, is_view=True)
+        if type(array) is Call
+        else None
+    )
 
 
 # Sums.
@@ -232,7 +241,9 @@ def _own_settings(named: Named) -> Named:
     reductions = sys.modules.get("dask.array.reductions")
     counts = getattr(reductions, "numel", None), getattr(reductions, "nannumel", None)
     rest = named.copy()
-    require(rest.pop("sum", np.sum) in (np.sum, np.nansum) and rest.pop("numel", counts[0]) in counts)
+    require(
+        rest.pop("sum", np.sum) in (np.sum, np.nansum) and rest.pop("numel", counts[0]) in counts
+    )
     return rest
 
 

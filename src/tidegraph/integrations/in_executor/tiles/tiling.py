@@ -19,7 +19,7 @@ from tidegraph.graph.recipes.deferring import Trail
 Shape = tuple[int, ...]
 Index = tuple[slice, ...]
 
-TILE_BYTES = 512 << 10
+TILE_BYTES: Final = 768 << 10
 _FEWEST_TILES: Final = 4
 _SHORTEST_RUN: Final = 2048  # bytes that lie together, or reading them is slow
 _MOST_CALLS: Final = 256
@@ -173,7 +173,9 @@ def _values(item: Any) -> Any:
     return item.value if type(item) is Call else item
 
 
-def _in_tiles(calls: list[Call], wanted: set[Call], cuts: dict[int, list[slice]]) -> dict[Call, Any]:
+def _in_tiles(
+    calls: list[Call], wanted: set[Call], cuts: dict[int, list[slice]]
+) -> dict[Call, Any]:
     last_readers = {x: call for call in calls for x in call.sources if type(x) is Call}
     steps = [
         (
