@@ -132,6 +132,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [User code runs in a child process, and hands results over through shared memory](executors.md)
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
 - [Fewer new pages: segments, the heap, splits and spill files](pages-of-values.md)
+- [Tiles: a task's calls, on a part of the chunk at a time](tiles.md)
 - [Starting a user's next script warm](starting-warm.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Large values move in threads, outside TLS](sealed-transfers.md)

@@ -225,7 +225,7 @@ def test_means_and_their_combining_are_made_in_tiles(tiled, monkeypatch, reducti
 @pytest.mark.parametrize("function", [operator.add, operator.mul])
 @pytest.mark.parametrize("shape", [(6, 24, 51), (24, 1), ()])
 def test_a_sum_of_two_kinds_of_nan_is_left_whole(tiled, monkeypatch, function, shape):
-    x = field(1, (6, 24, 51), odd=[np.nan])
+    x = field(1, (6, 24, 51), 1, odd=[np.nan])
     same_in_tiles(monkeypatch, function(x - 1, np.full(shape, -np.nan)) - 1)
     assert not tiled
     same_in_tiles(monkeypatch, function(x - 1, np.full(shape, np.nan)) - 1)

@@ -250,7 +250,7 @@ def _own_settings(named: Named) -> Named:
 def _sum(function: Any, arguments: list[Any], named: Named) -> Call:
     _only(_own_settings(named), "axis keepdims dtype order implicit_complex_dtype")
     (array,) = arguments
-    call = Call(function, arguments, named, *_reduced(_shape(array), named))
+    call = Call(function, arguments, named, *_reduced(_shape(array), named), is_sum=True)
     call.gains_alone = np.nansum in (function, named.get("sum")) or "moment" in function.__name__
     call.check_first = functools.partial(_check_sum, named["axis"])
     if math.prod(array.shape[axis] for axis in named["axis"]) > 1:

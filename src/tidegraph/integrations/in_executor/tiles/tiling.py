@@ -53,6 +53,7 @@ class Call:
     uncut: Collection[int] = ()  # axes
     broadcasts: bool = False  # so its arguments' axes are counted from the last
     is_view: bool = False  # its value may be a view of its argument
+    is_sum: bool = False
     gains_alone: bool = False  # as it does if it makes temporaries
     # These are given a tile's arguments and value, and may raise ``UnfitError``.
     check_first: Callable[[list[Any], Any], None] | None = None
@@ -120,11 +121,11 @@ class Calls:
             if call.is_view and call in wanted:
                 wanted.update(x for x in call.sources if type(x) is Call)
         rest = [x for x in calls if x.is_view and x in wanted]
-        if any(x.gains_alone or not (x.is_view or x in wanted) for x in calls):
-            if self._make_in_tiles(wanted.difference(rest)):
-                for call in set(calls).difference(rest):
-                    call.finish(call.value)
-                calls[:] = rest
+        gains = any(x.gains_alone or not (x.is_view or x in wanted) for x in calls)
+        if gains and self._make_in_tiles(wanted.difference(rest)):
+            for call in set(calls).difference(rest):
+                call.finish(call.value)
+            calls[:] = rest
         del call, wanted, rest
         self._arrays.clear()
         calls.reverse()
@@ -142,7 +143,7 @@ class Calls:
         return bool(wholes)
 
     def _cuts(self) -> dict[int, list[slice]]:
-        """From the outermost axis in memory. Each part has two cells at least, to keep the order."""
+        """From the outermost axis in memory. A part of one cell would lose that order."""
         model = max(self._arrays.values(), key=lambda x: (x.ndim, 0 not in x.strides, x.nbytes))
         strides = dict(enumerate(model.strides))
         for call in self._calls:
@@ -200,7 +201,7 @@ def _in_tiles(
                 if call.check_first:
                     call.check_first(arguments, tile)
                 if call in wanted:
-                    wholes[call] = _blank(tile, call.shape, cuts)
+                    wholes[call] = _blank(tile, call, cuts)
             if call.check_each:
                 call.check_each(arguments, tile)
             if call in wanted:
@@ -263,16 +264,16 @@ def is_usual(array: Any) -> bool:
     return is_plain and array.flags.aligned and array.size > 0 and min((0, *array.strides)) == 0
 
 
-def _blank(tile: Any, shape: Shape, axes: Collection[int]) -> Any:
+def _blank(tile: Any, call: Call, axes: Collection[int]) -> Any:
     """With the strides that the call would give it: their order depends only on its arguments'."""
     if type(tile) is dict:
-        return {name: _blank(part, shape, axes) for name, part in tile.items()}
-    whole = tuple(shape[axis] if axis in axes else n for axis, n in enumerate(tile.shape))
+        return {name: _blank(part, call, axes) for name, part in tile.items()}
+    whole = tuple(call.shape[axis] if axis in axes else n for axis, n in enumerate(tile.shape))
     if not any(tile.strides):  # Dask's count of the cells in a mean
         return np.broadcast_to(np.array(tile.flat[0]), whole)
     order = list(range(tile.ndim))
-    if 1 not in tile.shape:  # or the place of such an axis might depend on the gaps between tiles
-        order.sort(key=lambda axis: -tile.strides[axis])
+    if call.is_sum or 1 not in tile.shape:  # or where that axis goes may depend on a tile's gaps
+        order.sort(key=lambda axis: (-tile.strides[axis], tile.shape[axis] == 1))
     require(tile.strides == _strides(tile.shape, order, tile.itemsize))
     return np.ndarray(whole, tile.dtype, strides=_strides(whole, order, tile.itemsize))
 
