@@ -3,7 +3,7 @@
 ## The problem
 
 With every slot busy, executors took 8.5 processor seconds a GB of the night of 80 GB, against a roofline near 1. Ufuncs, means, variances and concatenations were 190 s of 680.
-Each makes an array as large as its chunk, and `nanmean` makes five. A mean of 32 MB takes 0.4 s a GB on an idle machine and a variance 1.2, but twice that when 24 slots share the memory bus.
+Each makes an array as large as its chunk, and `nanmean` makes five.
 
 [Shortcuts](shortcuts.md) had been taken out, since a second copy of a library's arithmetic could part from it with no error. So the libraries' own functions must still do the work.
 

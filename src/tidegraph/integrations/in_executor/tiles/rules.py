@@ -161,7 +161,7 @@ def _check_runs(arguments: list[Any], tile: Any) -> None:
 def _enforced(function: Any, arguments: list[Any], named: Named) -> Call | None:
     """Dask's check of the type that another function gives."""
     own = named.copy()
-    (step,) = steps_of(own.pop("enforce_dtype_function")) or ()
+    (step,) = steps_of(own.pop("enforce_dtype_function")) or []
     require(_is_plain(own.pop("enforce_dtype")) and not step.arguments)
     require(step.rule in (_exact, _commuting, _rounding))
     if call := step.rule(step.function, arguments, step.named | own):
@@ -316,7 +316,7 @@ def _joined(function: Any, arguments: list[Any], named: Named) -> Call:
 def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
     """Dask's concatenation of a rechunk's pieces, or of a chunk and its neighbours' edges."""
     _only(named, "")
-    pieces, counts = (*arguments, ())[:2]
+    pieces, counts = arguments if arguments[1:] else [*arguments, ()]
     require(type(pieces) is list and (len(arguments) == 1 or (counts and _is_plain(counts))))
     if function.__name__ == "concatenate_axes":
         (axis,) = counts

@@ -215,7 +215,7 @@ def _in_tiles(
 
 def _laid(call: Call, index: Index, whole: Any) -> Any:
     """A tile of a concatenation, which lies in the whole one if that is wanted."""
-    parts = itertools.zip_longest(index, call.shape, fillvalue=_ALL)
+    parts = zip(index + (_ALL,) * (len(call.shape) - len(index)), call.shape, strict=True)
     spans = [part.indices(n)[:2] for part, n in parts]
     dtype = call.pieces[0][1].dtype
     tile = np.empty([high - low for low, high in spans], dtype) if whole is None else whole[index]
