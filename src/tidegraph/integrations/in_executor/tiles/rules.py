@@ -316,7 +316,9 @@ def _joined(function: Any, arguments: list[Any], named: Named) -> Call:
 def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
     """Dask's concatenation of a rechunk's pieces, or of a chunk and its neighbours' edges."""
     _only(named, "")
-    pieces, counts = arguments if arguments[1:] else [*arguments, ()]
+    pieces: Any = arguments[0]
+    counts: Any = arguments[1] if arguments[1:] else ()
+    require(len(arguments) == 2 - (function.__name__ == "concatenate3"))
     require(type(pieces) is list and (len(arguments) == 1 or (counts and _is_plain(counts))))
     if function.__name__ == "concatenate_axes":
         (axis,) = counts
