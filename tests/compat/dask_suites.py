@@ -99,11 +99,13 @@ def compare(local: dict[str, Outcome], ours: dict[str, Outcome]) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--quick", action="store_true", help="only the core modules and bags")
+    parser.add_argument("--cones", action="store_true", help="make cones of the smallest graphs")
     parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
     options = parser.parse_args()
     modules = QUICK if options.quick else WHOLE
     local = run(modules, options.jobs)
-    ours = run(modules, options.jobs, "-p", "tests.compat.reroute")
+    cones = ["-p", "tests.compat.every_cone"] * options.cones
+    ours = run(modules, options.jobs, "-p", "tests.compat.reroute", *cones)
     sys.exit("\n".join(compare(local, ours)) or None)
 
 

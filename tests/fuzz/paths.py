@@ -15,6 +15,11 @@ class Path(NamedTuple):
     families: Iterable[str] = FAMILIES.keys()  # those that it makes a difference to
 
 
+EVERY_CONE = {
+    "integrations.dask.layers.selection._FEWEST_TASKS": 0,
+    "client.compile.cones._TURNS": 0,
+    "client.compile.cones._NARROW_SHARE": 1 << 30,
+}
 PATHS = {
     "shared-memory": Path({}, {}),
     "sockets": Path({"share_memory": False}, {}),
@@ -44,6 +49,7 @@ PATHS = {
         ["array", "xarray", "mixed"],
     ),
 }
+PATHS["cones"] = Path({}, PATHS["layers"].constants | EVERY_CONE, ["array", "xarray"])
 
 _open = contextlib.ExitStack()
 

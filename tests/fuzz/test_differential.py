@@ -58,7 +58,10 @@ def test_a_few_programs_of_each_family():
 @by_make_fuzz
 @pytest.mark.parametrize(
     ("name", "path"),
-    [*((name, "shared-memory") for name in FAMILIES if name != "mixed"), ("array", "layers")],
+    [
+        *((name, "shared-memory") for name in FAMILIES if name != "mixed"),
+        *(("array", path) for path in ("layers", "cones")),
+    ],
 )
 def test_every_template(name, path):
     """Chance might miss a template, and one with a mistake in it would be dropped silently."""

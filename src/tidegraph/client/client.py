@@ -32,6 +32,7 @@ from tidegraph.client.call_state import Held
 from tidegraph.client.cluster import Cluster
 from tidegraph.client.compile.compiler import (
     CompiledGraph,
+    Setting,
     Timeout,
     compile_graph,
     retries_allowed,
@@ -62,7 +63,8 @@ from tidegraph.integrations.writers import reads
 from tidegraph.integrations.writers.file_writes import FileWrites
 from tidegraph.integrations.writers.zarr import zarr_appends
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
-from tidegraph.protocol.wire import AskProgress, StatusReport
+from tidegraph.protocol.views import Capacity
+from tidegraph.protocol.wire import AskCapacity, AskProgress, StatusReport
 from tidegraph.usercode.environment import Own, survey
 from tidegraph.usercode.sources import Editions
 from tidegraph.values import classes
@@ -637,9 +639,12 @@ class Client(Publishing, SettingAside):
     ) -> Job:
         connection = self._connection
         interrupts.on_failure(lambda: zarr_appends.note_refusal(dsk, (Client, Future, Job)))
+        setting = Setting(is_retried=options.retries > 0, is_timed=options.timeout > 0)
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
-            connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
-        compiled = _compile(dsk, keys, options.persist)
+            answer = connection.ask(AskCapacity)  # which refuses now, and not after a long compile
+            if isinstance(answer.result, Capacity):
+                setting = setting._replace(capacity=answer.result)
+        compiled = _compile(dsk, keys, options.persist, setting)
         if held := [x for x in compiled.owners if isinstance(x, Held) and not x.is_sealed]:
             connection.ask(AskProgress, 0)  # refuse, rather than wait for the scheduler
             seal_values(held, self._dispatcher)
@@ -693,10 +698,10 @@ def _giving(value: Any, _: object) -> Any:
     return value
 
 
-def _compile(dsk: Any, keys: Any, persist: bool) -> CompiledGraph:
+def _compile(dsk: Any, keys: Any, persist: bool, setting: Setting) -> CompiledGraph:
     while True:
         try:
-            return compile_graph(dsk, keys, finalize_locally=not persist)
+            return compile_graph(dsk, keys, finalize_locally=not persist, setting=setting)
         except Unfinished as unfinished:
             awaited = unfinished.args
         for call in as_settled(awaited, Deadline(None)):

@@ -25,6 +25,12 @@ _MOST_LINES, _LONGEST_LINE = 100, 300
 _MOST_FILES = 20
 
 
+def note_loads(error: Exception, failed: GraphFailed, keys: Sequence[Hashable]) -> None:
+    """Only an exception says which member of a cone it came from."""
+    if keys and failed.ending is not Ending.RAISED:
+        error.add_note(f"That task also ran these, fused into it: {', '.join(map(repr, keys))}")
+
+
 def explain(
     failed: GraphFailed,
     job: str,

@@ -16,7 +16,7 @@ from tidegraph.client import display, finishing, notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.compile.compiler import Answer, CompiledGraph
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain, together, with_files, with_hot_key
+from tidegraph.client.endings import explain, note_loads, together, with_files, with_hot_key
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
@@ -440,6 +440,8 @@ class Job:
         exception = None if blob is None else bytes(blob)
         once = failed.task in self._plan.at_most_once
         error = explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
+        if self._compiled is not None and failed.task >= 0:
+            note_loads(error, failed, self._compiled.load_keys(failed.task))
         error = with_hot_key(error, failed, list(self._remote.hot_keys.values()))
         return with_files(error, failed, self._remote.session.files_left(failed))
 

@@ -64,6 +64,29 @@ class Edges:
         """How many readers each node has."""
         return np.bincount(self.inputs, minlength=len(self))
 
+    def places(self) -> Indexes:
+        """Each edge's place among its reader's inputs."""
+        return np.arange(len(self.inputs)) - self.bounds[self.readers()]
+
+    def reversed(self) -> "Edges":
+        """Row ``i`` is the readers of node ``i``, in order."""
+        pairs = np.sort(self.inputs.astype(np.int64) << 32 | self.readers())
+        return Edges.from_counts(self.fan_out(), pairs & 0xFFFFFFFF)
+
+    def leave(self, groups: Indexes) -> NDArray[np.bool_]:
+        """Whether each node's value leaves its group: it has a reader in another, or none at all."""
+        leaves: NDArray[np.bool_] = self.fan_out() == 0
+        leaves[self.inputs[groups[self.readers()] != groups[self.inputs]]] = True
+        return leaves
+
+    def contracted(self, groups: Indexes, count: int) -> "Edges":
+        """Among these groups of nodes. Each group's inputs are distinct, and keep their order."""
+        readers, inputs = groups[self.readers()], groups[self.inputs]
+        outer = (readers != inputs).nonzero()[0]
+        outer = outer[np.unique(readers[outer] << 32 | inputs[outer], return_index=True)[1]]
+        outer = np.sort(readers[outer] << 32 | outer) & 0xFFFFFFFF
+        return Edges.from_counts(np.bincount(readers[outer], minlength=count), inputs[outer])
+
     def keeping(self, kept: NDArray[np.bool_]) -> "Edges":
         """Only the edges where ``kept`` is true."""
         before = np.concatenate(([0], kept.cumsum()))

@@ -74,6 +74,13 @@ def describe_stops(origin: int, stops: Iterable[StopView]) -> str:
     return "; ".join(parts[:_MOST_NAMED]) + more
 
 
+class Capacity(msgspec.Struct, tag=True, frozen=True):
+    """What a client compiles a graph for. Either figure is 0 if it is not known."""
+
+    slots: int = 0
+    slot_memory: int = 0  # the bytes for each slot, on the worker that has least
+
+
 class WorkerView(msgspec.Struct):
     worker: int
     address: str

@@ -27,7 +27,7 @@ from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, Stops, TaskView
+from tidegraph.protocol.views import Capacity, ClusterView, DatasetView, GraphView, InputView, Stops, TaskView
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
@@ -468,6 +468,10 @@ class AskProgress(Query):
     graph: int
 
 
+class AskCapacity(Query):
+    """Answered with a ``Capacity``."""
+
+
 class AskSaved(Query):
     """Answered once all that came before is durable, or refused if this graph cannot be.
 
@@ -694,6 +698,7 @@ class Answer(Record):
     request: int
     result: (
         StatusReport
+        | Capacity
         | GraphView
         | TaskView
         | KeyBlobs
@@ -774,6 +779,7 @@ ClientToScheduler = (
     | PullBlob
     | RelayPull
     | AskProgress
+    | AskCapacity
     | AskStopping
     | AskSaved
     | AskStored

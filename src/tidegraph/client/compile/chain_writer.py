@@ -7,7 +7,7 @@ import marshal
 import os
 import zlib
 from bisect import bisect_right
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from itertools import pairwise, repeat
 from typing import Any, Final
 
@@ -36,6 +36,17 @@ _HOLE: Final = os.urandom(16)  # in a template, with an entry's number in the tw
 _MARSHALLED_HOLE: Final = marshal.dumps(_HOLE + bytes(2), MARSHAL)[:-2]
 
 
+def whole_rows(
+    write: Callable[[Indexes], list[bytes]], nodes: Indexes, bounds: Indexes
+) -> tuple[list[bytes], int]:
+    """The recipes in the first few of these rows of nodes, and how many rows that is."""
+    texts = write(nodes)
+    count = int(bounds.searchsorted(len(texts)))
+    while len(texts) < bounds[count]:  # large literals ended it within a row
+        texts += write(nodes[len(texts) : bounds[count]])
+    return texts, count
+
+
 class ChainWriter(RecipeWriter):
     _scan: LayeredScan
 
@@ -56,12 +67,9 @@ class ChainWriter(RecipeWriter):
         # Each task's branches, and then its own chain.
         ends = np.insert(branches.inputs, branches.bounds[1:], nodes)
         bounds = branches.bounds + np.arange(len(branches.bounds))
-        texts = self._write_chains(ends)
-        bounds = bounds[: bounds.searchsorted(len(texts)) + 1]
-        while len(texts) < bounds[-1]:  # large literals ended it within a task
-            texts += self._write_chains(ends[len(texts) : bounds[-1]])
+        texts, count = whole_rows(self._write_chains, ends, bounds)
         keys, recipes = taken(self._scan.keys, branches.inputs[: len(texts)]), list[bytes]()
-        for task, (start, end) in enumerate(pairwise(bounds.tolist())):
+        for task, (start, end) in enumerate(pairwise(bounds[: count + 1].tolist())):
             recipe = texts[start]
             if end - start > 1:
                 body = encode_names(keys[start - task : end - task - 1]), texts[start:end]

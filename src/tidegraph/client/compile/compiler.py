@@ -14,7 +14,7 @@ import numbers
 import sys
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, Final
+from typing import TYPE_CHECKING, Any, Final, NamedTuple
 
 import numpy as np
 
@@ -40,14 +40,17 @@ from tidegraph.integrations.writers.file_writes import FileWrites
 from tidegraph.protocol.jobs import Exchange, Imports, Structure, Submit
 from tidegraph.protocol.names import AT_MOST_ONCE, CHUNK_ITEMS, LONGEST_TIMEOUT, OUTPUT, WRITES
 from tidegraph.protocol.resources import SLOTS, checked_resources
+from tidegraph.protocol.views import Capacity
 
 if TYPE_CHECKING:  # it imports Dask, which a graph of plain functions does not need
+    from tidegraph.client.compile.cones import Cones
     from tidegraph.client.compile.layered import Layered
 
 __all__ = [
     "Answer",
     "CompiledGraph",
     "RecipeChunk",
+    "Setting",
     "Timeout",
     "compile_graph",
     "retries_allowed",
@@ -62,7 +65,17 @@ _WORTH_PACKING: Final = 10_000  # tasks
 _LARGEST: Final = 2**63 - 1  # of the integers that a message can hold
 
 
-def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "CompiledGraph":
+class Setting(NamedTuple):
+    """Where and how a graph will run, which decides how many of its tasks may be made one."""
+
+    capacity: Capacity = Capacity()
+    is_retried: bool = False
+    is_timed: bool = False  # so they must stay apart, each with its own time
+
+
+def compile_graph(
+    dsk: Any, keys: Any, *, finalize_locally: bool = True, setting: Setting | None = None
+) -> "CompiledGraph":
     """Cull, order and number a mapping or Dask expression. Raises ``GraphError``.
 
     ``keys`` is one key, or nested lists of them. With ``finalize_locally``, a collection's last
@@ -70,15 +83,15 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
     nothing is asked of it, and must then not be submitted.
     """
     with adapter.common_need(dsk) as need:
-        compiled = _compile(dsk, keys, finalize_locally)
+        compiled = _compile(dsk, keys, finalize_locally, setting or Setting())
     if need:
         compiled.needs = [need]
     return compiled
 
 
-def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
+def _compile(dsk: Any, keys: Any, finalize_locally: bool, setting: Setting) -> "CompiledGraph":
     with collector_paused(building=not isinstance(dsk, Mapping)):
-        if (compiled := _compile_layers(dsk, keys, finalize_locally)) is not None:
+        if (compiled := _compile_layers(dsk, keys, finalize_locally, setting)) is not None:
             return compiled
         source = adapter.materialize(dsk, keys)
         if source.is_expression and once.in_use():
@@ -127,20 +140,27 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
         return compiled
 
 
-def _compile_layers(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph | None":
+def _compile_layers(
+    dsk: Any, keys: Any, finalize_locally: bool, setting: Setting
+) -> "CompiledGraph | None":
     """The quick way, for a large array graph in which no task has to be rewritten."""
     if isinstance(dsk, Mapping) or "dask.array" not in sys.modules:
         return None
+    from tidegraph.client.compile.cones import with_cones
     from tidegraph.client.compile.layered import order_layers, read_layers
 
     with adapter.reading_annotations():
         read = read_layers(dsk, keys, finalize_locally, _needs_a_look)
     if read is None:
         return None
-    nodes, edges, number = order_layers(read)
+    (nodes, edges, number), cones = order_layers(read), None
+    if not setting.is_timed:
+        nodes, edges, number, cones = with_cones(
+            read, nodes, edges, number, setting.capacity, setting.is_retried
+        )
     scan, wanted = read.chains.scan, number[read.roots]
     return CompiledGraph(
-        scan, nodes, edges, number, wanted, read.answer, read.source, read.files, read
+        scan, nodes, edges, number, wanted, read.answer, read.source, read.files, read, cones
     )
 
 
@@ -256,13 +276,18 @@ class CompiledGraph:
         source: adapter.Source,
         files: FileWrites | None,
         layered: "Layered | None" = None,
+        cones: "Cones | None" = None,
     ) -> None:
+        self._cones = cones
+        self._loads = cones and cones.loads()
+        self._load_keys: PackedKeys | None = None
         self._chains = chains = layered.chains if layered else None
         self._scan: Scan | None = scan
         self._keys: list[Hashable] | PackedKeys = scan.keys
         self._nodes = nodes  # each task's place in the scan
         self._edges = edges
         self.tasks = len(nodes)
+        self._members = len(cones.nodes if cones else nodes)
         self.edges = len(edges.inputs)
 
         self._flags = np.zeros(self.tasks, np.uint8)
@@ -275,7 +300,8 @@ class CompiledGraph:
         if chains is None:
             self._groups, self.group_names = group_tasks(scan, nodes)
         else:
-            self._groups, self.group_names = group_chains(scan, chains.firsts(nodes), nodes)
+            firsts = chains.firsts(cones.principals() if cones else nodes)
+            self._groups, self.group_names = group_chains(scan, firsts, nodes)
         self._plan = make_plan(edges)
         self._find_imports(scan, number)
         self._annotate(scan, number, source.annotations)
@@ -333,21 +359,26 @@ class CompiledGraph:
             private[nodes] = (self._edges.fan_out() == 1) & (flags & OUTPUT == 0)
             for exchange in self.exchanges:  # every merge sees a split
                 private[nodes[self._edges.of(exchange.barrier)]] = False
-        chains, self._chains = self._chains, None
+        chains, cones, self._chains, self._cones = self._chains, self._cones, None, None
         protected = set(nodes[flags & AT_MOST_ONCE > 0].tolist())
         if chains is None:
             writer = RecipeWriter(scan, protected, private)
-        else:
+        elif cones is None:
             from tidegraph.client.compile.chain_writer import ChainWriter
 
             writer = ChainWriter(chains, protected, private)
+        else:
+            from tidegraph.client.compile.cone_writer import ConeWriter
+
+            writer = ConeWriter(chains, protected, private, cones, self._edges)
         if scan.literals:
             writer.outputs = scan.literals.intersection(nodes[self.outputs].tolist())
         return write_recipes(writer, scan, nodes, private)
 
     def let_go(self) -> None:
         """Once it has been sent, keep only what its errors need, and none of the caller's keys."""
-        if self.tasks > _WORTH_PACKING and not isinstance(self._keys, PackedKeys):
+        if self._members > _WORTH_PACKING and not isinstance(self._keys, PackedKeys):
+            self._load_keys = PackedKeys(self._keys, self._loads.inputs) if self._loads else None
             self._keys = PackedKeys(self._keys, self._nodes)
             self._nodes = np.empty(0, np.int64)
             edges = self._edges
@@ -363,6 +394,14 @@ class CompiledGraph:
     def key(self, task: int) -> Hashable:
         keys = self._keys
         return keys[task] if isinstance(keys, PackedKeys) else keys[int(self._nodes[task])]
+
+    def load_keys(self, task: int) -> list[Hashable]:
+        """The keys of the user's code that a cone runs, apart from its own key."""
+        if self._loads is None:
+            return []
+        if self._load_keys is None:
+            return [self._keys[node] for node in self._loads.of(task)]
+        return [self._load_keys[at] for at in range(*self._loads.bounds[task : task + 2].tolist())]
 
     def input_keys(self, task: int) -> list[Hashable]:
         """The keys of a task's inputs, in the order that its executor is given them."""

@@ -22,7 +22,7 @@ from tidegraph.integrations.dask.layers.grid import Grid
 from tidegraph.integrations.dask.layers.layered_scan import Irregular, LayeredScan
 from tidegraph.integrations.dask.layers.nodes import LayeredGraph
 from tidegraph.integrations.dask.layers.selection import layered_source
-from tidegraph.integrations.dask.layers.sizes import estimate_sizes
+from tidegraph.integrations.dask.layers.sizes import Arrays, describe_arrays, estimate_sizes
 from tidegraph.integrations.dask.numbering import order_tasks
 from tidegraph.integrations.dask.scan import Scan
 from tidegraph.integrations.dask.shared_marks import keeps_keys
@@ -41,6 +41,8 @@ class Layered(NamedTuple):
     files: FileWrites | None
     stores: Indexes
     exchanges: Parties
+    apart: list[int]  # nodes whose tasks are annotated, or belong to exchanges
+    arrays: Arrays
 
 
 def order_layers(read: Layered) -> tuple[Indexes, Edges, Indexes]:
@@ -125,7 +127,9 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
         if any(map(zarr_arrays.is_direct, calls)) and _may_be_listed(scan, needed, written):
             return None  # the other way finds ``followers``
     sizes, parties = estimate_sizes(scan, dsk), Parties(merges, exchanges)
-    return Layered(source, answer, chains, roots, sizes, files, written, parties)
+    apart += [*(merge.node for merge in merges), *scan.find([call.key for call in exchanges])]
+    arrays = describe_arrays(scan, dsk)
+    return Layered(source, answer, chains, roots, sizes, files, written, parties, apart, arrays)
 
 
 def _marked(scan: LayeredScan, listed: Indexes) -> list[Hashable] | None:

@@ -48,8 +48,7 @@ def levels_of(edges: Edges) -> Indexes:
     count = len(edges)
     if count < 10 * _LEVEL_COST:
         return _levels_by_loop(edges)
-    pairs = np.sort(edges.inputs.astype(np.int64) << 32 | edges.readers())
-    readers = Edges.from_counts(edges.fan_out(), pairs & 0xFFFFFFFF)
+    readers = edges.reversed()
     missing = edges.counts.astype(np.int32)
     levels = np.zeros(count, np.int16)  # which numpy sorts by radix
     peeled = (missing == 0).nonzero()[0]

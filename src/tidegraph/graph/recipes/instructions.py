@@ -28,6 +28,7 @@ PROTECTED: Final = 3  # the body is the recipe of a task that the scheduler will
 CHAIN: Final = 4  # (names, recipes): each reads the one before; all but the last have their keys
 SIDES: Final = 5  # (names, [(place, recipe)], recipe): those inputs first go through those recipes
 BRANCHES: Final = 6  # (names, recipes), compressed: the others get the inputs, and feed the last
+CONE: Final = 7  # a ``cones.Cone``, as a plain tuple, compressed
 
 # Operations.
 VARIABLE: Final = 0  # index: an input, or in a routine a parameter or the result of a step

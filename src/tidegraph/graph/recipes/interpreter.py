@@ -19,7 +19,7 @@ from collections.abc import Callable, Hashable
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph import once
-from tidegraph.graph.recipes import blobs
+from tidegraph.graph.recipes import blobs, cones
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.values import origins, randomness, streams
 from tidegraph.values.codec import ATOMS, decode, recode
@@ -63,6 +63,7 @@ class Interpreter:
         loaded: Callable[[], None] = lambda: None,
     ) -> None:
         self._preamble: list[bytes] = marshal.loads(preamble)
+        self.members = cones.Members()
         self._pull = pull
         self._task = task
         self._loaded = loaded
@@ -148,6 +149,8 @@ class Interpreter:
 
     def key(self, task: int) -> Hashable:
         """A task's key. This may pull a blob, so ask only when somebody wants to know."""
+        if (member := self.members.key()) is not None and task == self._task():
+            return member
         names = self._blob(blobs.names_blob_id(task), blobs.decode_names)
         key: Hashable = names[task % blobs.NAMES_PER_BLOCK]
         return key
@@ -175,6 +178,8 @@ class Interpreter:
         if form == op.PROTECTED:
             with once.permitted():
                 return self.run(body, inputs)
+        if form == op.CONE:
+            return self.members.run(body, inputs, self._run_step)
         if form == op.CHAIN:
             return self._run_chain(body[0], body[1], inputs)
         if form == op.SIDES:

@@ -52,13 +52,17 @@ def is_self_contained(module: str, name: str) -> bool:
     return bool(is_listed) and not _EXCEPTIONS.fullmatch(name) and "." not in name
 
 
+def module_of(code: object) -> str:
+    if isinstance(code, types.FunctionType):  # a wrapper takes the module of what it wraps
+        return str(code.__globals__.get("__name__"))
+    return str(getattr(code, "__module__", None) or type(code).__module__)
+
+
 def is_known(code: object) -> bool:
     """Of a function or a class. Any other callable object is judged by its class."""
     if not isinstance(name := getattr(code, "__name__", None), str):
         return is_known(type(code))
-    module = str(getattr(code, "__module__", None) or type(code).__module__)
-    if isinstance(code, types.FunctionType):  # a wrapper takes the module of what it wraps
-        module = str(code.__globals__.get("__name__"))
+    module = module_of(code)
     if _EXCEPTIONS.fullmatch(name):
         return False
     if _ARITHMETIC.match(module):

@@ -7,6 +7,7 @@ see only the parts of them that their sides cut.
 """
 
 import copy
+import operator
 from typing import Any, Final
 
 import numpy as np
@@ -150,6 +151,21 @@ class Chains:
             nodes, places = earlier[earlier >= 0], places[earlier >= 0] - 1
         return steps
 
+    def every_step(self, nodes: Indexes) -> Edges:
+        """The steps of each of these tasks, with its branches' and all their sides."""
+        branches = self.branches(nodes)
+        chains = np.concatenate((nodes, branches.inputs))
+        owners = np.concatenate((np.arange(len(nodes)), branches.readers()))
+        parts = self.steps(chains), self.sides(chains)[0]
+        owners = np.concatenate([owners[part.readers()] for part in parts])
+        steps = np.concatenate([part.inputs for part in parts])
+        return Edges.from_counts(np.bincount(owners), steps[owners.argsort(kind="stable")])
+
+    def is_cut(self, nodes: Indexes) -> NDArray[np.bool_]:
+        """Whether each of these tasks begins and ends by indexing."""
+        cuts = np.array(list(map(_is_cut, _examples(self.scan, self.scan.tasks))))
+        return np.asarray(cuts[self.scan.kinds[nodes]] & cuts[self.scan.kinds[self.heads[nodes]]])
+
     def sides(self, nodes: Indexes) -> tuple[Edges, Indexes]:
         """The sides of each of these tasks, and their places among its inputs."""
         read = self.scan.edges.of_each(self.heads[nodes])
@@ -261,6 +277,14 @@ def _examples(scan: Scan, column: Any) -> list[Any]:
     return [None if node < 0 else column[node] for node in nodes.tolist()]
 
 
+def _function(task: Any) -> Any:
+    return task[0] if type(task) is tuple else peek(task, "func", None)
+
+
 def _is_getter(task: Any) -> bool:
-    function = task[0] if type(task) is tuple else peek(task, "func", None)
-    return any(function is getter for getter in GETTERS)
+    return any(_function(task) is getter for getter in GETTERS)
+
+
+def _is_cut(task: Any) -> bool:
+    cuts = getitem, operator.getitem, getattr(_shuffle, "_getitem", object)
+    return any(_function(task) is cut for cut in cuts)

@@ -23,9 +23,12 @@ from tidegraph.integrations.dask.fusion import Fusion
 from tidegraph.integrations.dask.layers.grid import Grid, is_regular
 from tidegraph.integrations.dask.layers.nodes import LayeredGraph
 from tidegraph.integrations.dask.layers.overlaps import overlap_tasks
+from tidegraph.integrations.dask.layers.sizes import chunk_bytes
 from tidegraph.integrations.dask.layers.tables import Table, Tables
 
 _FEWEST_TASKS: Final = 1000  # before layers are fused
+_FEWEST_HEAVY: Final = 64
+_FEWEST_BYTES: Final = 1 << 30
 _SMALLEST_SHARE: Final = 1 / 64  # of a graph; if less is needed, it is quicker for Dask to cull it
 _TASK_COST: Final = 8  # nodes that we read while a table's task is made, for Dask to cull
 _INDEXES: Final = ("shuffle-taker-", "shuffle-sorter-")
@@ -44,7 +47,7 @@ def layered_source(expression: Any) -> adapter.Source | None:
     if parts[0].low_level_optimizer is not arrays.optimize:
         return None
     given = adapter.layered_graph(parts[0])
-    if sum(map(_rough_size, given.layers.values())) < _FEWEST_TASKS:
+    if not _is_large(given.layers.values()):
         return None
     annotated = set(get_annotations())
     annotated.update(name for layer in given.layers.values() for name in layer.annotations or ())
@@ -108,6 +111,14 @@ def _add_tasks(listed: dict[Hashable, Any], layer: Any) -> bool:
         return True
     repeated = set(layer).difference(islice(reversed(listed), added))
     return all(type(key) is str and key.startswith(_INDEXES) for key in repeated)
+
+
+def _is_large(layers: Any) -> bool:
+    """In tasks, or else in the bytes that cones could save it from storing."""
+    tasks = sum(map(_rough_size, layers))
+    return tasks >= _FEWEST_TASKS or (
+        tasks >= _FEWEST_HEAVY and tasks * max(map(chunk_bytes, layers)) >= _FEWEST_BYTES
+    )
 
 
 def _rough_size(layer: Any) -> int:

@@ -10,12 +10,13 @@ from tidegraph.protocol.names import client_of
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.resources import covers
 from tidegraph.protocol.scheduler_io import CancelRequested, KillRequested
-from tidegraph.protocol.views import GraphView, Stops, TaskView
+from tidegraph.protocol.views import Capacity, GraphView, Stops, TaskView
 from tidegraph.protocol.wire import (
     Answer,
     AsideList,
     AskAside,
     AskCancel,
+    AskCapacity,
     AskDatasets,
     AskDrain,
     AskHistory,
@@ -53,6 +54,7 @@ _SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes 
 
 _Found = (
     StatusReport
+    | Capacity
     | GraphView
     | TaskView
     | KeyBlobs
@@ -225,6 +227,10 @@ def _look_up(context: Context, client: Party, query: Query) -> _Found | None:
             return context.writable.view(folders, context.workers)
         case AskTops(folders=names):
             return context.writable.tops(names, len(context.workers), context.mounts.points)
+        case AskCapacity():
+            workers = [w for w in core.workers.values() if w.slots]
+            memory = min((w.memory_limit // w.slots for w in workers if w.memory_limit), default=0)
+            return Capacity(sum(w.slots for w in workers), memory)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskRecipe(graph=graph, task=task):
