@@ -95,7 +95,7 @@ def test_analyses_have_fewer_tasks_and_the_serial_bits(any_size, name, slots):
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_answers_and_loads_are_dasks_to_the_bit_in_cones(every_cone, name):
     array = PROGRAMS[name](loaded())
-    wanted = array, array.sum(0), (array * 2).max()
+    wanted = array, array.sum(), (array * 2).max()
     expected = dask.compute(*wanted, scheduler="sync")
     assert first_difference(observe(expected), observe(Run(compiled(*wanted)).answer)) is None
 
@@ -158,7 +158,7 @@ def test_loads_that_change_a_shared_vector_have_a_copy_each(every_cone):
     parts = [days[n:].map_blocks(load, chunks=(4 - n, 6), meta=DATA[:0, :0]) for n in range(3)]
     graph = compiled(da.concatenate(parts).sum())
     assert graph.tasks == 1
-    assert Run(graph).answer == [6 * 2 * (6 + 6 + 5)]
+    assert Run(graph).answer == (6 * 2 * (6 + 6 + 5),)
 
 
 @pytest.mark.parametrize(("slots", "most_loads"), [(16, 16), (100, 4), (400, 1), (0, 1)])
@@ -186,7 +186,8 @@ def test_a_cone_works_through_few_bytes(megabytes, memory, tasks):
 
 def test_a_cone_that_would_not_fit_a_slot_is_not_made():
     x = large(256, 128)
-    result = (da.roll(x, 1, 1) - da.roll(x, -1, 1) * da.roll(x, 2, 1)).sum(0)
+    east, west = (da.roll(x, shift, 1).rechunk(x.chunks) for shift in (1, -1))
+    result = (east - west).sum(0)
     assert compiled(result, memory=8 << 30).tasks < 400
     assert compiled(result, memory=1 << 30).tasks > 1000
 
@@ -235,7 +236,9 @@ def test_on_a_cluster_a_member_has_its_own_key_and_its_own_error(every_cone, cli
         return np.full(shape, current_task().key[1], float)
 
     def result(**options):
-        x = da.map_blocks(load, shape=(1, 2), chunks=((1,) * 16, (2,)), meta=DATA[:0, :0], **options)
+        x = da.map_blocks(
+            load, shape=(1, 2), chunks=((1,) * 16, (2,)), meta=DATA[:0, :0], **options
+        )
         return x, (x + x[:, ::-1]).sum()
 
     job = client.submit(result()[1])

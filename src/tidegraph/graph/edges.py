@@ -74,7 +74,7 @@ class Edges:
         return Edges.from_counts(self.fan_out(), pairs & 0xFFFFFFFF)
 
     def leave(self, groups: Indexes) -> NDArray[np.bool_]:
-        """Whether each node's value leaves its group: it has a reader in another, or none at all."""
+        """Whether each node's value leaves its group: it has a reader in another, or none."""
         leaves: NDArray[np.bool_] = self.fan_out() == 0
         leaves[self.inputs[groups[self.readers()] != groups[self.inputs]]] = True
         return leaves

@@ -27,7 +27,15 @@ from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import Capacity, ClusterView, DatasetView, GraphView, InputView, Stops, TaskView
+from tidegraph.protocol.views import (
+    Capacity,
+    ClusterView,
+    DatasetView,
+    GraphView,
+    InputView,
+    Stops,
+    TaskView,
+)
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""

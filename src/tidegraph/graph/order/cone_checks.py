@@ -62,7 +62,7 @@ def objections(
     given = Edges.from_counts(np.bincount(pairs >> 32, minlength=len(at)), pairs & 0xFFFFFFFF)
     is_result = edges.leave(task)
 
-    is_large = _hold_too_much(edges, traits.sizes, task, given, is_result, limits)
+    is_large = _hold_too_much(edges, traits, task, given, is_result, limits)
     is_spread, is_wasteful = _fetch_too_much(edges, traits, task, given, is_result)
     is_held, is_late = _held_up(edges, traits, task, at, given, limits)
     if not (is_large.any() or is_held.any()) and (is_spread | is_wasteful).mean() <= _TOLERATED:
@@ -76,18 +76,20 @@ def objections(
 
 
 def _hold_too_much(
-    edges: Edges, sizes: Amounts, task: Indexes, given: Edges, is_result: Mask, limits: Limits
+    edges: Edges, traits: Traits, task: Indexes, given: Edges, is_result: Mask, limits: Limits
 ) -> Mask:
-    count, members = len(given), np.bincount(task)
-    need = most_of(task, sizes + np.bincount(edges.readers(), sizes[edges.inputs], len(task)), count)
+    count, members, sizes = len(given), np.bincount(task), traits.sizes
+    read = np.bincount(edges.readers(), sizes[edges.inputs], len(task))
+    need = most_of(task, sizes + read, count)
     order, ends = task.argsort(kind="stable"), members.cumsum()
     places = np.empty_like(order)
     places[order] = np.arange(len(order))
     last_uses = np.zeros_like(places)
     np.maximum.at(last_uses, edges.inputs, places[edges.readers()])
     last_uses[is_result] = ends[task[is_result]] - 1
-    freed = np.bincount(last_uses + 1, sizes, len(task) + 1)[:-1]
-    peaks = np.maximum.reduceat((sizes[order] - freed).cumsum(), ends - members)
+    made = np.where(traits.is_cut & (2 * sizes > read), 0, sizes)  # so large a part is a view
+    freed = np.bincount(last_uses + 1, made, len(task) + 1)[:-1]
+    peaks = np.maximum.reduceat((made[order] - freed).cumsum(), ends - members)
     peaks += np.bincount(given.readers(), sizes[given.inputs], count)
     allowed = np.maximum(need, (_GROWTH * need).clip(2 * limits.work, limits.room))
     return np.asarray((peaks > allowed) & (members > 1))

@@ -86,7 +86,7 @@ class _Judge:
         self._verdicts: dict[int, tuple[bool, object]] = {}  # by id, which the object keeps its own
 
     def is_inert(self, item: Any) -> bool:
-        """Of a task, or of anything that one is given: whether no input can be changed through it."""
+        """Of a task, or of anything that one is given: whether it can change no input."""
         kind = type(item)
         if kind in _INERT:
             return True
