@@ -49,6 +49,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Huge pages, and what an executor keeps](huge-pages.md)
 - [The data path's targets, and how far their limits are](limits-of-the-data-path.md)
 - [A reduction's step makes the days that it combines](branches.md)
+- [Cones: one task for the work on a few chunks](cones.md)
 - [Reading whole Zarr chunks in place](whole-chunks.md)
 - [Exact shortcuts in means, groups and quantiles](shortcuts.md)
 - [One copy of the libraries for several workers](shared-libraries.md)

@@ -46,7 +46,7 @@ def compiled(*collections, slots=16, memory=0, **setting):
 
 
 def apart(*collections):
-    return compiled(*collections, is_timed=True)
+    return compile_graph(*Arguments(collections, True).graph())
 
 
 def made(block_id=None, shape=(4, 6)):
@@ -212,9 +212,25 @@ def test_chunks_are_not_gathered_for_one_reduction_if_another_groups_them_otherw
     assert max(sum(is_chunk[source] for source in own) for own in edges) == 1
 
 
+def test_two_reductions_of_one_array_are_made_together_and_store_no_chunk():
+    x = large(2048, 1)
+    edges, _, _ = columns(compiled(x.sum(0, split_every=4) + x.max(0, split_every=4)))
+    assert edges.count([]) == 2048 // 16
+    assert max(map(len, edges)) == 4
+
+
+def test_slivers_stay_tasks_where_their_readers_would_fetch_whole_chunks():
+    x = large(256, 32)
+    graph = compiled(da.overlap.overlap(x, {0: 1}, "none").sum(1))
+    edges, groups, _ = columns(graph)
+    is_chunk = [graph.group_names[group] == "made" for group in groups]
+    assert sum(is_chunk) == 256
+    assert sum(sum(is_chunk[source] for source in own) > 1 for own in edges) < 8
+
+
 def test_with_retries_each_load_has_its_own_tries(any_size):
     x = field(1024)
-    graph = compiled((x * x[:, ::-1]).sum(0), is_retried=True)
+    graph = compiled((x * x[:, ::-1]).sum(0), loads_apart=True)
     assert columns(graph)[0].count([]) == 1024
     assert graph.tasks < 1500
 

@@ -639,11 +639,11 @@ class Client(Publishing, SettingAside):
     ) -> Job:
         connection = self._connection
         interrupts.on_failure(lambda: zarr_appends.note_refusal(dsk, (Client, Future, Job)))
-        setting = Setting(is_retried=options.retries > 0, is_timed=options.timeout > 0)
+        setting = None
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
-            answer = connection.ask(AskCapacity)  # which refuses now, and not after a long compile
-            if isinstance(answer.result, Capacity):
-                setting = setting._replace(capacity=answer.result)
+            capacity = connection.ask(AskCapacity).result  # refuse now, not after a long compile
+            if isinstance(capacity, Capacity) and not options.timeout:  # which is for each task
+                setting = Setting(capacity, options.retries > 0 or options.keep_going)
         compiled = _compile(dsk, keys, options.persist, setting)
         if held := [x for x in compiled.owners if isinstance(x, Held) and not x.is_sealed]:
             connection.ask(AskProgress, 0)  # refuse, rather than wait for the scheduler
@@ -698,7 +698,7 @@ def _giving(value: Any, _: object) -> Any:
     return value
 
 
-def _compile(dsk: Any, keys: Any, persist: bool, setting: Setting) -> CompiledGraph:
+def _compile(dsk: Any, keys: Any, persist: bool, setting: Setting | None) -> CompiledGraph:
     while True:
         try:
             return compile_graph(dsk, keys, finalize_locally=not persist, setting=setting)

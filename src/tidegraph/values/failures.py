@@ -125,7 +125,7 @@ def decode_failure(
     culprit = blame(key, failure.trail) if blame and failure.trail else key
     error = task_error(culprit, f"{what} {failure.summary}", cause, failure.traceback)
     if culprit != key:  # the logs and ``tidegraph why`` know only this name
-        error.add_note(f"Dask had fused it into task {key!r}, the name to give `tidegraph why`")
+        error.add_note(f"It was fused into task {key!r}, the name to give `tidegraph why`")
     if _PERSISTED_IN_A_TASK in failure.summary:
         error.add_note(
             "This persisted collection came without its chunks, as it does in a module's global or "

@@ -66,11 +66,10 @@ _LARGEST: Final = 2**63 - 1  # of the integers that a message can hold
 
 
 class Setting(NamedTuple):
-    """Where and how a graph will run, which decides how many of its tasks may be made one."""
+    """Where and how a graph will run, which decides how many of its tasks may share a cone."""
 
-    capacity: Capacity = Capacity()
-    is_retried: bool = False
-    is_timed: bool = False  # so they must stay apart, each with its own time
+    capacity: Capacity
+    loads_apart: bool = False  # each must fail, or be tried again, by itself
 
 
 def compile_graph(
@@ -80,16 +79,18 @@ def compile_graph(
 
     ``keys`` is one key, or nested lists of them. With ``finalize_locally``, a collection's last
     concatenation is left to ``Answer.assemble``; turn it off to persist. A graph has no tasks if
-    nothing is asked of it, and must then not be submitted.
+    nothing is asked of it, and must then not be submitted. Without a ``setting`` it has no cones.
     """
     with adapter.common_need(dsk) as need:
-        compiled = _compile(dsk, keys, finalize_locally, setting or Setting())
+        compiled = _compile(dsk, keys, finalize_locally, setting)
     if need:
         compiled.needs = [need]
     return compiled
 
 
-def _compile(dsk: Any, keys: Any, finalize_locally: bool, setting: Setting) -> "CompiledGraph":
+def _compile(
+    dsk: Any, keys: Any, finalize_locally: bool, setting: Setting | None
+) -> "CompiledGraph":
     with collector_paused(building=not isinstance(dsk, Mapping)):
         if (compiled := _compile_layers(dsk, keys, finalize_locally, setting)) is not None:
             return compiled
@@ -141,7 +142,7 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool, setting: Setting) -> "
 
 
 def _compile_layers(
-    dsk: Any, keys: Any, finalize_locally: bool, setting: Setting
+    dsk: Any, keys: Any, finalize_locally: bool, setting: Setting | None
 ) -> "CompiledGraph | None":
     """The quick way, for a large array graph in which no task has to be rewritten."""
     if isinstance(dsk, Mapping) or "dask.array" not in sys.modules:
@@ -154,10 +155,8 @@ def _compile_layers(
     if read is None:
         return None
     (nodes, edges, number), cones = order_layers(read), None
-    if not setting.is_timed:
-        nodes, edges, number, cones = with_cones(
-            read, nodes, edges, number, setting.capacity, setting.is_retried
-        )
+    if setting is not None:
+        nodes, edges, number, cones = with_cones(read, nodes, edges, number, *setting)
     scan, wanted = read.chains.scan, number[read.roots]
     return CompiledGraph(
         scan, nodes, edges, number, wanted, read.answer, read.source, read.files, read, cones

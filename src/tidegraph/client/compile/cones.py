@@ -52,10 +52,10 @@ class Cones(NamedTuple):
 
 
 def with_cones(
-    read: Layered, nodes: Indexes, edges: Edges, number: Indexes, capacity: Capacity, retried: bool
+    read: Layered, nodes: Indexes, edges: Edges, number: Indexes, capacity: Capacity, apart: bool
 ) -> tuple[Indexes, Edges, Indexes, Cones | None]:
-    """The ordered tasks again. If they are ``retried``, each load has its own tries."""
-    limits = _limits(capacity, retried)
+    """The ordered tasks again. With ``apart``, no cone has two loads."""
+    limits = _limits(capacity, apart)
     if np.bincount(read.chains.scan.kinds[nodes]).max(initial=0) < limits.fewest_narrow:
         return nodes, edges, number, None
     traits = _traits(read, nodes, edges)
@@ -68,11 +68,11 @@ def with_cones(
     return lasts, edges.contracted(task, len(members)), number, cones
 
 
-def _limits(capacity: Capacity, retried: bool) -> Limits:
+def _limits(capacity: Capacity, apart: bool) -> Limits:
     slots = max(capacity.slots or _UNKNOWN_SLOTS, _FEWEST_SLOTS)
     memory = capacity.slot_memory or np.inf
     work = min(_MOST_WORK, memory / _WORK_SHARE)
-    loads = 1 if retried else _MOST_LOADS
+    loads = 1 if apart else _MOST_LOADS
     return Limits(_TURNS * slots, slots // _NARROW_SHARE, loads, work, memory / _ROOM_SHARE)
 
 

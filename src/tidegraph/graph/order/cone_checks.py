@@ -15,8 +15,9 @@ _TRIFLE: Final = 256 << 10  # bytes that are not worth a task to keep off the ne
 _LEEWAY: Final = 1.25  # since sizes are estimates
 _WASTE: Final = 2.5  # bytes that may be fetched in a tuple, for each that is used
 _GROWTH: Final = 1.5  # in a task's memory, where its slot has room
+_CUTS_OF_CUTS: Final = 2
 _FAR: Final = 3  # in cones' worth of data
-_TOLERATED: Final = 1 / 32  # of the tasks may fetch more, as those at an array's ends do
+_TOLERATED: Final = 1 / 32  # of the bytes that are read, as at an array's ends
 
 
 class Traits(NamedTuple):
@@ -65,7 +66,9 @@ def objections(
     is_large = _hold_too_much(edges, traits, task, given, is_result, limits)
     is_spread, is_wasteful = _fetch_too_much(edges, traits, task, given, is_result)
     is_held, is_late = _held_up(edges, traits, task, at, given, limits)
-    if not (is_large.any() or is_held.any()) and (is_spread | is_wasteful).mean() <= _TOLERATED:
+    read = np.bincount(given.readers(), traits.sizes[given.inputs], len(at))
+    is_tolerable = read[is_spread | is_wasteful].sum() <= _TOLERATED * read.sum()
+    if is_tolerable and not (is_large.any() or is_held.any()):
         return None
     is_single = is_held | is_late
     is_single[given.inputs[is_wasteful[given.readers()]]] = True
@@ -86,6 +89,9 @@ def _hold_too_much(
     places[order] = np.arange(len(order))
     last_uses = np.zeros_like(places)
     np.maximum.at(last_uses, edges.inputs, places[edges.readers()])
+    cuts = (traits.is_cut & ~is_result).nonzero()[0]
+    for _ in range(_CUTS_OF_CUTS):  # a view keeps all of its array
+        np.maximum.at(last_uses, edges.inputs[edges.bounds[cuts]], last_uses[cuts])
     last_uses[is_result] = ends[task[is_result]] - 1
     made = np.where(traits.is_cut & (2 * sizes > read), 0, sizes)  # so large a part is a view
     freed = np.bincount(last_uses + 1, made, len(task) + 1)[:-1]

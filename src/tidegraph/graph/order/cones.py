@@ -31,7 +31,7 @@ _LONGEST_CLIMB: Final = 16
 _LEVEL_COST: Final = 32  # tasks. A graph with fewer in a level takes too long to peel
 _FEW_LEVELS: Final = 128
 _ROUNDS: Final = 8
-_TREE_LEVELS: Final = 4
+_TREE_LEVELS: Final = 3
 
 _MEMBERS, _LOADS, _SHARE, _WORK = range(4)
 
@@ -117,12 +117,21 @@ def find_cones(edges: Edges, traits: Traits, limits: Limits) -> Indexes | None:
 
 
 def _by_every_rule(former: _Tasks, levels: list[Indexes], limits: Limits) -> _Tasks:
-    tasks = _with_offspring(former, levels, limits)
-    for _ in range(_TREE_LEVELS):
-        coned = _with_feeders(tasks, levels if tasks is former else _levels(tasks.edges), limits)
-        if (tasks := _with_same_inputs(coned, limits)) is coned:
-            break
+    if (tasks := _with_offspring(former, levels, limits)) is not former:
+        tasks = _with_trees_paired(tasks, limits)
+    coned = _with_feeders(tasks, levels if tasks is former else _levels(tasks.edges), limits)
+    if (tasks := _with_trees_paired(coned, limits)) is not coned:
+        tasks = _with_feeders(tasks, _levels(tasks.edges), limits)
     return _with_same_readers(tasks, limits)
+
+
+def _with_trees_paired(tasks: _Tasks, limits: Limits) -> _Tasks:
+    """Each level that is joined gives the next the same inputs."""
+    for _ in range(_TREE_LEVELS):
+        if (paired := _with_same_inputs(tasks, limits)) is tasks:
+            break
+        tasks = paired
+    return tasks
 
 
 def _levels(edges: Edges) -> list[Indexes]:

@@ -54,11 +54,11 @@ def pure_nodes(scan: LayeredScan, nodes: Indexes) -> NDArray[np.bool_]:
     """By node, for these. A literal counts as pure if it is plain data."""
     graph, judge = scan.graph, _Judge()
     is_pure, nodes = np.zeros(len(scan.edges), bool), np.sort(nodes)
-    odd = {key for key, value in scan.inlined.items() if not judge.is_inert(value)}
+    odd = {key for key, value in scan.inlined.items() if not judge.is_pure(value)}
     starts = nodes.searchsorted(graph.firsts).tolist()
     listed = nodes[: starts[0]]
     is_pure[listed] = [
-        judge.is_inert(task) and not (odd and odd & getattr(task, "dependencies", set()))
+        judge.is_pure(task) and not (odd and odd & getattr(task, "dependencies", set()))
         for task in taken(scan.tasks, listed)
     ]
     for grid, first, (start, end) in zip(graph.grids, graph.firsts, pairwise(starts), strict=False):
@@ -66,7 +66,7 @@ def pure_nodes(scan: LayeredScan, nodes: Indexes) -> NDArray[np.bool_]:
         if isinstance(grid, Table):
             is_pure[own] = _pure_cells(grid, own - first, judge)
         elif len(own):
-            is_pure[own] = odd.isdisjoint(grid.reads) and judge.is_inert(_calls_of(grid))
+            is_pure[own] = odd.isdisjoint(grid.reads) and judge.is_pure(_calls_of(grid))
     return is_pure
 
 
@@ -78,12 +78,18 @@ def _calls_of(grid: Grid) -> list[Any]:
 def _pure_cells(table: Table, cells: Indexes, judge: "_Judge") -> NDArray[np.bool_]:
     _, firsts, forms = np.unique(table.forms[cells], return_index=True, return_inverse=True)
     templates = [table.form_of(cell).template for cell in cells[firsts].tolist()]
-    return np.array(list(map(judge.is_inert, templates)), bool)[forms]
+    return np.array(list(map(judge.is_pure, templates)), bool)[forms]
 
 
 class _Judge:
     def __init__(self) -> None:
         self._verdicts: dict[int, tuple[bool, object]] = {}  # by id, which the object keeps its own
+
+    def is_pure(self, task: Any) -> bool:
+        try:
+            return self.is_inert(task)
+        except Exception:  # a list that holds itself, say, or a proxy that cannot be asked
+            return False
 
     def is_inert(self, item: Any) -> bool:
         """Of a task, or of anything that one is given: whether it can change no input."""

@@ -1,0 +1,1 @@
+# Cones: one task for the work on a few chunks
