@@ -32,7 +32,7 @@ def tiled(monkeypatch):
 
     def noting(calls, *rest):
         wholes = original(calls, *rest)
-        made.append([call.function.__name__ for call in calls])
+        made.append([getattr(call.function, "__name__", "index") for call in calls])
         return wholes
 
     monkeypatch.setattr(tiling, "_in_tiles", noting)
@@ -170,6 +170,11 @@ def drawn_program(seed):
         lambda x: x.astype(draw.choice(["f4", "f8", "i4", "u1", "?"]), copy=draw.random() < 0.5),
         lambda x: x[draw.choice([np.s_[1:], np.s_[..., ::2], np.s_[..., None], np.s_[..., :2]])],
         lambda x: x.T,
+        lambda x: x[draw.choice([np.s_[:1], np.s_[:, 1], np.s_[:, 1:4], np.s_[::-1], np.s_[0]])],
+        lambda x: x[
+            (*np.s_[:,] * draw.randrange(2), draw.choices(range(3), k=draw.choice([1, 5])))
+        ],
+        lambda x: x.rechunk({0: draw.choice([1, 3, -1])}),
         rolled,
         windowed,
         reduced,

@@ -193,22 +193,48 @@ def _constant(function: Any, arguments: list[Any], named: Named) -> None:
     require(all(type(x) is np.ndarray or _is_plain(x) for x in (*arguments, *named.values())))
 
 
+def _view(function: Any, arguments: list[Any], named: Named) -> None:
+    require(is_usual(arguments[0]) and _is_plain([*arguments[1:], *named.values()]))
+
+
 def _index(function: Any, arguments: list[Any], named: Named) -> Call | None:
     _only(named, "")
     array, index = arguments
-    if type(array) is np.ndarray:
-        require(is_usual(array) and _is_plain(index))
+    if function.__name__ == "_getitem":  # a part of a ``take``, which has one array of places
+        index = index[1]
+    before = _shape(array)
+    require(type(index) is tuple)
+    picks = [at for at, x in enumerate(index) if type(x) is np.ndarray]
+    for part in index:
+        if type(part) is np.ndarray:
+            require(part.ndim == len(picks) == 1 and part.dtype.kind in "iu")
+        else:
+            require(_is_plain(part) if type(part) is slice else not picks)
+            require(part is None or type(part) in (int, slice))
+    if picks:
+        corner = np.broadcast_to(0, before)[(*index[: picks[0]], slice(1), *index[picks[0] + 1 :])]
+        shape = (*corner.shape[: picks[0]], len(index[picks[0]]), *corner.shape[picks[0] + 1 :])
+    else:
+        shape = np.broadcast_to(0, before)[index].shape
+    # Dask copies a part of half the cells or fewer.
+    is_small = function is not operator.getitem and math.prod(before) >= 2 * math.prod(shape)
+    if (is_view := not (picks or is_small)) and type(array) is not Call:
         return None
-    require(type(array) is Call and type(index) is tuple)
-    require(all(x is None or (type(x) in (int, slice) and _is_plain(x)) for x in index))
-    shape, parts = np.broadcast_to(0, array.shape)[index].shape, (*index, *[slice(None)] * 64)
-    slices = itertools.takewhile(lambda x: type(x) is slice, parts)
-    whole = {
-        at
-        for at, (x, n) in enumerate(zip(slices, array.shape, strict=False))
-        if range(n)[x] == range(n)
-    }
-    return Call(function, arguments, named, shape, set(range(len(shape))) - whole, is_view=True)
+    uncut = set(range(len(shape)))
+    for at, (part, n) in enumerate(
+        zip((*index, *[slice(None)] * len(before)), before, strict=False)
+    ):
+        if type(part) is slice and range(n)[part] == range(n):
+            uncut.discard(at)
+        elif part is None or type(part) is int:
+            break
+    call = Call(functools.partial(_taking, function, arguments[1]), [array], {}, shape, uncut)
+    call.is_view, call.cells = is_view, math.prod(shape)
+    return call
+
+
+def _taking(function: Any, index: Any, array: Any) -> Any:
+    return function(array, index)
 
 
 def _windows(function: Any, arguments: list[Any], named: Named) -> Call | None:
@@ -329,8 +355,7 @@ def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
             (count,) = set(map(len, pieces))
             require(all(type(x) is list for x in pieces) and len(pieces) <= _MOST_PIECES)
             pieces, counts = [x for row in pieces for x in row], (*counts, count)
-    require(len(pieces) <= _MOST_PIECES and all(map(is_usual, pieces)))
-    require(len({x.dtype.char for x in pieces}) == 1)
+    require(len(pieces) <= _MOST_PIECES and all(map(_shape, pieces)) and _gives_c_order())
     places = list(zip(itertools.product(*map(range, counts)), pieces, strict=True))
     lengths: list[dict[int, int]] = [{} for _ in counts]
     for place, piece in places:
@@ -339,10 +364,11 @@ def _blocks(function: Any, arguments: list[Any], named: Named) -> Call:
     starts = [[0, *itertools.accumulate(known.values())] for known in lengths]
     shape = tuple(x[-1] for x in starts)
     corners = [(list(map(operator.getitem, starts, place)), piece) for place, piece in places]
-    call = Call(function, arguments, named, shape, pieces=corners)
-    if not all(map(_is_ordered, pieces)):
-        require(_gives_c_order())
-        call.gains_alone = True  # since it crosses the whole chunk for each row
+    later = [x.shape for x in pieces if type(x) is Call]
+    uncut = {axis for own in later for axis, n in enumerate(own) if n != shape[axis]}
+    call = Call(function, arguments, named, shape, uncut, pieces=corners)
+    # A transposing copy would cross the whole chunk for each row.
+    call.gains_alone = not all(type(x) is Call or _is_ordered(x) for x in pieces)
     return call
 
 
@@ -369,6 +395,8 @@ _RULES: Final = {
     **_each("numpy.lib.stride_tricks", _windows, "sliding_window_view"),
     **_each("dask.array.chunk", _cast, "astype"),
     **_each("dask.array.chunk", _index, "getitem"),
+    **_each("dask.array._shuffle", _index, "_getitem"),
+    **_each("numpy", _view, "broadcast_to transpose"),
     **_each("dask.array.core", _enforced, "_enforce_dtype"),
     **_each("dask.array.core", _joined, "_concatenate2"),
     **_each("dask.array.core", _blocks, "concatenate3 concatenate_shaped concatenate_axes"),

@@ -8,6 +8,7 @@ So only they ever warn or raise.
 import itertools
 import math
 import operator
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Final
@@ -103,9 +104,9 @@ class Calls:
             lengths = {axis: n for axis, n in lengths.items() if (axis, n) in own and n > 3}
             arrays |= {id(x): x for x in call.sources if type(x) is np.ndarray}
             size = max(size, call.cells * call.itemsize)
-        kept = sum(x.nbytes for x in arrays.values() if 0 not in x.strides)
+        kept = sum(sorted(x.nbytes for x in arrays.values() if 0 not in x.strides)[:-1])
         if math.prod(n // 2 for n in lengths.values()) < _FEWEST_TILES or (
-            self._calls and (kept > 3 * size + _SPARE_BYTES or len(self._calls) > _MOST_CALLS)
+            self._calls and (kept > 2 * size + _SPARE_BYTES or len(self._calls) > _MOST_CALLS)
         ):
             return False
         for call in calls:
@@ -178,35 +179,39 @@ def _in_tiles(
     calls: list[Call], wanted: set[Call], cuts: dict[int, list[slice]]
 ) -> dict[Call, Any]:
     last_readers = {x: call for call in calls for x in call.sources if type(x) is Call}
+    freed = defaultdict(list)
+    for source, reader in last_readers.items():
+        freed[reader].append(source)
     steps = [
         (
             call,
             [] if call.pieces else [_cutter(x, call, cuts) for x in call.arguments],
-            [x for x, reader in last_readers.items() if reader is call],
+            freed[call],
         )
         for call in calls
     ]
-    wholes = {x: np.empty(x.shape, x.pieces[0][1].dtype) for x in wanted if x.pieces}
+    wholes: dict[Call, Any] = {}
     is_first = True
     for index in itertools.product(*(cuts.get(axis, [_ALL]) for axis in range(max(cuts) + 1))):
         padded = *index, _ALL
         for call, cutters, spent in steps:
             if call.pieces:
+                if is_first and call in wanted:
+                    wholes[call] = np.empty(call.shape, _dtype_of_pieces(call))
                 call.value = _laid(call, index, wholes.get(call))
-                continue
-            arguments = [cut(padded) for cut in cutters]
-            tile = call.function(*arguments, **call.named)
-            if is_first:
-                _check_shape(tile, call.shape, index)
-                if call.check_first:
-                    call.check_first(arguments, tile)
+            else:
+                arguments = [cut(padded) for cut in cutters]
+                tile = call.value = call.function(*arguments, **call.named)
+                if is_first:
+                    _check_shape(tile, call.shape, index)
+                    if call.check_first:
+                        call.check_first(arguments, tile)
+                    if call in wanted:
+                        wholes[call] = _blank(tile, call, cuts)
+                if call.check_each:
+                    call.check_each(arguments, tile)
                 if call in wanted:
-                    wholes[call] = _blank(tile, call, cuts)
-            if call.check_each:
-                call.check_each(arguments, tile)
-            if call in wanted:
-                _put(wholes[call], index, tile)
-            call.value = tile
+                    _put(wholes[call], index, tile)
             for source in spent:
                 source.value = None
         is_first = False
@@ -217,7 +222,7 @@ def _laid(call: Call, index: Index, whole: Any) -> Any:
     """A tile of a concatenation, which lies in the whole one if that is wanted."""
     parts = zip(index + (_ALL,) * (len(call.shape) - len(index)), call.shape, strict=True)
     spans = [part.indices(n)[:2] for part, n in parts]
-    dtype = call.pieces[0][1].dtype
+    dtype = _dtype_of_pieces(call)
     tile = np.empty([high - low for low, high in spans], dtype) if whole is None else whole[index]
     for corner, piece in call.pieces:
         target, source = [], []
@@ -227,8 +232,13 @@ def _laid(call: Call, index: Index, whole: Any) -> Any:
             target.append(slice(start - low, stop - low))
             source.append(slice(start - at, stop - at))
         else:
-            tile[tuple(target)] = piece[tuple(source)]
+            tile[tuple(target)] = piece.value if type(piece) is Call else piece[tuple(source)]
     return tile
+
+
+def _dtype_of_pieces(call: Call) -> Any:
+    (char,) = {_values(piece).dtype.char for _, piece in call.pieces}
+    return char
 
 
 def _cutter(item: Any, call: Call, axes: Collection[int]) -> Callable[[Index], Any]:
