@@ -20,7 +20,9 @@ from tidegraph.graph.recipes.deferring import Trail
 Shape = tuple[int, ...]
 Index = tuple[slice, ...]
 
-TILE_BYTES: Final = 768 << 10
+TILE_BYTES: Final = (
+    768 << 10
+)  # for the average call. With less, Python's own time outweighs the gain
 _FEWEST_TILES: Final = 4
 _SHORTEST_RUN: Final = 2048  # bytes that lie together, or reading them is slow
 _MOST_CALLS: Final = 256
@@ -151,7 +153,8 @@ class Calls:
             if call.pieces:  # which may be transposed as they are copied
                 own = _strides(call.shape, list(range(len(call.shape))), call.itemsize)
                 strides = {x: min(strides.get(x) or n, n) for x, n in enumerate(own)}
-        cuts, excess = {}, self._bytes / TILE_BYTES
+        sizes = [x.cells * x.itemsize for x in self._calls if not x.is_view]
+        cuts, excess = {}, sum(sizes) / len(sizes) / TILE_BYTES
         for axis in sorted(self._lengths, key=lambda axis: -strides.get(axis, 0)):
             length = self._lengths[axis]
             shortest = max(2, _SHORTEST_RUN // (strides.get(axis) or _SHORTEST_RUN))
