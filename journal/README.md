@@ -49,6 +49,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Huge pages, and what an executor keeps](huge-pages.md)
 - [The data path's targets, and how far their limits are](limits-of-the-data-path.md)
 - [A reduction's step makes the days that it combines](branches.md)
+- [Cones: one task for the work on a few chunks](cones.md)
 - [Reading whole Zarr chunks in place](whole-chunks.md)
 - [Exact shortcuts in means, groups and quantiles](shortcuts.md)
 - [One copy of the libraries for several workers](shared-libraries.md)
@@ -132,6 +133,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [User code runs in a child process, and hands results over through shared memory](executors.md)
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
 - [Fewer new pages: segments, the heap, splits and spill files](pages-of-values.md)
+- [Tiles: a task's calls, on a part of the chunk at a time](tiles.md)
 - [Starting a user's next script warm](starting-warm.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Large values move in threads, outside TLS](sealed-transfers.md)
