@@ -100,6 +100,15 @@ def test_answers_and_loads_are_dasks_to_the_bit_in_cones(every_cone, name):
     assert first_difference(observe(expected), observe(Run(compiled(*wanted)).answer)) is None
 
 
+def test_a_cut_is_not_taken_for_the_twin_of_a_task_that_reads_its_input_and_its_reader(every_cone):
+    x = field(8)
+    y = x[:, :1].map_blocks(np.negative, meta=x._meta) * x[:, :1].sum(1, keepdims=True)
+    both = da.concatenate([x * y, x - y], 1)
+    wanted = both.sum(0), both.max(0), (y + x.mean()).sum(0), abs(x - x.mean()).sum(0)
+    expected = dask.compute(*wanted, scheduler="sync")
+    assert first_difference(observe(expected), observe(Run(compiled(*wanted)).answer)) is None
+
+
 def doubled(block):
     block *= 2
     return block

@@ -221,7 +221,7 @@ def _with_same_inputs(tasks: _Tasks, limits: Limits) -> _Tasks:
     chosen = (tasks.may_be_in_tuples() & (edges.counts > 0)).nonzero()[0]
     marks = _marks(edges, chosen)
     if (is_cut := tasks.is_cut[chosen]).any():
-        marks[is_cut] += _marks(edges.reversed(), chosen[is_cut])
+        marks[is_cut] += _marks(edges.reversed(), chosen[is_cut], seed=1)
     read = np.bincount(edges.readers(), tasks.sizes[edges.inputs], len(edges))
     return _with_twins(tasks, chosen, marks, _MOST_GROWTH * read, limits)
 
@@ -235,10 +235,10 @@ def _with_same_readers(tasks: _Tasks, limits: Limits) -> _Tasks:
     return _with_twins(tasks, chosen, _marks(readers, chosen), unbounded, limits)
 
 
-def _marks(neighbours: Edges, chosen: Indexes) -> Indexes:
+def _marks(neighbours: Edges, chosen: Indexes, seed: int = 0) -> Indexes:
     """A hash of each one's set of neighbours. A collision could not get past the scheduler."""
     own = neighbours.of_each(chosen)
-    numbers = np.random.default_rng(0).integers(1 << 63, size=len(neighbours))
+    numbers = np.random.default_rng(seed).integers(1 << 63, size=len(neighbours))
     return np.asarray(np.add.reduceat(numbers[own.inputs], own.bounds[:-1]))
 
 
