@@ -23,6 +23,7 @@ PATHS = {
         {
             "graph.rewrites.layer.PIECES_PER_TASK": 0,
             "graph.rewrites.rechunk._FEWEST_POOLS": 4,
+            "graph.rewrites.spans._FEWEST_SPLITS": 3,
             "client.compile.exchanges._WORTH_SORTING": 2,
         },
         ["array", "xarray"],

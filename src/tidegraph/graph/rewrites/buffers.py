@@ -76,3 +76,7 @@ def from_blobs(parts: Any, blobs: Sequence[bytes]) -> Pieces:
 def blobs_of(gathered: Gathered) -> Iterator[bytes]:
     for start, end in zip(gathered.starts.tolist(), gathered.ends.tolist(), strict=True):
         yield gathered.data[start:end].tobytes()
+
+
+def blobs_in(pieces: Pieces) -> Iterator[bytes]:
+    return blobs_of(Gathered(pieces.parts, pieces.bounds[:-1], pieces.bounds[1:], pieces.data))

@@ -76,13 +76,15 @@ def add_exchange(
 ) -> None:
     """Add an operation's exchange of this ``number``.
 
-    Each input is a key, and the further arguments of ``cut``. Each output is a key, the part that
-    it takes, and the further arguments of ``join``. If ``pooled``, one task holds all the pieces.
+    Each input is a key or a list of keys, and the further arguments of ``cut``. Each output is a
+    key, the part that it takes, and the further arguments of ``join``. If ``pooled``, one task
+    holds all the pieces.
     """
     name, splits = f"{label}-split-{token}", []
     for place, (source, arguments) in enumerate(inputs):
         key = name, number, place
-        layer[key] = Task(key, cut, TaskRef(source), *arguments)
+        given = List(*map(TaskRef, source)) if type(source) is list else TaskRef(source)
+        layer[key] = Task(key, cut, given, *arguments)
         splits.append(TaskRef(key))
     gate = f"{label}-{'pool' if pooled else 'barrier'}-{token}", number
     layer[gate] = (

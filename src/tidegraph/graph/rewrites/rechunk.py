@@ -1,9 +1,6 @@
 """Rechunk an array in one pass.
 
-Along each axis, the new chunks that begin in the same old chunk form a *span*. One span from each
-axis makes an exchange, so a rechunk within years, or within levels, has one for each, and they
-finish independently. An old chunk that straddles two spans is cut once for each. Many small
-exchanges are ``pools`` instead.
+It has an exchange for each box of ``spans``. Many small exchanges are ``pools`` instead.
 
 A piece is its elements in C order and nothing else, since both ends know its shape. If a block is
 not the plain array that its collection promised, its pieces are pickles, told by their size.
@@ -14,10 +11,9 @@ not the plain array that its collection promised, its pieces are pickles, told b
 import functools
 import math
 import operator
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
-from itertools import accumulate, groupby, pairwise, product
-from typing import Any, Final, NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import accumulate, pairwise, product
+from typing import Any, Final
 
 import numpy as np
 from dask._task_spec import Task, TaskRef
@@ -30,29 +26,23 @@ from numpy.typing import NDArray
 from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers
 from tidegraph.graph.rewrites.layer import Exchanges, Layer, add_exchange, is_many_to_many
+from tidegraph.graph.rewrites.spans import (
+    Cuts,
+    Joined,
+    Span,
+    count_pieces,
+    count_splits,
+    find_spans,
+    overlaps,
+    with_neighbours_joined,
+)
 from tidegraph.graph.rewrites.views import Chunks, View, find_views
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import decode
 
 _LARGEST_POOL: Final = 64 << 20  # bytes, all of which a worker fetches to help with its merges
 _FEWEST_POOLS: Final = 16
-
-
-@dataclass(frozen=True)
-class Cuts:
-    """How one chunk divides along one axis, among the last chunks of a span or all of them."""
-
-    runs: tuple[tuple[int, int], ...]  # a size, and how many pieces in a row have it
-    start: int = 0  # where the first piece begins in the chunk
-    chunks: int = 0  # for an old chunk: how many new ones its span has
-
-    def sizes(self) -> buffers.Offsets:
-        return np.repeat(*np.array(self.runs, np.int64).T)
-
-
-class Span(NamedTuple):
-    old: list[tuple[int, Cuts]]  # each with its number along the axis
-    new: list[tuple[int, Cuts]]
+_LONG_ROW: Final = 128  # elements
 
 
 def is_worthwhile(old: Chunks, new: Chunks) -> bool:
@@ -61,7 +51,7 @@ def is_worthwhile(old: Chunks, new: Chunks) -> bool:
         return False
     pieces = splits = 1
     for before, after in zip(old, new, strict=True):
-        first, last = _overlaps(before, after)
+        first, last = overlaps(before, after)
         pieces *= int((last - first + 1).sum())
         ends = np.append(first[1:] != first[:-1], True)  # the new chunks that end spans
         splits *= int((last - first + 1)[ends].sum())
@@ -74,16 +64,23 @@ def rechunk(array: Any, steps: Sequence[Chunks], dasks_step: Callable[..., Any])
     for step in steps:
         name = f"rechunk-merge-{tokenize(name, step)}"
     token = tokenize(array.name, name)  # another array may reach that name by fewer steps
-    pieces = sum(_count_pieces(*pair) for pair in pairwise([array.chunks, *steps]))
+    pieces = sum(count_pieces(*pair) for pair in pairwise([array.chunks, *steps]))
     shell = array.name, array.chunks, array.dtype, array._meta
     layer = Exchanges(pieces, functools.partial(_dasks_own, dasks_step, shell, steps))
-    axes = list(map(_spans, array.chunks, chunks))
-    pooled = _is_local(axes, chunks, array.dtype)
+    axes = list(map(find_spans, array.chunks, chunks))
+    pooled, unjoined = _is_local(axes, chunks, array.dtype), math.prod(map(count_splits, axes))
+    if not (pooled or array.dtype.hasobject):
+        axes = with_neighbours_joined(axes, array.chunks, chunks, array.dtype.itemsize)
+    if (splits := math.prod(map(count_splits, axes))) != unjoined:
+        token = tokenize(token, splits)  # a stored graph may have the same rechunk, not joined
     for number, spans in enumerate(product(*axes)):
-        inputs = _blocks(array.name, [span.old for span in spans], array.dtype)
+        inputs: Iterable[Any] = _blocks(array.name, [span.old for span in spans], array.dtype)
+        split: Callable[..., Pieces] = cut
+        if (along := _joined_axis([span.new[0][1] for span in spans])) is not None:
+            split, inputs = cut_joined, _with_neighbours(inputs, along)
         merges = _blocks(name, [span.new for span in spans], len(steps) > 1, array.dtype)
         outputs = ((key, part, arguments) for part, (key, arguments) in enumerate(merges))
-        add_exchange(layer, "rechunk", token, number, cut, inputs, join, outputs, pooled=pooled)
+        add_exchange(layer, "rechunk", token, number, split, inputs, join, outputs, pooled=pooled)
     for index, view in find_views([array.chunks, *steps]):
         key = name, *index
         if view.source is None:
@@ -106,10 +103,6 @@ def _is_local(axes: list[list[Span]], chunks: Chunks, dtype: np.dtype[Any]) -> b
     )
 
 
-def _count_pieces(old: Chunks, new: Chunks) -> int:
-    return math.prod(int((last - first + 1).sum()) for first, last in map(_overlaps, old, new))
-
-
 def _dasks_own(step: Callable[..., Any], shell: tuple[Any, ...], steps: Sequence[Chunks]) -> Layer:
     source = Array({}, *shell)
     return dict(functools.reduce(step, steps, source).dask)
@@ -123,52 +116,25 @@ def _blocks(
         yield (name, *index), (*arguments, *cuts)
 
 
-def _overlaps(old: Sequence[int], new: Sequence[int]) -> tuple[buffers.Offsets, buffers.Offsets]:
-    """The first and the last old chunk that each new one needs."""
-    ends, bounds = np.cumsum(old), buffers.bounds_of(new)
-    return ends.searchsorted(bounds[:-1], "right"), ends.searchsorted(bounds[1:], "left")
+def _joined_axis(axes: Sequence[Cuts]) -> int | None:
+    return next((along for along, axis in enumerate(axes) if type(axis) is Joined), None)
 
 
-def _spans(old: Sequence[int], new: Sequence[int]) -> list[Span]:
-    firsts, lasts = (found.tolist() for found in _overlaps(old, new))
-    old_at, new_at = [0, *accumulate(old)], [0, *accumulate(new)]
-    shared = functools.cache(Cuts)  # equal ones are then sent to the workers once
-
-    def overlap(i: int, j: int) -> int:
-        return min(old_at[i + 1], new_at[j + 1]) - max(old_at[i], new_at[j])
-
-    spans = []
-    for first, members in groupby(range(len(new)), firsts.__getitem__):
-        news = list(members)
-        span = Span([], [])
-        for i in range(first, lasts[news[-1]] + 1):
-            readers = news if i == first else news[-1:]
-            runs = _runs([overlap(i, j) for j in readers])
-            span.old.append((i, shared(runs, max(0, new_at[news[0]] - old_at[i]), len(news))))
-        for j in news:
-            span.new.append((j, shared(_runs([overlap(i, j) for i in range(first, lasts[j] + 1)]))))
-        spans.append(span)
-    return spans
-
-
-def _runs(sizes: list[int]) -> tuple[tuple[int, int], ...]:
-    return tuple((int(size), len(list(run))) for size, run in groupby(sizes))
+def _with_neighbours(inputs: Iterable[Any], along: int) -> Iterator[tuple[list[Any], Any]]:
+    for (name, *index), (dtype, *axes) in inputs:
+        before, first, after = index[:along], index[along], index[along + 1 :]
+        numbers = range(first, first + axes[along].each)
+        yield [(name, *before, number, *after) for number in numbers], (dtype, *axes)
 
 
 def cut(block: Any, dtype: np.dtype[Any], *axes: Cuts) -> Pieces:
     sizes = [axis.sizes() for axis in axes]
-    parts = np.zeros(1, np.int64)
-    for axis, along in zip(axes, sizes, strict=True):
-        parts = np.add.outer(parts * axis.chunks, np.arange(axis.chunks - len(along), axis.chunks))
-    parts, lengths = parts.reshape(-1), _lengths(sizes, dtype)
-    if is_plain(block) and block.dtype == dtype:
-        shape = tuple(int(along.sum()) for along in sizes)
-        region = block[tuple(slice(a.start, a.start + n) for a, n in zip(axes, shape, strict=True))]
-        if region.shape == shape:
-            data = np.empty(region.nbytes, np.uint8)
-            for tiles, stored in _tilings(region, data, axes):
-                stored[...] = tiles
-            return Pieces(parts, buffers.bounds_of(lengths), data)
+    parts, lengths = _parts(axes, sizes), _lengths(sizes, dtype)
+    if (region := _plain_region(block, dtype, axes)) is not None:
+        data = np.empty(region.nbytes, np.uint8)
+        for where, stored in _boxes(data, dtype, axes):
+            _copy(region[where].reshape(stored.shape), stored)
+        return Pieces(parts, buffers.bounds_of(lengths), data)
     edges = [(a.start + buffers.bounds_of(s)).tolist() for a, s in zip(axes, sizes, strict=True)]
     blobs = []
     for ranges, length in zip(product(*map(pairwise, edges)), lengths, strict=True):
@@ -177,22 +143,83 @@ def cut(block: Any, dtype: np.dtype[Any], *axes: Cuts) -> Pieces:
     return buffers.from_blobs(parts, blobs)
 
 
+def cut_joined(blocks: list[Any], dtype: np.dtype[Any], *axes: Cuts) -> Pieces:
+    """As if they were one block. Unless all are plain, a piece is a list of each one's pieces."""
+    ((along, joined),) = [(n, axis) for n, axis in enumerate(axes) if isinstance(axis, Joined)]
+    sizes = [axis.sizes() for axis in axes]
+    parts, lengths = _parts(axes, sizes), _lengths(sizes, dtype)
+    singles = [(*axes[:along], own, *axes[along + 1 :]) for own in joined.members()]
+    regions = [_plain_region(x, dtype, own) for x, own in zip(blocks, singles, strict=True)]
+    if any(region is None for region in regions):
+        splits = [cut(x, dtype, *own) for x, own in zip(blocks, singles, strict=True)]
+        lists = map(list, zip(*map(buffers.blobs_in, splits), strict=True))
+        return buffers.from_blobs(parts, list(map(_padded, map(buffers.pickled, lists), lengths)))
+    data, ends = np.empty(lengths.sum(), np.uint8), joined.singles.sizes().cumsum()[:-1]
+    for where, stored in _boxes(data, dtype, axes):
+        for region, share in zip(regions, np.split(stored, ends, 2 * along + 1), strict=True):
+            _copy(region[where].reshape(share.shape), share)
+    return Pieces(parts, buffers.bounds_of(lengths), data)
+
+
+def _parts(axes: Sequence[Cuts], sizes: list[buffers.Offsets]) -> buffers.Offsets:
+    parts = np.zeros(1, np.int64)
+    for axis, along in zip(axes, sizes, strict=True):
+        parts = np.add.outer(parts * axis.chunks, np.arange(axis.chunks - len(along), axis.chunks))
+    return parts.reshape(-1)
+
+
+def _plain_region(block: Any, dtype: np.dtype[Any], axes: Sequence[Cuts]) -> Any:
+    """The part of a block that is to be cut, or None if the block is not as it was promised."""
+    if not (is_plain(block) and block.dtype == dtype):
+        return None
+    region = block[tuple(slice(axis.start, axis.start + axis.length) for axis in axes)]
+    return region if region.shape == tuple(axis.length for axis in axes) else None
+
+
 def join(gathered: Gathered, has_steps: bool, dtype: np.dtype[Any], *axes: Cuts) -> Any:
     sizes = [axis.sizes() for axis in axes]
     lengths = _lengths(sizes, dtype)
     if not np.array_equal(gathered.ends - gathered.starts, lengths):
-        pieces = _pieces(gathered, dtype, sizes)
+        blobs: Iterable[bytes] = buffers.blobs_of(gathered)
+        for along, axis in enumerate(axes):
+            if isinstance(axis, Joined):
+                blobs = _taken_apart(blobs, dtype, sizes, along, axis)
+                sizes[along] = axis.singles.sizes()
+        pieces = _pieces(blobs, dtype, sizes)
         if has_steps:
             _require_lossless(pieces)
         return pieces[0] if len(pieces) == 1 else concatenate_shaped(pieces, list(map(len, sizes)))
-    shape = [int(along.sum()) for along in sizes]
+    shape = [axis.length for axis in axes]
     data = gathered.data
     if len(sizes[0]) == len(lengths):  # divided along the first axis alone
         return data.view(dtype).reshape(shape)
     block = np.empty(shape, dtype)
-    for tiles, stored in _tilings(block, data, axes):
-        tiles[...] = stored
+    for where, stored in _boxes(data, dtype, axes):
+        _copy(stored, block[where].reshape(stored.shape))
     return block
+
+
+def _taken_apart(
+    blobs: Iterable[bytes],
+    dtype: np.dtype[Any],
+    sizes: list[buffers.Offsets],
+    along: int,
+    joined: Joined,
+) -> list[bytes]:
+    """The pieces that the old chunks would have sent singly, in their order."""
+    singles, found = joined.singles.sizes(), {}
+    for blob, box in zip(blobs, product(*map(enumerate, sizes)), strict=True):
+        index, shape = zip(*box, strict=True)
+        first = index[along] * joined.each
+        if len(blob) == math.prod(shape) * dtype.itemsize:
+            whole = np.frombuffer(blob, np.uint8).reshape(*shape, -1)
+            ends = singles[first : first + joined.each].cumsum()[:-1]
+            members = [member.tobytes() for member in np.split(whole, ends, along)]
+        else:
+            members = _unpadded(blob)
+        for number, member in enumerate(members, first):
+            found[*index[:along], number, *index[along + 1 :]] = member
+    return [found[index] for index in sorted(found)]
 
 
 def _join_as_view(view: View, *arguments: Any) -> Any:
@@ -204,12 +231,14 @@ def _join_as_view(view: View, *arguments: Any) -> Any:
     return region
 
 
-def _pieces(gathered: Gathered, dtype: np.dtype[Any], sizes: list[buffers.Offsets]) -> list[Any]:
+def _pieces(
+    blobs: Iterable[bytes], dtype: np.dtype[Any], sizes: list[buffers.Offsets]
+) -> list[Any]:
     return [
         np.frombuffer(bytearray(blob), dtype).reshape(shape)
         if len(blob) == math.prod(shape) * dtype.itemsize
-        else decode(blob[: -1 - blob[-1]])
-        for blob, shape in zip(buffers.blobs_of(gathered), product(*sizes), strict=True)
+        else _unpadded(blob)
+        for blob, shape in zip(blobs, product(*sizes), strict=True)
     ]
 
 
@@ -233,21 +262,26 @@ def _padded(blob: bytes, plain_length: int) -> bytes:
     return blob + (b"\0\1" if len(blob) + 1 == plain_length else b"\0")
 
 
+def _unpadded(blob: bytes) -> Any:
+    return decode(blob[: -1 - blob[-1]])
+
+
 def _lengths(sizes: list[buffers.Offsets], dtype: np.dtype[Any]) -> buffers.Offsets:
     """The bytes in each plain piece."""
     lengths: buffers.Offsets = functools.reduce(np.multiply.outer, sizes).reshape(-1)
     return lengths * dtype.itemsize
 
 
-def _tilings(
-    block: NDArray[Any], data: buffers.Bytes, axes: Sequence[Cuts]
-) -> Iterator[tuple[NDArray[Any], NDArray[Any]]]:
-    """For each box of equal pieces, two views of one shape: in the block, and laid end to end.
+def _boxes(
+    data: buffers.Bytes, dtype: np.dtype[Any], axes: Sequence[Cuts]
+) -> Iterator[tuple[tuple[slice, ...], NDArray[Any]]]:
+    """For each box of equal pieces: where it is in the block, and a view of it laid end to end.
 
     Each axis becomes two, for the piece and for the place in it, so that one assignment copies
-    the whole box. A regular grid has at most three boxes along an axis.
+    the whole box. Splitting a block's axes so never copies it. A regular grid has at most three
+    boxes along an axis.
     """
-    boxes = []
+    boxes, whole = [], [axis.length for axis in axes]
     for axis in axes:
         starts = accumulate((size * count for size, count in axis.runs), initial=0)
         boxes.append([(at, *run) for at, run in zip(starts, axis.runs, strict=False)])
@@ -259,10 +293,18 @@ def _tilings(
         for n, (start, size, count) in enumerate(box):
             # What lies before a piece: a slab as thick as the piece on earlier axes, and whole on
             # later ones, for each step along this one.
-            slab = math.prod(sizes[:n]) * math.prod(block.shape[n + 1 :]) * block.itemsize
+            slab = math.prod(sizes[:n]) * math.prod(whole[n + 1 :]) * dtype.itemsize
             offset += start * slab
             where.append(slice(start, start + size * count))
             shape += count, size
-            strides += size * slab, math.prod(sizes[n + 1 :]) * block.itemsize
-        tiles = block[tuple(where)].reshape(shape)  # splitting an axis never copies
-        yield tiles, np.ndarray(shape, block.dtype, data, offset, strides)
+            strides += size * slab, math.prod(sizes[n + 1 :]) * dtype.itemsize
+        yield tuple(where), np.ndarray(shape, dtype, data, offset, strides)
+
+
+def _copy(source: NDArray[Any], target: NDArray[Any]) -> None:
+    """NumPy's inner loop would be one short row of a piece, so each row becomes one element."""
+    size = source.itemsize
+    if source.strides[-1] == target.strides[-1] == size > 0 and not source.dtype.names:
+        row = f"V{size * source.shape[-1]}" if source.shape[-1] < _LONG_ROW else source.dtype
+        source, target = source.view(row), target.view(row)
+    target[...] = source

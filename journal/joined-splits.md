@@ -1,0 +1,3 @@
+# One split for several small chunks
+
+Measurements follow.
