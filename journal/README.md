@@ -43,6 +43,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Two million tasks on the client](large-graphs.md)
 - [Running Dask's own tests, and what they changed](dask-compatibility.md)
 - [Building rechunks and shuffles as exchanges](exchange-rewrites.md)
+- [One split for several small chunks](joined-splits.md)
 - [Going on after a failure](going-on-after-a-failure.md)
 - [Published datasets](published-datasets.md)
 - [Several cores for a task](several-cores.md)
@@ -135,6 +136,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Starting a user's next script warm](starting-warm.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Large values move in threads, outside TLS](sealed-transfers.md)
+- [Compressing on slow links](packed-transfers.md)
 - [Peak memory, and moving large data once](memory.md)
 - [What to spill, and how far to load ahead](what-to-spill.md)
 - [Subprocesses and tmpfs count as memory](memory-outside-the-executor.md)

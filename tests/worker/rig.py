@@ -13,6 +13,7 @@ from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
 from tidegraph.net.sockets import listen
 from tidegraph.net.transfer.fetcher import Fetcher
+from tidegraph.net.transfer.packing import SpareCores
 from tidegraph.net.transfer.server import TransferServer
 from tidegraph.protocol.begun import FileNews, FileNewsHeard
 from tidegraph.protocol.control import Peer
@@ -178,6 +179,7 @@ class Holder:
 
     def __init__(self, spill_dir=None, tls=False, cluster=None):
         self.epoch, self.worker, self.machine, self.bytes_sent = EPOCH, 1, machine_id(), 0
+        self.spare_cores = SpareCores(lambda: 1)
         self.holdings, self.news, self.connections = self, [], 0
         self.store = Store(EPOCH, MEMORY, spill_dir, self.news.append, lambda _: 1)
         self.memory, self.read = self.store.memory, self.store.read

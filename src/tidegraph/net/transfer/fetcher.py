@@ -17,7 +17,7 @@ import functools
 import os
 import resource
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Final, Generic, Protocol, TypeVar
 
@@ -27,6 +27,7 @@ from tidegraph.net.auth.handshake import Ticket
 from tidegraph.net.connections import dial
 from tidegraph.net.transfer.frames import (
     MOST_VALUES,
+    PIECES,
     FrameReader,
     Header,
     Kind,
@@ -36,9 +37,12 @@ from tidegraph.net.transfer.frames import (
     TransferError,
 )
 from tidegraph.net.transfer.metering import Fetches
+from tidegraph.net.transfer.packing import acknowledge, unpack
 from tidegraph.net.transfer.porters import HEAVY, Loan, Porter, lend
 from tidegraph.net.transfer.sealing import dial_sealed
 from tidegraph.protocol.control import Peer, Slice
+from tidegraph.protocol.names import BALLAST
+from tidegraph.protocol.wire import PIECE_BYTES
 from tidegraph.values.segments import machine_id, prefault, read_segment
 
 V = TypeVar("V")
@@ -153,7 +157,8 @@ class _Fetch(Generic[V]):
         self.patience = patience
         self.silence = -TICK  # the first tick can come at once
         self.arrivals = Arrivals(landing)
-        self.arrived = 0  # bytes
+        self.arrived = 0  # bytes, once unpacked
+        self.unpacks = False
         self.future = future
 
 
@@ -168,8 +173,12 @@ class Fetcher(Generic[V]):
         *,
         share_memory: bool = True,
         connections: int | None = None,
+        idle_slots: Callable[[], int] = lambda: 0,
     ) -> None:
+        """Holders may pack what they send while there are ``idle_slots``."""
+        self.idle_slots = idle_slots
         self.bytes_received = 0
+        self.bytes_packed_away = 0  # of those, how many did not have to cross
         self.bytes_shared = 0
         self.epoch = epoch
         self.landing = landing
@@ -256,6 +265,13 @@ class Fetcher(Generic[V]):
         self._timer = self._loop.call_later(TICK, self._tick) if self._busy else None
 
 
+def _length_of(piece: Header) -> int:
+    """Once it is unpacked."""
+    if piece.kind == Kind.PIECE:
+        return piece.length
+    return max(0, min(PIECE_BYTES, piece.size - piece.offset))
+
+
 class _Connection(FrameReader, Generic[V]):
     def __init__(self, fetcher: Fetcher[V], peer: Peer, ticket: Ticket) -> None:
         super().__init__()
@@ -328,7 +344,7 @@ class _Connection(FrameReader, Generic[V]):
 
     def _arrivals_for(self, head: Header) -> Arrivals[V]:
         fetch = self._fetch
-        if fetch is None or (head.kind == Kind.PIECE and head.value not in fetch.wanted):
+        if fetch is None or (head.kind in PIECES and head.value not in fetch.wanted):
             raise TransferError("the holder sent what was not asked for")
         return fetch.arrivals
 
@@ -339,7 +355,7 @@ class _Connection(FrameReader, Generic[V]):
         return super().room_for(head)
 
     def diverts(self, head: Header, begun: memoryview) -> bool:
-        if head.kind != Kind.PIECE or head.size - head.offset < HEAVY or self._transport is None:
+        if head.kind not in PIECES or head.size - head.offset < HEAVY or self._transport is None:
             return False
         arrivals = self._arrivals_for(head)
         if head.offset == 0:
@@ -355,23 +371,34 @@ class _Connection(FrameReader, Generic[V]):
     ) -> Header | None:
         """Read the rest of a value. If its holder gives it up, gives the header that came next."""
         wrapping, value = self.wrapping, head.value
-        while head.kind == Kind.WAIT or (head.kind, head.value) == (Kind.PIECE, value):
-            if head.kind == Kind.PIECE:
-                length = head.length
-                room = arrivals.next_room(value, head.size, head.offset, length)
-                wire = porter.wire[: length + wrapping.tag_bytes] if wrapping.tag_bytes else room
+        while head.kind == Kind.WAIT or (head.kind in PIECES and head.value == value):
+            if head.kind in PIECES:
+                room = arrivals.next_room(value, head.size, head.offset, _length_of(head))
+                sent = room if head.kind == Kind.PIECE else porter.plain[: head.length]
+                wire = porter.wire[: len(sent) + wrapping.tag_bytes] if wrapping.tag_bytes else sent
                 wire[: len(begun)] = begun
                 porter.receive(wire[len(begun) :], self._progressed)
-                wrapping.open_payload(head, wire, room)
-                arrivals.filled(length)
-                self._fetcher.bytes_received += length
-                if head.offset + length == head.size:
+                wrapping.open_payload(head, wire, sent)
+                if head.kind == Kind.PACKED:
+                    self._unpack(sent, room)
+                self._filled(arrivals, len(room))
+                if head.offset + len(room) == head.size:
                     return None
             elif head.length:
                 break
             wire = porter.receive(porter.wire[: wrapping.header_bytes], self._progressed)
             head, begun = self.read_header(wire), b""
         return head
+
+    def _unpack(self, packed: memoryview, room: memoryview) -> None:
+        """What was saved counts as progress, or a quick link might seem to trickle."""
+        unpack(packed, room)
+        self._progressed(saved := len(room) - len(packed))
+        self._fetcher.bytes_packed_away += saved
+
+    def _filled(self, arrivals: Arrivals[V], length: int) -> None:
+        arrivals.filled(length)
+        self._fetcher.bytes_received += length
 
     def _brought(self, returned: asyncio.Future[Header | None]) -> None:
         self._loan = None
@@ -390,8 +417,11 @@ class _Connection(FrameReader, Generic[V]):
         elif kind == Kind.END:
             self._ended_reply(fetch)
         elif kind == Kind.PIECE:
-            fetch.arrivals.filled(head.length)
-            self._fetcher.bytes_received += head.length
+            self._filled(fetch.arrivals, head.length)
+        elif kind == Kind.PACKED:
+            room = fetch.arrivals.room_for(head.value, head.size, head.offset, _length_of(head))
+            self._unpack(payload, room)
+            self._filled(fetch.arrivals, len(room))
         elif kind == Kind.SHARED:
             self._adopt(fetch, _decode_shared(payload))
         elif kind == Kind.WRONG_HOLDER:
@@ -403,7 +433,10 @@ class _Connection(FrameReader, Generic[V]):
         assert self._transport is not None
         values, fetch.unasked = fetch.unasked[:MOST_VALUES], fetch.unasked[MOST_VALUES:]
         machine = self._fetcher.machine if fetch.share else ""
-        request = Request(self._fetcher.epoch, self.peer.worker, values, machine, fetch.bundle)
+        # Ballast is there to measure the link.
+        unpacks = fetch.unpacks = self._fetcher.idle_slots() > 0 and BALLAST not in fetch.wanted
+        whose = self._fetcher.epoch, self.peer.worker
+        request = Request(*whose, values, machine, fetch.bundle, unpacks)
         # A connection that is closing reports itself lost next, which fails the fetch.
         if not self._transport.is_closing():
             self._transport.write(self.wrapped(Kind.REQUEST, request))
@@ -424,6 +457,8 @@ class _Connection(FrameReader, Generic[V]):
         if fetch.unasked:
             self._ask(fetch)
             return
+        if fetch.unpacks and fetch.arrived >= HEAVY and self._transport is not None:
+            acknowledge(self._transport)
         self._fetch = None
         fetch.future.remove_done_callback(self._abandoned)
         if not fetch.future.done():

@@ -4,6 +4,7 @@ A connection carries one ``REQUEST`` at a time. The reply is any number of these
 
 ``SMALL``   many whole values, as one MessagePack map
 ``PIECE``   the next part of one large value, raw, so that it is received where it will stay
+``PACKED``  the same, compressed: see ``packing``
 ``SHARED``  where to find segments, for a peer on the same machine
 ``WAIT``    nothing yet, but the holder is alive and reading its disk
 
@@ -44,6 +45,10 @@ class Kind(enum.IntEnum):
     END = 6
     WRONG_HOLDER = 7  # instead of a reply: another epoch or incarnation has this address now
     SECRET = 8  # the only frame that TLS carries
+    PACKED = 9
+
+
+PIECES: Final = Kind.PIECE, Kind.PACKED
 
 
 class Header(NamedTuple):
@@ -61,6 +66,7 @@ class Request(msgspec.Struct, array_like=True, gc=False):
     values: list[int]
     machine: str  # the requester's ``machine_id``, or nothing if it wants the bytes
     slice: Slice | None = None  # then the one value is this bundle, which no analyst may have
+    unpacks: bool = False  # the requester has time to spare for that
 
 
 class Shared(msgspec.Struct, array_like=True, gc=False):
@@ -163,7 +169,7 @@ class FrameReader(BufferedProtocol, ABC):
 
     def read_header(self, wire: memoryview) -> Header:
         head = Header._make(FIELDS.unpack(self.wrapping.open_header(wire)))
-        if head.length > (PIECE_BYTES if head.kind == Kind.PIECE else MOST_PAYLOAD):
+        if head.length > (PIECE_BYTES if head.kind in PIECES else MOST_PAYLOAD):
             raise TransferError("a frame is too long")
         return head
 

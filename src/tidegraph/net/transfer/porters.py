@@ -45,16 +45,16 @@ class Porter:
         _everyone.add(self)
 
     def send(self, head: bytes, body: bytes | memoryview) -> None:
-        sent = self._sock.sendmsg([head, body], [], socket.MSG_NOSIGNAL)
+        sent = self.sock.sendmsg([head, body], [], socket.MSG_NOSIGNAL)
         for rest in (head[sent:], body[max(sent - len(head), 0) :]):  # after a signal
             if rest:
-                self._sock.sendall(rest, socket.MSG_NOSIGNAL)
+                self.sock.sendall(rest, socket.MSG_NOSIGNAL)
 
     def receive(self, room: memoryview, progressed: Callable[[int], None]) -> memoryview:
         rest = room
         while rest:
             try:
-                count = self._sock.recv_into(rest, 0, socket.MSG_WAITALL)
+                count = self.sock.recv_into(rest, 0, socket.MSG_WAITALL)
             except BlockingIOError:
                 continue
             if not count:
@@ -74,7 +74,7 @@ class Porter:
                     return
 
     def _carry(self, loan: "Loan[Any]") -> None:
-        self._sock, result, failure = loan.sock, None, None
+        self.sock, result, failure = loan.sock, None, None
         try:
             loan.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, _PROGRESS_INTERVAL)
             loan.sock.setblocking(True)

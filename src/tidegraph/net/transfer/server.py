@@ -23,6 +23,7 @@ from tidegraph.net.transfer.frames import (
     Shared,
     TransferError,
 )
+from tidegraph.net.transfer.packing import Packer, SpareCores
 from tidegraph.net.transfer.porters import HEAVY, Loan, Porter, lend
 from tidegraph.net.transfer.sealing import SECRET_BYTES, answer_secret
 from tidegraph.protocol.control import Slice
@@ -55,7 +56,8 @@ class Holdings(Protocol):
     epoch: int
     worker: int
     machine: str  # empty if it does not share memory
-    bytes_sent: int
+    bytes_sent: int  # before packing
+    spare_cores: SpareCores
 
     @property
     def memory(self) -> Mapping[int, Stored]: ...
@@ -97,6 +99,8 @@ class TransferServer(FrameReader):
         self._is_tls = self._hung_up = False
         self._leaving: tuple[socket.socket, bytes] | None = None  # TLS, with this secret
         self._loan: Loan[int] | None = None
+        self._packer = Packer()
+        self._may_pack = self._was_heavy = False  # the latest reply
         self._replying: asyncio.Task[None] | None = None
         self._writable = asyncio.Event()
         self._writable.set()
@@ -176,6 +180,9 @@ class TransferServer(FrameReader):
             return
         values, bundle = request.values, request.slice
         share = request.machine == holdings.machine != ""
+        if not self._was_heavy:
+            self._packer.pace.skip()
+        self._may_pack, self._was_heavy = request.unpacks and not (share or self._reader), False
         if self._reader:
             self._replying = asyncio.ensure_future(self._reply_to_analyst(holdings, values, share))
             self._watch(self._replying)
@@ -261,11 +268,13 @@ class TransferServer(FrameReader):
         """Gives the offset that was reached, which is ``start`` if the loop must do it."""
 
         def send(porter: Porter) -> int:
-            offset = start
+            offset, cores = start, holdings.spare_cores if self._may_pack else None
             for piece in source.pieces(start, porter.plain):
                 place, length = (value, source.size, offset), len(piece)
                 holdings.bytes_sent += length
-                porter.send(*self.wrapping.wrap(Kind.PIECE, piece, place, porter.wire))
+                packed = self._packer.packed(piece, porter.sock, cores) if cores else None
+                kind = Kind.PACKED if packed else Kind.PIECE
+                porter.send(*self.wrapping.wrap(kind, packed or piece, place, porter.wire))
                 offset, self._quiet = offset + length, 0
             return offset
 
@@ -274,7 +283,7 @@ class TransferServer(FrameReader):
             return start
         if (loan := lend(transport, send)) is None:
             return start
-        self._loan = loan
+        self._loan, self._was_heavy = loan, self._may_pack
         reached = await loan.returned  # or else the connection ends
         self._loan = None
         if self.is_open:

@@ -25,6 +25,7 @@ from tidegraph.net.transfer.fetcher import Fetcher
 from tidegraph.net.transfer.frames import NoRoomError, TransferError
 from tidegraph.net.transfer.hedge import HEDGED_BYTES, HedgedFetcher
 from tidegraph.net.transfer.metering import Meter
+from tidegraph.net.transfer.packing import SpareCores
 from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.net.transfer.server import Source
 from tidegraph.protocol import begun, control, wire
@@ -175,12 +176,14 @@ class Incarnation:
             raise
 
         ticket = dialer.cluster.worker_ticket()
+        self.spare_cores = SpareCores(self._idle_slots)
         self._direct = Fetcher(
             ticket,
             self.epoch,
             store.pool,
             share_memory=config.share_memory,
             connections=descriptors.dialed(),
+            idle_slots=self.spare_cores.idle,
         )
         self._relay = RelayFetcher(self._send, store.pool)
         self._hedged = HedgedFetcher(self._direct, self._relay)
@@ -707,6 +710,9 @@ class Incarnation:
 
     # Watching ourselves.
 
+    def _idle_slots(self) -> int:
+        return sum([not (slot.batch or slot.extra) for slot in self._core.core.slots])
+
     def _note_work(self) -> None:
         self._busy_at = clock()
         if self._dozing:
@@ -725,6 +731,7 @@ class Incarnation:
         self._ticker = self._loop.call_later(pause, self._tick)
         self._bequeath()
         self._slicer.tick(now)
+        self.spare_cores.tick()
         self._activity.tick(now)
         if quiet:
             pool.trim()
@@ -741,7 +748,8 @@ class Incarnation:
             slot.tick(now)
         reap_orphans()
         self._sample_memory()
-        carried = self.bytes_sent, self._direct.bytes_received, len(self._core.core.peers)
+        received = self._direct.bytes_received - self._direct.bytes_packed_away  # by the link
+        carried = self.bytes_sent, received, len(self._core.core.peers)
         if (flow := self._meter.read(now, *carried)) and self._dialer.connected:
             self.post(flow)
         period = max(_COUNTERS_SECONDS, len(self._core.core.peers) / _COUNTERS_A_SECOND)
@@ -825,6 +833,7 @@ class Incarnation:
         counters = {
             "bytes_sent": self.bytes_sent + self._bytes_relayed,
             "bytes_received": self._direct.bytes_received,
+            "bytes_packed_away": self._direct.bytes_packed_away,
             "bytes_shared": self._direct.bytes_shared,
             "bytes_relayed": self._relay.bytes_received,
             "bytes_spilled": self._store.bytes_spilled,

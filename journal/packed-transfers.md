@@ -1,0 +1,3 @@
+# Compressing on slow links
+
+Measurements follow.
