@@ -2216,11 +2216,10 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 |---|---|
 | C431's script removes the state's folder again if the running scheduler has just added a file to it | It once could not stage its case. What it demands is the same |
 
-## Joined splits and compression (0.5.0)
+## Compression (0.5.0)
 
 | Change | Why |
 |---|---|
-| `test_the_graph_grows_with_chunks_and_not_with_pieces` demands exactly 4,501 tasks, where it demanded 6,001 | Its 3,000 chunks now make 1,500 splits |
 | The scripts of K412, H411, H412 and H413 send random bits, where they sent constants or a ramp. Sizes, links and limits are the same. K412's answer is checked against a serial sum | Compressed, their data no longer filled a link. H411's gave no verdict, since 64 MB crossed in under 2 MB |
 
 ## Many graphs (0.5.0)

@@ -1,3 +1,55 @@
 # One split for several small chunks
 
-Measurements follow.
+## The problem
+
+On 100 machines the night's last third was the merges of one rechunk: 178 GB in 43,000 chunks of 4 MB, going to 7,200 series. A piece was 576 bytes.
+Every group of merges reads every split once, at about 20 µs of a worker's own process, so a group cost its holders 0.9 s however few merges it had. Each split was a task for the scheduler too.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| **Join neighbours when the rechunk is built** (chosen) | Nothing changes in the scheduler, the workers or the formats. A split of several chunks is an ordinary cone | It cannot see other readers, or where persisted chunks lie |
+| Join when compiling, for every kind of exchange | It knows both | A merge tells a plain piece from a pickle by its length, so the bundle would need each member's bounds. One more copy |
+| Have a holder merge its splits as it spills them | Any exchange, and any input | No fewer tasks, and more work in the one process that is already short of time |
+
+Only the first was built. Dataframes' shuffles, bags and `take` are not joined.
+
+Neighbours along one axis are cut as if they were one chunk, so a plain merge runs unchanged. If one block is not what its collection promised, each is cut singly and the piece is a list of those. The merge then takes every piece apart, and joins exactly what it would have been sent before.
+
+A split has up to 32 chunks and 32 MiB, and no more than makes pieces of 32 kB. At least 2,048 splits are left. A cone takes in its loads only if there are two such for each slot, and without the cone each chunk is stored once more. The first form left 1,024, which would have lost the cones from 512 slots on.
+
+## What it gains
+
+The night's rechunk has 12,576 tasks with cones, where it had 50,201, and its merges make an eighth of the reads.
+
+The rest are single runs on five cores of a busy machine, with four workers of one slot, when 1,024 splits were left. Times are seconds, and every answer had the same bits.
+
+| 8,192 chunks, joined by eight | Code | Time | Workers' processor | Executors' | Sent, GB |
+|---|---|---|---|---|---|
+| 4.2 GB, pieces of 512 B | f2495060 | 11.5, 12.9 | 14.2, 16.8 | 33.7, 36.8 | 3.3 |
+| | Joined, without cones | 9.5, 8.9 | 10.6, 9.0 | 28.6, 25.0 | 3.2 |
+| | Joined, with cones | 8.7 | 10.5 | 24.8 | 3.2 |
+| 1.1 GB, pieces of 128 B | f2495060; joined without cones | 8.5; **9.9** | 6.1; 7.3 | 13.9; 16.5 | 0.84; 0.80 |
+| ... persisted first | | 17.6; 6.5 | 11.9; 7.9 | 30.6; 10.3 | 1.11; **1.29** |
+| ... with a second reader | | 22.2; 15.9 | 13.9; 9.3 | 42.5; 29.2 | 0.86; 0.82 |
+| ... and rechunked back | | 18.1; 14.2 | 17.8; 11.9 | 30.1; 19.8 | 1.81; 1.74 |
+
+I had feared that persisted neighbours would lie on different workers, and cross twice. They are mostly dealt together, so it cost a sixth more traffic.
+
+## Copying short rows
+
+NumPy's inner loop in a cut is one row of a piece, which is 24 bytes in that rechunk. So each row is now copied as one element. These are processor seconds a GB, for float32.
+
+| Row, in elements | 2 | 6 | 12 | 36 | 72 |
+|---|---|---|---|---|---|
+| As before | 2.17 | 0.58 | 0.38 | 0.26 | 0.20 |
+| **A row as one element** | 0.80 | 0.41 | 0.23 | 0.20 | 0.16 |
+| As words of 8 bytes | 0.81 | 0.56 | 0.39 | 0.24 | 0.20 |
+| One element, with a Python loop over a piece's rows | 0.47 | 0.32 | 0.31 | 0.21 | 0.19 |
+
+The last was the worst of all for float64, from six elements on.
+
+## What is left
+
+In a sample of the executors, new pages for splits took 116 parts, Dask's `concatenate3` in merges 52, cutting 32 and taking pieces from bundles 29.

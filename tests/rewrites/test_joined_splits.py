@@ -69,9 +69,9 @@ def test_a_chunk_that_dask_leaves_as_a_view_has_its_strides_though_joined(wrap):
 @pytest.mark.parametrize(
     ("count", "steps", "side", "together"),
     [
-        (10_000, 4, 12, 8),  # to 32 MiB
-        (4096, 4, 12, 4),  # but 1,024 splits are left
-        (2000, 4, 12, 1),
+        (20_000, 4, 12, 8),  # to 32 MiB
+        (8192, 4, 12, 4),  # but 2,048 splits are left
+        (4000, 4, 12, 1),
         (4096, 32, 12, 1),  # chunks that are large
         (4096, 4, 60, 1),  # and pieces
     ],
@@ -89,7 +89,7 @@ def numbered(fails_at, block_id=None):
 
 
 def series(fails_at):
-    chunks = (1,) * 2100, (60,)
+    chunks = (1,) * 4100, (60,)
     days = da.map_blocks(numbered, fails_at, chunks=chunks, meta=np.empty((0, 0)), name="day")
     columns = days.rechunk((-1, 1))
     assert set(inputs_of_splits(columns)) == {2}
@@ -97,7 +97,7 @@ def series(fails_at):
 
 
 def test_on_a_cluster_the_answer_is_exact_and_an_error_names_the_users_chunk(client):
-    assert np.array_equal(series(-1).compute(), np.arange(2100 * 60.0).reshape(2100, 60))
+    assert np.array_equal(series(-1).compute(), np.arange(4100 * 60.0).reshape(4100, 60))
     with pytest.raises(ZeroDivisionError) as caught:
         series(1501).compute()
     assert caught.value.key == ("day", 1501, 0)

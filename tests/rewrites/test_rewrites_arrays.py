@@ -163,7 +163,7 @@ def test_a_few_chunks_are_not_spread_over_many_by_an_exchange():
 def test_the_graph_grows_with_chunks_and_not_with_pieces():
     with exchanging():
         array = da.zeros((3000, 3000), chunks=(1, -1)).rechunk((-1, 1))
-        assert len(array.dask.layers[array.name]) == 1500 + 1 + 3000  # two chunks to a split
+        assert len(array.dask.layers[array.name]) == 6001
 
 
 @pytest.mark.parametrize("side", [12, 200])  # which Dask does in one step, and in several

@@ -23,7 +23,7 @@ from tidegraph.graph.rewrites.views import Chunks
 _AMPLE_PIECE: Final = 32 << 10  # bytes; a longer read is no cheaper for each byte
 _JOINED_BYTES: Final = 32 << 20
 _MOST_JOINED: Final = 32
-_FEWEST_SPLITS: Final = 1024  # that joining leaves, so that many slots can cut at once
+_FEWEST_SPLITS: Final = 2048  # that joining leaves: two each for a thousand slots
 
 
 @dataclass(frozen=True)
