@@ -2216,9 +2216,13 @@ None of these changes to `tests/outside` was listed above. [The closing check](c
 |---|---|
 | C431's script removes the state's folder again if the running scheduler has just added a file to it | It once could not stage its case. What it demands is the same |
 
-## Many graphs (0.5.0)
+## Compression (0.5.0)
 
 | Change | Why |
 |---|---|
+| The scripts of K412, H411, H412 and H413 send random bits, where they sent constants or a ramp. Sizes, links and limits are the same. K412's answer is checked against a serial sum | Compressed, their data no longer filled a link. H411's gave no verdict, since 64 MB crossed in under 2 MB |
+
+## Many graphs (0.5.0)
+
 | `test_many_kept_futures_are_saved_in_slices_and_then_left_alone` demands that 500 kept graphs are tended once each in five ticks, where it was six | A tick now takes a hundred, however many there are. `test_many_graphs.py` counts all of a tick's work |
 | The simulator's audit lets a graph with ready tasks stand in line, where it had to be runnable | A new audit checks the lines and the dormant graphs. The judges of idle slots and of shares are unchanged |
