@@ -102,6 +102,9 @@ class WorkerCore(WorkerState):
                 running.start_runs(self)
                 if self.extra:
                     running.fill_extra_slots(self)
+                running.fill_side_slot(self)
+        if self.side_at <= now:  # it has been filled, or nothing may start
+            self.side_at = NEVER
         if self.deferred or self.oversized or self.held or self.starved_at != NEVER:
             running.watch_starvation(self)
         if self.status == Status.DRAINING:
@@ -160,7 +163,7 @@ class WorkerCore(WorkerState):
     def _next_deadline(self) -> float:
         deadlines = [self.exit_at, self.spill_retry_at, self.throttled_since + memory.PAUSE_AFTER]
         deadlines += (self.starved_at, self.report_by, self.pleading_since + memory.PLEA_SECONDS)
-        deadlines += (self.drain_at, self.collecting[1])
+        deadlines += (self.drain_at, self.collecting[1], self.side_at)
         for slot in self.slots:
             deadlines += (slot.kill_at, slot.inspect_at, slot.make_way_at)
         deadlines.append(self.hurry_at)

@@ -57,6 +57,11 @@ def _next_run(w: WorkerState, lane: Lane) -> Run | None:
     return None
 
 
+def is_plain(w: WorkerState, lane: Lane) -> bool:
+    """Whether it has a run ready, and that needs nothing but a slot."""
+    return (run := _next_run(w, lane)) is not None and not _of(run)
+
+
 def must_wait(w: WorkerState, lane: Lane, awaited: set[str], free: int) -> bool:
     """``awaited`` has what lanes with an earlier turn are waiting for, and gains this one's."""
     if _EVERYTHING in awaited:

@@ -3,7 +3,7 @@
 from heapq import heappop, heappush
 from typing import Final
 
-from tidegraph.core.worker import bundles, crowding, memory, needs, units
+from tidegraph.core.worker import bundles, crowding, memory, needs, side_slot, units
 from tidegraph.core.worker.abandoning import (
     GATHERED_GRACE,
     abandon,
@@ -56,6 +56,7 @@ from tidegraph.protocol.names import (
     SENIOR,
     SIDE_EFFECTS,
     SPLIT,
+    client_of,
 )
 from tidegraph.protocol.worker_io import (
     UNIT_SECONDS,
@@ -259,13 +260,23 @@ def start_runs(w: WorkerState) -> None:
         if usable <= 0 or (w.resources and needs.must_wait(w, lane, awaited, len(free))):
             waiting[lane.graph] = lane
             continue
-        if _start_batch(w, lane, free[-1], usable):
-            free = needs.free_slots(w) if w.resources else free[:-1]
+        slot = _slot_for(lane, free)
+        if _start_batch(w, lane, slot, usable):
+            free.remove(slot)
+            free = needs.free_slots(w) if w.resources else free
         if lane.ready:
             w.turns[lane.graph] = lane
     if waiting:
         w.turns = waiting | w.turns
         w.hurried |= bool(awaited)  # or prompt lanes could take what comes free, time after time
+
+
+def _slot_for(lane: Lane, free: list[Slot]) -> Slot:
+    """One that has its client's executor, or another would be started while that stands idle."""
+    if len(free) > 1:
+        client = client_of(lane.graph)
+        return next((slot for slot in reversed(free) if slot.client == client), free[-1])
+    return free[0]
 
 
 def _next_turn(w: WorkerState) -> int:
@@ -286,10 +297,22 @@ def fill_extra_slots(w: WorkerState) -> None:
             usable = min(lent - _filled(extra, lane.user), _slots_left(w, lane.user))
             if usable <= 0:
                 break
-            if (slot := next((slot for slot in extra if slot.unused), None)) is None:
-                w.slots.append(slot := Slot(len(w.slots), extra=True))
-                w.instructions.append(AddSlot())
-            w.counters["batches in extra slots"] += _start_batch(w, lane, slot, usable)
+            w.counters["batches in extra slots"] += _start_batch(w, lane, _extra_slot(w), usable)
+
+
+def fill_side_slot(w: WorkerState) -> None:
+    if lane := side_slot.due_lane(w):
+        slot = _extra_slot(w)
+        slot.is_side = _start_batch(w, lane, slot, 1)
+        w.counters["batches in the side slot"] += slot.is_side
+
+
+def _extra_slot(w: WorkerState) -> Slot:
+    if (slot := next((slot for slot in w.slots if slot.extra and slot.unused), None)) is None:
+        w.slots.append(slot := Slot(len(w.slots), extra=True))
+        w.instructions.append(AddSlot())
+    slot.is_side = False
+    return slot
 
 
 def _start_batch(w: WorkerState, lane: Lane, slot: Slot, usable: int) -> bool:
@@ -396,7 +419,9 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             lane.passed_by / 1e6,
         )
     )
-    lane.passed_by = 0
+    lane.passed_by, slot.client = 0, client_of(lane.graph)
+    if lane.prompt:
+        w.side_at = NEVER
 
 
 def on_grant(w: WorkerState, grant: Grant) -> None:
@@ -494,8 +519,10 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
                 run.micros = 0
     if (longest := max(news.micros)) > BATCH_MICROS:
         _lengthen_turns(w, lane, min(longest, LONGEST_TURN_MICROS))
-    if lane.prompt and affordable >= len(news.micros):
-        w.hurried = False  # that kept nobody waiting
+    if lane.prompt:
+        side_slot.note_runs(w, lane, longest)
+        if affordable >= len(news.micros):
+            w.hurried = False  # that kept nobody waiting
     if uploads:
         w.instructions.append(Upload(lane.graph, uploads))
     if finished.tasks:

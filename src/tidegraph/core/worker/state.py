@@ -226,7 +226,9 @@ class Lane:
 class Slot:
     def __init__(self, index: int, extra: bool = False) -> None:
         self.index = index
-        self.extra = extra  # it is only for users who have been lent one
+        self.extra = extra  # it is only for users who have been lent one, or else ``is_side``
+        self.is_side = False  # for its latest batch: see ``side_slot``
+        self.client = -1  # of that batch, whose executor it still has
         self.generation = 0
         self.batch: dict[int, Run] = {}  # sent to the executor and not yet reported
         self.current = 0  # the one of them that is under way, if that is known not to be the first
@@ -326,6 +328,8 @@ class WorkerState:
         self.report_by = NEVER  # when the reports that are being held back must go
         self.unreported = 0  # bytes that those runs have stored or read, and a release may free
         self.hurried = False  # the last batch was a prompt lane's, and went out of turn
+        self.side_at = NEVER  # when prompt lanes will have waited long enough: see ``side_slot``
+        self.lengthy: set[str] = set()  # users whose latest prompt runs were long
         self.reported_at = -NEVER
         self.hurry_at = NEVER  # from when those reports go at once if work is running low
         self.low_water = 0  # they go once no more runs than this are left

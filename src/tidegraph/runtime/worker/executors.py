@@ -77,7 +77,7 @@ MOST_IDLE: Final = 64
 """For each slot. Or fewer, if the worker is short of descriptors."""
 
 PRELOAD_FROM: Final = 1_000_000_000
-"""With a lower memory limit, a worker cannot spare the room for preloaded libraries."""
+"""With a lower memory limit, libraries are preloaded only once executors are ended for room."""
 
 _FEW_SLOTS: Final = 4
 _IMPORTED_BYTES: Final = 500_000_000  # twice an executor that has imported xarray and numba
@@ -93,7 +93,9 @@ _WARM_SECONDS: Final = 1800.0  # for which executors wait for a user's next scri
 _MOST_WARM: Final = 4  # for each slot
 _DISUSED_SECONDS: Final = 5.0
 _MOST_DISUSED: Final = 2  # for each slot, of those that are smaller than the next
+_RETURNED_SECONDS: Final = 600.0  # instead, for a client that has had to start one again
 _CHEAP_BELOW: Final = 100_000_000  # a larger one has probably imported or compiled a lot
+_SHARED_SHARE: Final = 1 / 3  # of a small worker's limit: the most for preloaded libraries
 _ROOMY_BYTES: Final = 512 << 20  # for the heaps of those that are yet to be put back
 _IDLE_SIZE_SECONDS: Final = 1.0  # for which a resting executor's size is taken not to change
 _MEASURE_SECONDS: Final = 2.0  # for a busy executor, since the worker stands still meanwhile
@@ -148,6 +150,7 @@ class Executor:
         self._allowance = Allowance()
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self.handover.pin)
         self.libraries = pool.server.libraries
+        self.imported: list[str] = []  # those and more, as it last said
         self._inherited: int | None = None if variant == USUAL else 0
         self._idle_size = 0.0, 0  # when it was read, and the bytes
         self.journal = Journal.create()
@@ -458,7 +461,9 @@ class ExecutorPool:
         affordable = min(len(os.sched_getaffinity(0)), memory_limit // _IMPORTED_BYTES)
         self._is_dense = slots > max(affordable, _FEW_SLOTS)
         self._scripts: dict[int, Script] = {}  # by client
-        self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
+        self._dismissed: set[int] = set()  # clients of which an executor was ended as disused
+        self._returned: set[int] = set()  # those of them that then needed a new one
+        self.server = ForkServer(policy.can_work_apart, popular, self._has_room)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
         self.mounts = Comparison(spill_dir, lambda _: None)
         self.has_folders: Callable[[], bool] = lambda: True  # as in ``SharedFolders.check``
@@ -477,6 +482,8 @@ class ExecutorPool:
     def take(self, client: int, holder: Holder, variant: Variant = USUAL) -> Executor:
         """An executor that has served this client or nobody. Raises ``OSError`` if none starts."""
         executor = self._take_idle(client, variant)
+        if executor is None and client in self._dismissed:
+            self._returned.add(client)
         if executor is None and variant == USUAL and not (executor := self._take_warm(client)):
             if client != NO_CLIENT:
                 self.server.expect(client, any(other.has_graphs for other in self._living))
@@ -510,6 +517,7 @@ class ExecutorPool:
     def note_imports(self, executor: Executor, news: Imported) -> None:
         if executor.variant.prefix or executor.variant.is_bare:
             return
+        executor.imported = news.libraries
         self.server.note_imports(news.libraries)
         if script := self._scripts.get(executor.client):
             script.note(news)
@@ -556,6 +564,8 @@ class ExecutorPool:
 
     def retire(self, client: int) -> None:
         """The client has ended, and so have all its graphs."""
+        self._dismissed.discard(client)
+        self._returned.discard(client)
         own = [executor for executor in self._living if executor.client == client]
         for executor in own:
             executor.retired = True
@@ -635,19 +645,27 @@ class ExecutorPool:
             min(changed, key=lambda executor: executor.measured_at).measure()
 
     def _end_disused(self, now: float) -> None:
-        """A small one is soon replaced, so few are kept, and rather one each for many clients."""
+        """A small one may never be wanted again, so few are kept, and rather one for each client.
+
+        Its size says nothing of how long it took to start, so no client pays for that guess twice.
+        """
         warm = [e for e in reversed(self._idle) if e.warmed_after]
         for newer, executor in enumerate(warm):
             if newer >= _MOST_WARM * self._slots or now - executor.worked_at > _WARM_SECONDS:
                 self._evict(executor)
-        since = now - _DISUSED_SECONDS
-        disused = [e for e in self._idle if e.worked_at < since and not e.warmed_after]
+        disused = [e for e in self._idle if now > e.worked_at + self._patience(e.client)]
+        disused = [e for e in disused if not e.warmed_after]
         if len(disused) > (most := _MOST_DISUSED * self._slots):
             latest = set({e.client: e for e in self._idle}.values())
             cheap = [e for e in disused if e.idle_bytes(now) < _CHEAP_BELOW]
             cheap = [e for e in cheap if not (e.has_graphs and e in latest)]
             for executor in sorted(cheap, key=latest.__contains__)[:-most]:
                 self._evict(executor)
+                if executor.client != NO_CLIENT:
+                    self._dismissed.add(executor.client)
+
+    def _patience(self, client: int) -> float:
+        return _RETURNED_SECONDS if client in self._returned else _DISUSED_SECONDS
 
     def shrink_to(self, budget: int, room: int = 0) -> int:
         """End idle executors until the rest fit in this many bytes, and say what they take.
@@ -666,8 +684,16 @@ class ExecutorPool:
             return waiting
         while self._idle and total > budget:
             largest = max(self._idle, key=sizes.__getitem__)
-            total -= sizes[self._evict(largest if 2 * sizes[largest] > budget else None)]
+            ended = self._evict(largest if 2 * sizes[largest] > budget else None)
+            total -= sizes[ended]
+            if ended.has_graphs and not self._has_room:
+                self._share_imports(ended, sizes[ended])
         return total
+
+    def _share_imports(self, ended: Executor, size: int) -> None:
+        """Or its client would import them again for each turn."""
+        if self.server.private_bytes() + size <= _SHARED_SHARE * self.start.memory_limit:
+            self.server.share(ended.imported)
 
     def close(self) -> Coroutine[Any, Any, object]:
         """Kill every executor, the slots' too. The result can be awaited, until they have gone."""

@@ -107,11 +107,13 @@ class ForkServer:
 
     Importing takes seconds, and new executors wait for it. Otherwise each would import the same
     for itself, which takes as long, and leaves it too large to be kept for its client's next turn.
+    A worker that lacks room preloads only what it is told to ``share``.
     """
 
-    def __init__(self, preload: bool, popular: Iterable[str] = ()) -> None:
+    def __init__(self, preload: bool, popular: Iterable[str] = (), has_room: bool = True) -> None:
         self._preloadable = frozenset(PRELOADABLE if preload else ())
-        self._imported = self._preloadable.intersection(popular)
+        self._has_room = has_room
+        self._imported = self._preloadable.intersection(popular if has_room else ())
         self.libraries = self._imported  # what an executor that is forked now will have
         self._clients: set[int] = set()  # no more than two
         self._deaths = 0
@@ -142,7 +144,12 @@ class ForkServer:
         send_order(self._socket, (start, self.libraries), descriptors)
 
     def note_imports(self, names: list[str]) -> None:
-        self._imported |= self._preloadable.intersection(names)
+        if self._has_room:
+            self._imported |= self._preloadable.intersection(names)
+
+    def share(self, names: Iterable[str]) -> None:
+        """From the next executor on."""
+        self.libraries = self._imported = self._imported | self._preloadable.intersection(names)
 
     def anticipate(self, named: set[str], at_once: bool) -> None:
         """A graph's code names these. If ``at_once``, even one client's executors share them."""

@@ -47,6 +47,8 @@ class Conduct:
         self._asking: set[int] = set()  # runs that hold a slot while they wait for a grant
         self._allotted: dict[str, int] = {}  # slots, by user
         self._extra: dict[int, int] = {}  # slots, by graph
+        self._prompt: set[int] = set()  # graphs whose latest assignment was
+        self._side: io.Execute | None = None  # the latest batch in a slot that was not lent
         self._longest_hold = 0.0
         self.report_by = NEVER  # for the reports that are being held back, by the worker's clock
         self._killed: list[int] = []  # slots, in this step
@@ -80,6 +82,7 @@ class Conduct:
             self._longest_hold = max(self._longest_hold, order.hold)
             self._allotted[order.user] = order.slots
             self._extra[order.graph] = order.extra
+            (self._prompt.add if order.prompt else self._prompt.discard)(order.graph)
             for name, flags in enumerate(order.flags, order.first):
                 self._users[name], self._graphs[name] = order.user, order.graph
                 self._tasks[name] = order.tasks[name - order.first]
@@ -287,7 +290,10 @@ class Conduct:
         if order.slot >= own:
             batches = [x.batch for x in self._worker.executors[own:] if x.batch]
             theirs = [x for x in batches if self._users[x.order.assignments[0]] == user]
-            check(len(theirs) < self._extra[order.graph], "a slot that was not lent:", order)
+            if len(theirs) >= self._extra[order.graph]:
+                check(order.graph in self._prompt, "a slot that was not lent:", order)
+                check(all(x.order is not self._side for x in batches), "two side slots:", order)
+                self._side = order
 
     def _unfinished(self, slot: int) -> list[int]:
         return [name for name in self._batches.get(slot, ()) if name not in self._executed]
